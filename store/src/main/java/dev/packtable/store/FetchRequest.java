@@ -1,0 +1,21 @@
+package dev.packtable.store;
+
+import java.util.List;
+import org.eclipse.jgit.lib.ObjectId;
+/**
+ * What a client asks of upload-pack.
+ *
+ * @param shallowIds the commits whose parents the client lacks
+ * @param isThin whether a delta may have a base that only the client has
+ * @param useOffsetDeltas whether the client understands {@code OFS_DELTA} entries
+ * @param includeTags whether to add the annotated tags of the objects sent
+ */
+public record FetchRequest(
+        List<ObjectId> wants,
+        List<ObjectId> haves,
+        List<ObjectId> shallowIds,
+        Deepen deepen,
+        ObjectFilter filter,
+        boolean isThin,
+        boolean useOffsetDeltas,
+        boolean includeTags) {}

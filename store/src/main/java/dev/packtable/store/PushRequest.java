@@ -1,0 +1,10 @@
+package dev.packtable.store;
+
+import java.util.List;
+/**
+ * What a client asks of receive-pack. The store checks ref names, old IDs, connectivity, fast-forwards and deletion of
+ * the default branch. A shallow client needs no special handling: its history is either complete here or refused.
+ *
+ * @param isAtomic whether one rejected command rejects all
+ */
+public record PushRequest(List<RefCommand> commands, boolean isAtomic, PushPolicy policy) {}

@@ -1,0 +1,62 @@
+package dev.packtable.store;
+
+import java.util.Collection;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.eclipse.jgit.lib.ObjectId;
+import java.util.Optional;
+import java.util.Set;
+/**
+ * A repository at one instant. Immutable and thread-safe, and meant to serve one request.
+ *
+ * <p>An object that this repository's refs do not reach is treated exactly like one that does not exist.
+ */
+public interface Repository {
+    RepositorySettings getSettings();
+
+    /** Returns a key that is equal for two instances only if their settings and refs are. Reads nothing. */
+    RepositoryVersion getVersion();
+
+    PoolStatistics getPoolStatistics();
+
+    Optional<Ref> findRef(String name);
+
+    /** Returns, in name order, the refs whose name starts with {@code prefix} and sorts after {@code after}. */
+    Iterable<Ref> listRefs(String prefix, String after);
+
+    /** Returns those of {@code ids} that this repository reaches, with one batched lookup. */
+    Set<ObjectId> findReachable(Collection<ObjectId> ids);
+
+    /** Returns whether negotiation can stop, because each wanted commit has an ancestor that the client has. */
+    boolean hasCommonBase(Collection<ObjectId> wants, Collection<ObjectId> haves);
+
+    /**
+     * Computes only the shallow boundary, which protocol v0 sends before it negotiates. Ignores the haves.
+     *
+     * @throws InvalidRequestException as {@link #planPack}
+     */
+    ShallowUpdate computeShallowUpdate(FetchRequest request);
+
+    /**
+     * Selects the objects of a response. Haves and shallow IDs that the repository does not reach are ignored.
+     *
+     * @throws InvalidRequestException if a want is unreachable, or the deepen arguments select no commit
+     */
+    PackResponse planPack(FetchRequest request);
+
+    /**
+     * Stores a pack and updates refs. The push is durable on return.
+     *
+     * @param pack the pack, or null if none follows the commands; no read blocks once the trailer has arrived
+     * @return one result per command, in order
+     * @throws InvalidRequestException if the pack is malformed, dangerous, colliding or over a limit; nothing changed
+     */
+    List<RefResult> push(PushRequest request, @Nullable InputStream pack, ProgressListener progress) throws IOException;
+
+    /** Updates refs like a push, to objects that {@code source}, a member of the same pool, reaches. Copies no bytes. */
+    List<RefResult> pushFrom(Repository source, PushRequest request);
+
+    Optional<GitObject> findObject(ObjectId id);
+}

@@ -1,0 +1,39 @@
+package dev.packtable.store;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+/** All repositories of a cluster. Thread-safe. Each change is visible to every instance once its method returns. */
+public interface RepositoryStore extends AutoCloseable {
+    /**
+     * Returns the current state of a repository, normally with one linearizable read. Open it again for each request.
+     *
+     * @throws RepositoryNotFoundException here and in every other method, if the repository does not exist
+     */
+    Repository open(RepositoryName name);
+
+    /**
+     * Creates an empty repository in a new pool.
+     *
+     * @throws NameTakenException here and in every other method, if the new name is in use
+     */
+    Repository create(RepositorySettings settings);
+
+    /** Creates a private repository in the pool of {@code parent}, with its branches, tags and default branch. */
+    Repository fork(RepositoryName parent, RepositoryName name);
+
+    /** Changes settings, the name included. {@code change} runs again after a conflict. */
+    Repository updateSettings(RepositoryName name, UnaryOperator<RepositorySettings> change);
+
+    void delete(RepositoryName name);
+
+    /** Returns, in order, the first {@code limit} names that start with {@code prefix} and sort after {@code after}. */
+    List<RepositorySettings> list(String prefix, String after, int limit);
+
+    /** Runs {@code tasks} on the repository's pool, and returns when they are done. */
+    MaintenanceReport runMaintenance(RepositoryName name, Set<MaintenanceTask> tasks, ProgressListener progress);
+
+    /** Stops background maintenance. */
+    @Override
+    void close();
+}

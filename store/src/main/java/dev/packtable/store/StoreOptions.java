@@ -1,0 +1,27 @@
+package dev.packtable.store;
+
+import java.time.Duration;
+import java.nio.file.Path;
+/**
+ * The settings of one {@link RepositoryStore} instance.
+ *
+ * @param scratchDirectory where large packs are spooled; its content is disposable
+ * @param cacheBytes the heap that all caches share
+ * @param maxPackBytes the largest pack that a push may send
+ * @param isMaintenanceAutomatic whether this instance starts compaction, GC and the sweep by itself
+ * @param gracePeriod how long the cells of a dropped segment stay readable
+ * @param sweepInterval the time between sweeps; a push that takes longer may have to store its objects again
+ */
+public record StoreOptions(
+        Path scratchDirectory,
+        long cacheBytes,
+        long maxPackBytes,
+        boolean isMaintenanceAutomatic,
+        Duration gracePeriod,
+        Duration sweepInterval) {
+    public static StoreOptions createDefault(Path scratchDirectory) {
+        long cacheBytes = Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 3);
+        return new StoreOptions(
+                scratchDirectory, cacheBytes, 16L << 30, true, Duration.ofMinutes(15), Duration.ofHours(6));
+    }
+}

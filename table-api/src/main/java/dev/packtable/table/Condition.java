@@ -1,0 +1,20 @@
+package dev.packtable.table;
+
+import com.google.protobuf.ByteString;
+
+/** A precondition of {@link MetadataTable#write}. */
+public sealed interface Condition {
+    /** Holds if the cell has exactly {@code version}. An absent cell has version 0. */
+    record VersionEquals(ByteString key, long version) implements Condition {}
+
+    /** Holds if no cell that is now in {@code range} has a version higher than {@code version}. */
+    record NoneNewer(KeyRange range, long version) implements Condition {}
+
+    static Condition requireAbsent(ByteString key) {
+        return new VersionEquals(key, 0);
+    }
+
+    static Condition requireUnchanged(VersionedCell cell) {
+        return new VersionEquals(cell.key(), cell.version());
+    }
+}

@@ -1,0 +1,48 @@
+package dev.packtable.table;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorted rows of write-once cells. A key is only ever written with one value, and is not needed again once deleted.
+ *
+ * <p>Rows are range-partitioned, so their leading bytes should be uniformly distributed. A batch may have any size and
+ * is not atomic. Every method throws {@link UnavailableException} if too few replicas answer by the deadline.
+ */
+public interface ContentTable {
+    int MAX_KEY_PART_BYTES = 255;
+    int MAX_VALUE_BYTES = 8 << 20;
+
+    /** Returns once every cell is durable on a write quorum. After a failure, any subset of the cells may exist. */
+    void write(List<Cell> cells);
+
+    /**
+     * Returns the values of cells that are known to have been written, in the order of {@code keys}. One good copy is
+     * enough, and a missing or corrupt copy that the read meets is rewritten.
+     *
+     * @throws DataLossException if every replica answered and none has a good copy of some cell
+     */
+    List<byte[]> read(List<CellKey> keys, CellVerifier verifier);
+
+    /**
+     * Returns each row's cells in column order, in the order of {@code rows}. The result is merged from a read quorum:
+     * it has every undeleted cell whose {@link #write} returned before this call began.
+     */
+    List<List<Cell>> readRows(List<ByteString> rows);
+
+    /**
+     * Returns, in order, the first {@code limit} keys in {@code rows} that sort after {@code after}, with the guarantee
+     * of {@link #readRows}. A shorter result means that the range is exhausted.
+     */
+    List<CellKey> scanKeys(KeyRange rows, @Nullable CellKey after, int limit);
+
+    /**
+     * Has every available replica check its copy of each cell against the checksum, and rewrites missing and corrupt
+     * copies. On return, each cell that is not reported lost is durable on a write quorum.
+     */
+    RepairReport repair(List<CellKey> keys);
+
+    /** Deletes cells. A replica that misses the delete may resurrect the cell, which the caller can delete again. */
+    void delete(List<CellKey> keys);
+}

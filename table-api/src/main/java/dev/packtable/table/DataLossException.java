@@ -1,0 +1,8 @@
+package dev.packtable.table;
+
+/** No replica has a good copy of a cell. */
+public final class DataLossException extends RuntimeException {
+    public DataLossException(CellKey key) {
+        super("no replica has a good copy of cell " + key);
+    }
+}

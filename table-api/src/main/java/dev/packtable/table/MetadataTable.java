@@ -1,0 +1,36 @@
+package dev.packtable.table;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Small mutable cells, with linearizable reads and conditional multi-cell writes within one partition.
+ *
+ * <p>Each applied write has a positive version, higher than every version that an earlier read or write of the
+ * partition returned. Versions are not consecutive. A cell carries the version of the write that last put it.
+ */
+public interface MetadataTable {
+    /** The most bytes of keys and values in one write. A larger write is an {@link IllegalArgumentException}. */
+    int MAX_WRITE_BYTES = 1 << 20;
+
+    /**
+     * Answers all {@code queries} at one instant between the call and its return.
+     *
+     * @throws UnavailableException if the partition has no quorum by the deadline
+     */
+    ReadResult read(ByteString partition, List<RangeQuery> queries);
+
+    /**
+     * Applies {@code mutations} atomically, in order and at most once, if all {@code conditions} hold.
+     *
+     * @throws UnavailableException if the write was not applied and never will be
+     * @throws UnknownOutcomeException if the write may have been applied, or may be applied later
+     */
+    WriteResult write(ByteString partition, List<Condition> conditions, List<Mutation> mutations);
+
+    /** Reads one cell. */
+    default Optional<VersionedCell> readCell(ByteString partition, ByteString key) {
+        return read(partition, List.of(RangeQuery.ofKey(key))).findFirst(0);
+    }
+}
