@@ -1,0 +1,24 @@
+package dev.packtable.bench;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code bin/packtable-bench}. */
+@Command(
+        name = "packtable-bench",
+        description = "Generates Git histories, and measures packtable beside stock git.",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        sortOptions = false,
+        scope = ScopeType.INHERIT,
+        subcommands = {GenerateCommand.class})
+public final class BenchCommand {
+    private BenchCommand() {}
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new BenchCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
+    }
+}
