@@ -59,4 +59,7 @@ public interface Repository {
     List<RefResult> pushFrom(Repository source, PushRequest request);
 
     Optional<GitObject> findObject(ObjectId id);
+
+    /** Returns, in order, the first {@code limit} entries of the ref log that follow {@code afterSequence}. */
+    List<RefLogEntry> readRefLog(long afterSequence, int limit);
 }

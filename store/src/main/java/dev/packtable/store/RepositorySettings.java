@@ -1,17 +1,30 @@
 package dev.packtable.store;
 
+import java.util.List;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 /**
  * What an owner can change about a repository.
  *
  * @param defaultBranch the branch that HEAD names, as a byte string without {@code refs/heads/}
+ * @param hiddenRefPrefixes the store leaves these refs out of forks; the front end hides them from clients
+ * @param protectedRefPrefixes the front end restricts who may update these refs
  */
-public record RepositorySettings(RepositoryName name, String defaultBranch, boolean isPublic, boolean allowForcePush) {
+public record RepositorySettings(
+        RepositoryName name,
+        String defaultBranch,
+        boolean isPublic,
+        boolean allowForcePush,
+        List<String> hiddenRefPrefixes,
+        List<String> protectedRefPrefixes) {
     public static RepositorySettings createDefault(RepositoryName name) {
-        return new RepositorySettings(name, "main", false, false);
+        return new RepositorySettings(name, "main", false, false, List.of(), List.of());
     }
 
     public String getHeadTarget() {
         return R_HEADS + defaultBranch;
+    }
+
+    public boolean isHidden(String refName) {
+        return !hiddenRefPrefixes.isEmpty() && hiddenRefPrefixes.stream().anyMatch(refName::startsWith);
     }
 }

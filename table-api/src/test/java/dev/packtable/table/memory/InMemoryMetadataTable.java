@@ -1,0 +1,68 @@
+package dev.packtable.table.memory;
+
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import dev.packtable.table.Condition;
+import java.util.HashMap;
+import dev.packtable.table.KeyRange;
+import java.util.List;
+import java.util.Map;
+import dev.packtable.table.MetadataTable;
+import dev.packtable.table.Mutation;
+import java.util.NavigableMap;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
+import java.util.TreeMap;
+import dev.packtable.table.VersionedCell;
+import dev.packtable.table.WriteResult;
+/** A {@link MetadataTable} with one replica, in memory, for tests of the layers above the table. */
+public class InMemoryMetadataTable implements MetadataTable {
+    private final Map<ByteString, NavigableMap<ByteString, VersionedCell>> partitions = new HashMap<>();
+    private long version;
+
+    @Override
+    public synchronized ReadResult read(ByteString partition, List<RangeQuery> queries) {
+        List<List<VersionedCell>> results = new ArrayList<>();
+        for (RangeQuery query : queries) {
+            results.add(query.range().selectFrom(getCells(partition)).values().stream()
+                    .filter(cell -> cell.version() > query.afterVersion())
+                    .limit(query.limit())
+                    .toList());
+        }
+        return new ReadResult(version, results);
+    }
+
+    @Override
+    public synchronized WriteResult write(ByteString partition, List<Condition> conditions, List<Mutation> mutations) {
+        var cells = getCells(partition);
+        for (int i = 0; i < conditions.size(); i++) {
+            if (!isSatisfied(conditions.get(i), cells)) {
+                return new WriteResult.Conflict(i);
+            }
+        }
+        version++;
+        for (Mutation mutation : mutations) {
+            switch (mutation) {
+                case Mutation.Put put -> cells.put(put.key(), new VersionedCell(put.key(), put.value(), version));
+                case Mutation.Delete delete ->
+                    delete.range().selectFrom(cells).values().removeIf(cell -> cell.version() <= delete.maxVersion());
+            }
+        }
+        return new WriteResult.Applied(version);
+    }
+
+    private NavigableMap<ByteString, VersionedCell> getCells(ByteString partition) {
+        return partitions.computeIfAbsent(partition, _ -> new TreeMap<>(KeyRange.KEY_ORDER));
+    }
+
+    private static boolean isSatisfied(Condition condition, NavigableMap<ByteString, VersionedCell> cells) {
+        return switch (condition) {
+            case Condition.VersionEquals expected -> {
+                VersionedCell cell = cells.get(expected.key());
+                yield (cell == null ? 0 : cell.version()) == expected.version();
+            }
+            case Condition.NoneNewer bound ->
+                bound.range().selectFrom(cells).values().stream().allMatch(cell -> cell.version() <= bound.version());
+        };
+    }
+}
