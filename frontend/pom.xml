@@ -27,6 +27,10 @@
       <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.nimbusds</groupId>
+      <artifactId>nimbus-jose-jwt</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.packtable</groupId>
       <artifactId>packtable-table-api</artifactId>
       <type>test-jar</type>

@@ -1,0 +1,59 @@
+package dev.packtable.frontend;
+
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one front end.
+ *
+ * @param tokenSigningKey at least 32 bytes, and the same on every front end
+ * @param allowPlaintext whether to serve HTTP without TLS beyond loopback, as behind a proxy that terminates TLS
+ * @param preReceiveUrl the callback that must approve each ref update
+ * @param drainTimeout how long a shutdown waits for running requests
+ */
+public record FrontendConfig(
+        InetSocketAddress httpAddress,
+        String adminToken,
+        String tokenSigningKey,
+        @Nullable Tls tls,
+        boolean allowPlaintext,
+        @Nullable Ssh ssh,
+        @Nullable URI preReceiveUrl,
+        Duration drainTimeout,
+        FrontendLimits limits) {
+    private static final int MIN_ADMIN_TOKEN_LENGTH = 16;
+
+    /** PEM files. The key is in PKCS #8 form. */
+    public record Tls(Path certificateChainFile, Path privateKeyFile) {}
+
+    /** Every front end must have the same host key, because a client can reach any of them under one name. */
+    public record Ssh(InetSocketAddress address, Path hostKeyFile) {}
+
+    public FrontendConfig {
+        if (adminToken.length() < MIN_ADMIN_TOKEN_LENGTH) {
+            throw new IllegalArgumentException(
+                    "the admin token must have at least " + MIN_ADMIN_TOKEN_LENGTH + " characters");
+        }
+        if (httpAddress.isUnresolved()) {
+            throw new IllegalArgumentException("cannot resolve the HTTP address " + httpAddress.getHostString());
+        }
+        if (tls == null && !allowPlaintext && !httpAddress.getAddress().isLoopbackAddress()) {
+            throw new IllegalArgumentException("refusing to serve HTTP on " + httpAddress.getHostString()
+                    + " without TLS: configure tls, or set allow_plaintext");
+        }
+        if (preReceiveUrl != null
+                && (preReceiveUrl.getHost() == null
+                        || !String.valueOf(preReceiveUrl.getScheme()).matches("https?"))) {
+            throw new IllegalArgumentException("the pre-receive URL must be an absolute http or https URL");
+        }
+    }
+
+    /** Omits the secrets. */
+    @Override
+    public String toString() {
+        return "FrontendConfig[httpAddress=" + httpAddress + "]";
+    }
+}

@@ -1,0 +1,29 @@
+package dev.packtable.frontend;
+
+import dev.packtable.frontend.admission.AdmissionLimits;
+import java.time.Duration;
+
+/**
+ * The resources that one front end may use.
+ *
+ * @param maxConnections the limit of HTTP and of SSH connections; further ones are closed at once
+ * @param clientTimeout how long one read or write may wait for a client; a client may compress a pack for minutes
+ */
+public record FrontendLimits(
+        int ioThreadCount,
+        int maxConnections,
+        Duration clientTimeout,
+        long advertisementCacheBytes,
+        AdmissionLimits admission) {
+    /** Returns limits that fit this JVM's heap and cores. */
+    public static FrontendLimits createDefault() {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        return new FrontendLimits(
+                Math.clamp(heapBytes / (256 << 20), 1, Math.ceilDiv(coreCount, 2)),
+                Math.clamp(heapBytes / (64 << 10), 1_024, 65_536),
+                Duration.ofMinutes(10),
+                heapBytes / 16,
+                AdmissionLimits.createFor(heapBytes, coreCount));
+    }
+}

@@ -1,0 +1,112 @@
+package dev.packtable.frontend;
+
+import dev.packtable.frontend.access.Authenticator;
+import dev.packtable.frontend.access.RepositoryAccess;
+import dev.packtable.frontend.access.TokenSigner;
+import dev.packtable.frontend.admission.AdmissionController;
+import dev.packtable.frontend.api.ApiRoutes;
+import dev.packtable.frontend.http.HttpServer;
+import dev.packtable.frontend.http.Route;
+import dev.packtable.frontend.http.Router;
+import dev.packtable.frontend.protocol.GitProtocol;
+import dev.packtable.frontend.request.Heartbeats;
+import dev.packtable.frontend.request.RequestTracker;
+import dev.packtable.frontend.smarthttp.SmartHttpRoutes;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A running front end. Thread-safe. */
+public final class FrontendServer implements AutoCloseable {
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+    /** A drain takes this long without a new request to mean that the load balancer has stopped sending them. */
+    private static final Duration QUIET_PERIOD = Duration.ofMillis(500);
+
+    private final FrontendConfig config;
+    private final RequestTracker tracker;
+    private final HttpServer httpServer;
+    private final AtomicBoolean isDraining = new AtomicBoolean();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("frontend-timer").daemon().factory());
+
+    private FrontendServer(FrontendConfig config, FrontendServices services) throws IOException {
+        this.config = config;
+        FrontendLimits limits = config.limits();
+        tracker = new RequestTracker(services.registry());
+        Heartbeats heartbeats = new Heartbeats();
+        AdmissionController admission = new AdmissionController(limits.admission(), services.registry());
+        Authenticator authenticator = new Authenticator(config.adminToken(), new TokenSigner(config.tokenSigningKey()));
+        RepositoryAccess access = new RepositoryAccess(services.store());
+        GitProtocol protocol = new GitProtocol(access, admission, heartbeats, limits.advertisementCacheBytes());
+
+        List<Route> routes = new ArrayList<>(new SmartHttpRoutes(authenticator, protocol).listRoutes());
+        routes.addAll(new ApiRoutes(authenticator, admission).listRoutes(services.store(), access, heartbeats));
+        routes.addAll(new OperatorRoutes(services, isDraining::get).listRoutes());
+        httpServer = new HttpServer(
+                new HttpServer.Options(
+                        config.httpAddress(),
+                        loadTls(config.tls()),
+                        limits.ioThreadCount(),
+                        limits.maxConnections(),
+                        limits.clientTimeout()),
+                new Router(routes, tracker));
+        scheduleTask(admission::reclaimSlots, TICK_INTERVAL);
+        scheduleTask(heartbeats::sendDue, TICK_INTERVAL);
+    }
+
+    /** Returns once the front end is listening. */
+    public static FrontendServer start(FrontendConfig config, FrontendServices services) throws IOException {
+        return new FrontendServer(config, services);
+    }
+
+    public int getHttpPort() {
+        return httpServer.getPort();
+    }
+
+    /**
+     * Drains and stops within the drain timeout. {@code /readyz} fails at once. New requests are served until they stop
+     * arriving, for at most a quarter of the timeout, and running ones get the rest of it. The services stay open.
+     */
+    @Override
+    public void close() {
+        if (isDraining.getAndSet(true)) {
+            return;
+        }
+        long startNanos = System.nanoTime();
+        long timeoutNanos = config.drainTimeout().toNanos();
+        waitUntil(() -> tracker.getTimeSinceLastRequest().compareTo(QUIET_PERIOD) > 0, startNanos + timeoutNanos / 4);
+        httpServer.stopAccepting();
+        waitUntil(() -> tracker.getActiveCount() == 0, startNanos + timeoutNanos);
+        httpServer.close();
+        timer.shutdownNow();
+    }
+
+    private static @Nullable SslContext loadTls(FrontendConfig.@Nullable Tls tls) throws IOException {
+        return tls == null
+                ? null
+                : SslContextBuilder.forServer(
+                                tls.certificateChainFile().toFile(),
+                                tls.privateKeyFile().toFile())
+                        .build();
+    }
+
+    private void scheduleTask(Runnable task, Duration interval) {
+        var _ = timer.scheduleWithFixedDelay(task, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private static void waitUntil(BooleanSupplier condition, long deadlineNanos) {
+        while (!condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package dev.packtable.frontend.access;
+
+import dev.packtable.store.Repository;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositoryNotFoundException;
+import dev.packtable.store.RepositoryStore;
+
+/** Opens repositories on behalf of callers. Thread-safe. */
+public final class RepositoryAccess {
+    private final RepositoryStore store;
+
+    public RepositoryAccess(RepositoryStore store) {
+        this.store = store;
+    }
+
+    /** Opens a repository that is public or in the scope of {@code grant}. Any other looks like a missing one. */
+    public Repository openReadable(Grant grant, RepositoryName name) {
+        try {
+            Repository repository = store.open(name);
+            if (repository.getSettings().isPublic() || grant.allows(Permission.READ, name)) {
+                return repository;
+            }
+        } catch (RepositoryNotFoundException _) {
+            // Answered below, exactly like a private repository.
+        }
+        grant.requireAuthenticated();
+        throw new RepositoryNotFoundException(name);
+    }
+}

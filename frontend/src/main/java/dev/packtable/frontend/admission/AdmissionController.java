@@ -1,0 +1,105 @@
+package dev.packtable.frontend.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.packtable.frontend.request.ActiveRequest;
+import dev.packtable.frontend.request.Problem;
+import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.table.UnavailableException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+
+/** The slots, queues and request memory of one front end. Thread-safe. */
+public final class AdmissionController {
+    /** A request that has been blocked on its client for this long gives its slot to a queued request. */
+    private static final Duration SLOW_CLIENT_STALL = Duration.ofMillis(200);
+    /** If every slow-client slot is taken too, it is disconnected after this long. */
+    private static final Duration EVICTION_STALL = Duration.ofSeconds(5);
+
+    private final Map<Workload, FairQueue<Ticket>> queues = new EnumMap<>(Workload.class);
+    private final MeterRegistry registry;
+    private final Counter evictions;
+    private final int requestMemoryBytes;
+    private final Semaphore requestMemory;
+    private final Semaphore slowClientSlots;
+
+    public AdmissionController(AdmissionLimits limits, MeterRegistry registry) {
+        this.registry = registry;
+        evictions = registry.counter("packtable.admission.evictions");
+        requestMemoryBytes = limits.requestMemoryBytes();
+        requestMemory = new Semaphore(requestMemoryBytes);
+        slowClientSlots = new Semaphore(limits.slowClientSlots());
+        for (Workload workload : Workload.values()) {
+            FairQueue<Ticket> queue = limits.createQueue(workload);
+            queues.put(workload, queue);
+            Tags tags = Tags.of("workload", workload.getLabel());
+            registry.gauge("packtable.admission.running", tags, queue, FairQueue::getRunningCount);
+            registry.gauge("packtable.admission.queued", tags, queue, FairQueue::getQueuedCount);
+        }
+    }
+
+    /** Returns a ticket that holds nothing yet. Requests with the same {@code fairnessKey} have one share together. */
+    public Ticket createTicket(ActiveRequest request, String fairnessKey) {
+        return new Ticket(this, request, fairnessKey);
+    }
+
+    /** Takes capacity back from slow and vanished clients where requests are queued. Call it a few times a second. */
+    public void reclaimSlots() {
+        for (FairQueue<Ticket> queue : queues.values()) {
+            if (queue.getQueuedCount() > 0) {
+                queue.listQueued().stream()
+                        .filter(claim ->
+                                !claim.getOwner().getRequest().getConnection().isOpen())
+                        .forEach(queue::release);
+                reclaimFromSlowClients(queue);
+            }
+        }
+    }
+
+    private void reclaimFromSlowClients(FairQueue<Ticket> queue) {
+        int evictedCount = 0;
+        for (FairQueue.Claim<Ticket> claim : queue.listRunning()) {
+            ActiveRequest request = claim.getOwner().getRequest();
+            Duration stall = request.getStallDuration();
+            if (queue.getQueuedCount() <= evictedCount || stall.compareTo(SLOW_CLIENT_STALL) < 0) {
+                continue;
+            }
+            if (slowClientSlots.tryAcquire()) {
+                claim.getOwner().replaceSlot(claim, slowClientSlots::release);
+            } else if (stall.compareTo(EVICTION_STALL) >= 0) {
+                request.getConnection().disconnect();
+                evictions.increment();
+                evictedCount++;
+            }
+        }
+    }
+
+    FairQueue<Ticket> getQueue(Workload workload) {
+        return requireNonNull(queues.get(workload));
+    }
+
+    void reserveMemory(int reservedBytes, int additionalBytes) {
+        if (additionalBytes > requestMemoryBytes - reservedBytes) {
+            throw new ProblemException(
+                    Problem.CONTENT_TOO_LARGE,
+                    "the request exceeds this front end's limit of " + requestMemoryBytes + " bytes of pkt-lines");
+        }
+        if (!requestMemory.tryAcquire(additionalBytes)) {
+            throw createRefusal("memory", "request memory is exhausted");
+        }
+    }
+
+    void releaseMemory(int byteCount) {
+        requestMemory.release(byteCount);
+    }
+
+    UnavailableException createRefusal(String resource, String reason) {
+        registry.counter("packtable.admission.refusals", "resource", resource).increment();
+        return new UnavailableException("the server is overloaded (" + reason + ")");
+    }
+}

@@ -1,0 +1,81 @@
+package dev.packtable.frontend.admission;
+
+import dev.packtable.frontend.request.ActiveRequest;
+import org.jspecify.annotations.Nullable;
+
+/** What one request holds: at most one slot, and request memory. Only the request's thread calls the public methods. */
+public final class Ticket implements AutoCloseable {
+    private final AdmissionController controller;
+    private final ActiveRequest request;
+    private final String fairnessKey;
+    private FairQueue.@Nullable Claim<Ticket> currentClaim;
+    private @Nullable Runnable slotReleaser;
+    private int reservedBytes;
+
+    Ticket(AdmissionController controller, ActiveRequest request, String fairnessKey) {
+        this.controller = controller;
+        this.request = request;
+        this.fairnessKey = fairnessKey;
+    }
+
+    /**
+     * Releases the current slot, and waits for one of {@code workload}.
+     *
+     * @throws UnavailableException if the queue is full, its timeout expires or the client disconnects
+     */
+    public void acquireSlot(Workload workload) {
+        releaseSlot();
+        FairQueue<Ticket> queue = controller.getQueue(workload);
+        FairQueue.Claim<Ticket> claim = queue.claimSlot(fairnessKey, this);
+        synchronized (this) {
+            currentClaim = claim;
+            slotReleaser = () -> queue.release(claim);
+        }
+        try {
+            if (claim.awaitGrant(workload.getQueueTimeout())
+                    && request.getConnection().isOpen()) {
+                return;
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        releaseSlot();
+        throw controller.createRefusal(workload.getLabel(), "too many " + workload.getLabel() + " requests");
+    }
+
+    public synchronized void releaseSlot() {
+        if (slotReleaser != null) {
+            slotReleaser.run();
+        }
+        slotReleaser = null;
+        currentClaim = null;
+    }
+
+    /** Accounts for {@code byteCount} more bytes of parsed input, or throws if there is no room for them. */
+    public void reserveMemory(int byteCount) {
+        controller.reserveMemory(reservedBytes, byteCount);
+        reservedBytes += byteCount;
+    }
+
+    /** Releases the slot and the memory. The ticket can be used again. */
+    @Override
+    public void close() {
+        releaseSlot();
+        controller.releaseMemory(reservedBytes);
+        reservedBytes = 0;
+    }
+
+    ActiveRequest getRequest() {
+        return request;
+    }
+
+    /** Exchanges the slot of {@code claim} for another, which is released at once if {@code claim} already was. */
+    synchronized void replaceSlot(FairQueue.Claim<Ticket> claim, Runnable newSlotReleaser) {
+        if (claim.equals(currentClaim)) {
+            releaseSlot();
+            slotReleaser = newSlotReleaser;
+        } else {
+            newSlotReleaser.run();
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** Bounds the requests that run and wait, and shares that capacity fairly between repositories. */
+@NullMarked
+package dev.packtable.frontend.admission;
+
+import org.jspecify.annotations.NullMarked;

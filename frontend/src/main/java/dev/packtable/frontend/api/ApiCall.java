@@ -1,0 +1,49 @@
+package dev.packtable.frontend.api;
+
+import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.admission.Ticket;
+import dev.packtable.frontend.http.Exchange;
+import dev.packtable.frontend.request.Json;
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.RepositoryName;
+import java.io.IOException;
+
+/** One authenticated and admitted API request. */
+record ApiCall(Exchange exchange, Grant grant, Ticket ticket) {
+    private static final int DEFAULT_PAGE_SIZE = 100;
+    private static final int MAX_PAGE_SIZE = 1_000;
+
+    RepositoryName getRepositoryName() {
+        return new RepositoryName(exchange.getPathParameter("owner") + "/" + exchange.getPathParameter("name"));
+    }
+
+    /** Returns the repository name in the path, or throws if the caller lacks {@code permission} on it. */
+    RepositoryName authorize(Permission permission) {
+        RepositoryName name = getRepositoryName();
+        grant.require(permission, name);
+        return name;
+    }
+
+    int getPageSize() {
+        String text = exchange.getQueryParameter("page_size", Integer.toString(DEFAULT_PAGE_SIZE));
+        int pageSize = text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : 0;
+        if (pageSize < 1 || pageSize > MAX_PAGE_SIZE) {
+            throw new InvalidRequestException("page_size must be from 1 to " + MAX_PAGE_SIZE);
+        }
+        return pageSize;
+    }
+
+    /** Returns the position that {@code page_token} encodes, or an empty string for the first page. */
+    String getPagePosition() {
+        return Page.decodeToken(exchange.getQueryParameter("page_token", ""));
+    }
+
+    <T> T readBody(Class<T> type) throws IOException {
+        return Json.read(exchange.getRequestBody(), type);
+    }
+
+    void sendJson(Object value) throws IOException {
+        Json.writeLine(exchange.openResponse("application/json"), value);
+    }
+}

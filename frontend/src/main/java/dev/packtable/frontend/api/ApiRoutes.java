@@ -1,0 +1,81 @@
+package dev.packtable.frontend.api;
+
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.PATCH;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+
+import dev.packtable.frontend.access.Authenticator;
+import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.RepositoryAccess;
+import dev.packtable.frontend.admission.AdmissionController;
+import dev.packtable.frontend.admission.Ticket;
+import dev.packtable.frontend.admission.Workload;
+import dev.packtable.frontend.http.Exchange;
+import dev.packtable.frontend.http.Route;
+import dev.packtable.frontend.request.Heartbeats;
+import dev.packtable.frontend.request.Problem;
+import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.store.RepositoryStore;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+
+/** The endpoints of the REST API. Each request is authenticated and admitted here, and authorized by its endpoint. */
+public final class ApiRoutes {
+    private static final String REPOSITORY = "/repositories/{owner}/{name}";
+
+    @FunctionalInterface
+    private interface Endpoint {
+        void serve(ApiCall call) throws IOException;
+    }
+
+    private final Authenticator authenticator;
+    private final AdmissionController admission;
+
+    public ApiRoutes(Authenticator authenticator, AdmissionController admission) {
+        this.authenticator = authenticator;
+        this.admission = admission;
+    }
+
+    public List<Route> listRoutes(RepositoryStore store, RepositoryAccess access, Heartbeats heartbeats) {
+        RepositoryEndpoints repositories = new RepositoryEndpoints(store, access);
+        MaintenanceEndpoint maintenance = new MaintenanceEndpoint(store, heartbeats);
+        return List.of(
+                createRoute(POST, "/repositories", "create_repository", repositories::createRepository),
+                createRoute(GET, "/repositories", "list_repositories", repositories::listRepositories),
+                createRoute(GET, REPOSITORY, "get_repository", repositories::getRepository),
+                createRoute(PATCH, REPOSITORY, "update_repository", repositories::updateRepository),
+                createRoute(DELETE, REPOSITORY, "delete_repository", repositories::deleteRepository),
+                createRoute(POST, REPOSITORY + "/-/maintenance", "run_maintenance", maintenance::runMaintenance));
+    }
+
+    private Route createRoute(HttpMethod method, String path, String kind, Endpoint endpoint) {
+        return new Route(method, "/api/v1" + path, kind, exchange -> {
+            Grant grant = authenticator.authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
+            if (!method.equals(GET)) {
+                grant.requireAuthenticated();
+                refuseBrowserCredentials(exchange);
+            }
+            String fairnessKey = path.startsWith(REPOSITORY)
+                    ? exchange.getPathParameter("owner") + "/" + exchange.getPathParameter("name")
+                    : kind;
+            try (Ticket ticket = admission.createTicket(exchange.getRequest(), fairnessKey)) {
+                ticket.acquireSlot(Workload.SMALL);
+                endpoint.serve(new ApiCall(exchange, grant, ticket));
+                exchange.finish();
+            }
+        });
+    }
+
+    /** A browser that has shown the status page adds its Basic credentials to the requests of any site's forms. */
+    private static void refuseBrowserCredentials(Exchange exchange) {
+        String authorization = String.valueOf(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
+        if (exchange.getHeader(HttpHeaderNames.ORIGIN) != null
+                && !authorization.toLowerCase(Locale.ROOT).startsWith("bearer ")) {
+            throw new ProblemException(Problem.FORBIDDEN, "a request with an Origin header needs a Bearer token");
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.packtable.frontend.api;
+
+import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.http.Exchange;
+import dev.packtable.frontend.http.ProblemJson;
+import dev.packtable.frontend.request.Heartbeats;
+import dev.packtable.frontend.request.Json;
+import dev.packtable.frontend.request.LatestProgress;
+import dev.packtable.frontend.request.ResponseStream;
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.MaintenanceReport;
+import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositoryStore;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/** Runs maintenance tasks, and answers with one report or with a stream of progress lines that ends in one. */
+final class MaintenanceEndpoint {
+    private static final String STREAM_TYPE = "application/x-ndjson";
+
+    record Body(@Nullable Set<MaintenanceTask> tasks) {}
+
+    record ReportJson(
+            long removedObjectCount,
+            long verifiedObjectCount,
+            long repairedCopyCount,
+            long lostObjectCount,
+            List<String> lostObjectIds,
+            List<String> affectedRepositories) {
+        /** The report covers the whole pool, so names and object IDs are limited to what {@code grant} may read. */
+        static ReportJson from(MaintenanceReport report, Grant grant) {
+            return new ReportJson(
+                    report.removedObjectCount(),
+                    report.verifiedObjectCount(),
+                    report.repairedCopyCount(),
+                    report.lostObjectCount(),
+                    grant.isClusterAdmin()
+                            ? report.lostObjectIds().stream()
+                                    .map(ObjectId::name)
+                                    .toList()
+                            : List.of(),
+                    report.affectedRepositories().stream()
+                            .filter(name -> grant.allows(Permission.READ, name))
+                            .map(RepositoryName::value)
+                            .toList());
+        }
+    }
+
+    private final RepositoryStore store;
+    private final Heartbeats heartbeats;
+
+    MaintenanceEndpoint(RepositoryStore store, Heartbeats heartbeats) {
+        this.store = store;
+        this.heartbeats = heartbeats;
+    }
+
+    void runMaintenance(ApiCall call) throws IOException {
+        RepositoryName name = call.authorize(Permission.ADMIN);
+        Set<MaintenanceTask> tasks = call.readBody(Body.class).tasks();
+        if (tasks == null || tasks.isEmpty()) {
+            throw new InvalidRequestException("tasks must have at least one of compact, gc, verify and detach");
+        }
+        Function<ProgressListener, ReportJson> maintenance =
+                progress -> ReportJson.from(store.runMaintenance(name, tasks, progress), call.grant());
+        if (String.valueOf(call.exchange().getHeader(HttpHeaderNames.ACCEPT)).contains(STREAM_TYPE)) {
+            streamProgress(call.exchange(), maintenance);
+        } else {
+            call.sendJson(maintenance.apply(ProgressListener.NONE));
+        }
+    }
+
+    private void streamProgress(Exchange exchange, Function<ProgressListener, ReportJson> maintenance)
+            throws IOException {
+        ResponseStream output = exchange.openResponse(STREAM_TYPE);
+        LatestProgress progress = new LatestProgress("Starting");
+        Object lastLine;
+        try (var _ = heartbeats.start(() -> {
+            Json.writeLine(output, Map.of("progress", progress.getReport()));
+            output.flush();
+        })) {
+            lastLine = Map.of("report", maintenance.apply(progress));
+        } catch (RuntimeException e) {
+            if (!exchange.isCommitted()) {
+                throw e;
+            }
+            lastLine = Map.of("problem", ProblemJson.from(exchange.getRequest().recordFailure(e)));
+        }
+        Json.writeLine(output, lastLine);
+    }
+}

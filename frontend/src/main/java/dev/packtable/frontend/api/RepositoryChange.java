@@ -1,0 +1,37 @@
+package dev.packtable.frontend.api;
+
+import static java.util.Objects.requireNonNullElse;
+import static org.eclipse.jgit.lib.Constants.R_HEADS;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.packtable.frontend.request.ByteStrings;
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositorySettings;
+import org.jspecify.annotations.Nullable;
+
+/** The body of a request that creates or updates a repository. An absent field keeps its value. */
+record RepositoryChange(
+        @Nullable String name,
+        @Nullable String forkOf,
+        @Nullable String defaultBranch,
+        @JsonProperty("public") @Nullable Boolean isPublic,
+        @Nullable Boolean allowForcePush) {
+    private static final int MAX_BRANCH_LENGTH = 1_000;
+
+    RepositorySettings applyTo(RepositorySettings settings) {
+        return new RepositorySettings(
+                name == null ? settings.name() : new RepositoryName(name),
+                defaultBranch == null ? settings.defaultBranch() : parseBranch(defaultBranch),
+                requireNonNullElse(isPublic, settings.isPublic()),
+                requireNonNullElse(allowForcePush, settings.allowForcePush()));
+    }
+
+    private static String parseBranch(String branch) {
+        if (branch.length() > MAX_BRANCH_LENGTH || !org.eclipse.jgit.lib.Repository.isValidRefName(R_HEADS + branch)) {
+            throw new InvalidRequestException(
+                    "default_branch must be a valid branch name of at most " + MAX_BRANCH_LENGTH + " characters");
+        }
+        return ByteStrings.fromText(branch);
+    }
+}

@@ -1,0 +1,104 @@
+package dev.packtable.frontend.api;
+
+import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.access.RepositoryAccess;
+import dev.packtable.frontend.request.Json;
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.Repository;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.RepositoryStore;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Creates, forks, lists, configures and deletes repositories. */
+final class RepositoryEndpoints {
+    private final RepositoryStore store;
+    private final RepositoryAccess access;
+
+    RepositoryEndpoints(RepositoryStore store, RepositoryAccess access) {
+        this.store = store;
+        this.access = access;
+    }
+
+    void createRepository(ApiCall call) throws IOException {
+        RepositoryChange change = call.readBody(RepositoryChange.class);
+        RepositoryName name = new RepositoryName(Json.requireField(change.name(), "name"));
+        call.grant().require(Permission.ADMIN, name);
+        // Computed for a fork too, so that an invalid field is refused before the fork exists.
+        RepositorySettings settings = change.applyTo(RepositorySettings.createDefault(name));
+        Repository repository = change.forkOf() == null
+                ? store.create(settings)
+                : forkRepository(call.grant(), new RepositoryName(change.forkOf()), name, change);
+        call.exchange().setStatus(HttpResponseStatus.CREATED.code());
+        call.exchange().setHeader(HttpHeaderNames.LOCATION, "/api/v1/repositories/" + name);
+        call.sendJson(RepositoryJson.from(repository));
+    }
+
+    /** Reads only the ranges in the caller's scope, so that neither a page nor its token shows another name. */
+    void listRepositories(ApiCall call) throws IOException {
+        call.grant().requireAuthenticated();
+        String prefix = call.exchange().getQueryParameter("prefix", "");
+        String after = call.getPagePosition();
+        int pageSize = call.getPageSize();
+        // '*' sorts before every character of a name, so a pattern precedes those that it covers.
+        Stream<RepositorySettings> matches = call.grant().repositories().stream()
+                .sorted()
+                .flatMap(pattern -> listMatches(pattern, prefix, after, pageSize + 1).stream())
+                .distinct();
+        call.sendJson(
+                Page.collect(matches, pageSize, settings -> settings.name().value())
+                        .toJson("repositories", settings -> RepositoryJson.from(settings, null)));
+    }
+
+    void getRepository(ApiCall call) throws IOException {
+        call.sendJson(RepositoryJson.from(access.openReadable(call.grant(), call.getRepositoryName())));
+    }
+
+    void updateRepository(ApiCall call) throws IOException {
+        RepositoryName name = call.authorize(Permission.ADMIN);
+        RepositoryChange change = call.readBody(RepositoryChange.class);
+        if (change.forkOf() != null) {
+            throw new InvalidRequestException("fork_of cannot be changed");
+        }
+        if (change.name() != null) {
+            call.grant().require(Permission.ADMIN, new RepositoryName(change.name()));
+        }
+        call.sendJson(RepositoryJson.from(store.updateSettings(name, change::applyTo)));
+    }
+
+    void deleteRepository(ApiCall call) {
+        store.delete(call.authorize(Permission.ADMIN));
+        call.exchange().setStatus(HttpResponseStatus.NO_CONTENT.code());
+    }
+
+    private Repository forkRepository(
+            Grant grant, RepositoryName parent, RepositoryName name, RepositoryChange change) {
+        if (!grant.allows(Permission.READ, parent)) {
+            access.openReadable(grant, parent);
+        }
+        Repository fork = store.fork(parent, name);
+        return change.applyTo(fork.getSettings()).equals(fork.getSettings())
+                ? fork
+                : store.updateSettings(name, change::applyTo);
+    }
+
+    private List<RepositorySettings> listMatches(String pattern, String prefix, String after, int limit) {
+        if (!pattern.endsWith("*")) {
+            return pattern.startsWith(prefix) && pattern.compareTo(after) > 0
+                    ? store.list(pattern, "", 1).stream()
+                            .filter(settings -> settings.name().value().equals(pattern))
+                            .toList()
+                    : List.of();
+        }
+        String scopePrefix = pattern.substring(0, pattern.length() - 1);
+        if (prefix.startsWith(scopePrefix)) {
+            return store.list(prefix, after, limit);
+        }
+        return scopePrefix.startsWith(prefix) ? store.list(scopePrefix, after, limit) : List.of();
+    }
+}

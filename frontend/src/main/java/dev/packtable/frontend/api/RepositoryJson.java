@@ -1,0 +1,31 @@
+package dev.packtable.frontend.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.packtable.frontend.request.ByteStrings;
+import dev.packtable.store.PoolStatistics;
+import dev.packtable.store.Repository;
+import dev.packtable.store.RepositorySettings;
+import org.jspecify.annotations.Nullable;
+
+/** A repository in a response. A listing omits {@code pool}, which would cost a read per repository. */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+record RepositoryJson(
+        String name,
+        String defaultBranch,
+        @JsonProperty("public") boolean isPublic,
+        boolean allowForcePush,
+        @Nullable PoolStatistics pool) {
+    static RepositoryJson from(Repository repository) {
+        return from(repository.getSettings(), repository.getPoolStatistics());
+    }
+
+    static RepositoryJson from(RepositorySettings settings, @Nullable PoolStatistics pool) {
+        return new RepositoryJson(
+                settings.name().value(),
+                ByteStrings.toText(settings.defaultBranch()),
+                settings.isPublic(),
+                settings.allowForcePush(),
+                pool);
+    }
+}

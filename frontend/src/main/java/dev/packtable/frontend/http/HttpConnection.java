@@ -1,0 +1,140 @@
+package dev.packtable.frontend.http;
+
+import dev.packtable.frontend.request.ClientConnection;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One connection, which serves one request at a time. A pipelined request is not answered: the connection closes after
+ * the current response, which tells the client to send it again. The event loop owns the mutable state.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // channelInactive observes each close.
+final class HttpConnection extends ChannelInboundHandlerAdapter implements ClientConnection {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
+    /** Longer than the 60 s for which common load balancers reuse an idle connection. */
+    private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(75);
+
+    private final Channel channel;
+    private final Router router;
+    private final Duration clientTimeout;
+    private final BooleanSupplier isServerAccepting;
+    private @Nullable RequestBody requestBody;
+    private boolean isResponsePending;
+    private boolean hasPipelinedRequest;
+    private volatile boolean isHandlerRunning;
+    private volatile long idleStartNanos = System.nanoTime();
+    private volatile boolean isDisconnecting;
+
+    HttpConnection(Channel channel, Router router, Duration clientTimeout, BooleanSupplier isServerAccepting) {
+        this.channel = channel;
+        this.router = router;
+        this.clientTimeout = clientTimeout;
+        this.isServerAccepting = isServerAccepting;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        // Unlike with IdleStateHandler, a client cannot extend this timeout by sending its headers byte by byte.
+        long timeoutNanos = Math.min(MAX_IDLE_TIME.toNanos(), clientTimeout.toNanos());
+        Future<?> idleCheck = channel.eventLoop()
+                .scheduleWithFixedDelay(
+                        () -> closeIfIdle(timeoutNanos), timeoutNanos, timeoutNanos / 4, TimeUnit.NANOSECONDS);
+        channel.closeFuture().addListener(_ -> idleCheck.cancel(false));
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof HttpRequest request) {
+            hasPipelinedRequest |= isResponsePending;
+            if (!hasPipelinedRequest) {
+                startHandler(request);
+            }
+        }
+        if (message instanceof HttpContent content) {
+            if (requestBody == null || hasPipelinedRequest) {
+                content.release();
+            } else if (content.decoderResult().isFailure()) {
+                content.release();
+                requestBody.abort();
+            } else {
+                requestBody.append(content.content(), content instanceof LastHttpContent);
+            }
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (requestBody != null) {
+            requestBody.abort();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOGGER.debug("closing the connection from {}", channel.remoteAddress(), cause);
+        disconnect();
+    }
+
+    @Override
+    public boolean isOpen() {
+        return !isDisconnecting && channel.isActive();
+    }
+
+    @Override
+    public void disconnect() {
+        isDisconnecting = true;
+        channel.close();
+    }
+
+    Channel getChannel() {
+        return channel;
+    }
+
+    Duration getClientTimeout() {
+        return clientTimeout;
+    }
+
+    boolean isReusable() {
+        return isServerAccepting.getAsBoolean();
+    }
+
+    /** Called by the handler's thread before its last write. */
+    void startIdleTimeout() {
+        idleStartNanos = System.nanoTime();
+        isHandlerRunning = false;
+    }
+
+    /** Called on the event loop once the last write of a response has ended. */
+    void completeResponse(boolean isSuccess) {
+        startIdleTimeout();
+        isResponsePending = false;
+        if (hasPipelinedRequest || !isSuccess) {
+            disconnect();
+        }
+    }
+
+    private void startHandler(HttpRequest request) {
+        isResponsePending = true;
+        isHandlerRunning = true;
+        Exchange exchange = new Exchange(this, request);
+        requestBody = exchange.getRequestBody();
+        Thread.startVirtualThread(() -> router.serve(exchange));
+    }
+
+    private void closeIfIdle(long timeoutNanos) {
+        if (!isHandlerRunning && System.nanoTime() - idleStartNanos >= timeoutNanos) {
+            disconnect();
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package dev.packtable.frontend.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+
+/**
+ * One endpoint.
+ *
+ * @param pathTemplate a path in which {@code {name}} matches within one segment, as in OpenAPI
+ * @param kind the label of the endpoint's metrics, and its OpenAPI operation ID
+ */
+public record Route(HttpMethod method, String pathTemplate, String kind, Handler handler) {
+    /** Answers a request. It runs on its own virtual thread, and an exception becomes an error response. */
+    @FunctionalInterface
+    public interface Handler {
+        void handle(Exchange exchange) throws IOException;
+    }
+}

@@ -1,0 +1,97 @@
+package dev.packtable.frontend.http;
+
+import dev.packtable.frontend.request.Json;
+import dev.packtable.frontend.request.Problem;
+import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.frontend.request.RequestTracker;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Runs the route that matches a request, and turns its failure into an error response. Thread-safe. */
+public final class Router {
+    private static final int RETRY_AFTER_SECONDS = 2;
+
+    private record CompiledRoute(Route route, Pattern pathPattern) {}
+
+    private final List<CompiledRoute> routes;
+    private final RequestTracker tracker;
+
+    /** Routes are tried in order, so the busiest should come first. */
+    public Router(List<Route> routes, RequestTracker tracker) {
+        this.routes = routes.stream().map(Router::compileRoute).toList();
+        this.tracker = tracker;
+    }
+
+    void serve(Exchange exchange) {
+        tracker.track(exchange.getRequest(), exchange.getRawPath(), () -> {
+            try {
+                Route route = findRoute(exchange);
+                exchange.getRequest().setKind(route.kind());
+                route.handler().handle(exchange);
+                exchange.finish();
+            } catch (IOException | RuntimeException | Error e) {
+                reportProblem(exchange, exchange.getRequest().recordFailure(e));
+            }
+        });
+    }
+
+    private Route findRoute(Exchange exchange) {
+        if (exchange.isMalformed()) {
+            throw new ProblemException(Problem.BAD_REQUEST, "the request line or headers are malformed or too long");
+        }
+        String path = exchange.getPath();
+        HttpMethod method = exchange.getMethod().equals(HttpMethod.HEAD) ? HttpMethod.GET : exchange.getMethod();
+        List<String> allowedMethods = new ArrayList<>();
+        for (CompiledRoute candidate : routes) {
+            Matcher match = candidate.pathPattern().matcher(path);
+            if (match.matches()) {
+                if (candidate.route().method().equals(method)) {
+                    exchange.setPathMatch(match);
+                    return candidate.route();
+                }
+                allowedMethods.add(candidate.route().method().name());
+            }
+        }
+        if (allowedMethods.isEmpty()) {
+            throw new ProblemException(
+                    Problem.NOT_FOUND,
+                    "no such endpoint; Git URLs end in /OWNER/NAME.git, and the API is under /api/v1");
+        }
+        exchange.setHeader(HttpHeaderNames.ALLOW, String.join(", ", allowedMethods));
+        throw new ProblemException(Problem.METHOD_NOT_ALLOWED, "the method must be one of " + allowedMethods);
+    }
+
+    private static void reportProblem(Exchange exchange, Problem problem) {
+        if (exchange.isCommitted() || problem.status() == Problem.CLIENT_DISCONNECTED) {
+            exchange.abort();
+            return;
+        }
+        exchange.resetResponse();
+        exchange.setStatus(problem.status());
+        if (problem.status() == Problem.UNAUTHORIZED) {
+            exchange.setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"packtable\"");
+        } else if (problem.status() == Problem.UNAVAILABLE) {
+            exchange.setHeader(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
+        }
+        try {
+            if (exchange.hasPlainTextErrors()) {
+                exchange.sendText(problem.detail() + "\n");
+            } else {
+                Json.writeLine(exchange.openResponse("application/problem+json"), ProblemJson.from(problem));
+            }
+            exchange.finish();
+        } catch (IOException | RuntimeException | Error e) {
+            exchange.abort();
+        }
+    }
+
+    private static CompiledRoute compileRoute(Route route) {
+        String regex = route.pathTemplate().replace(".", "\\.").replaceAll("\\{(\\w+)}", "(?<$1>[^/]+)");
+        return new CompiledRoute(route, Pattern.compile(regex));
+    }
+}

@@ -1,0 +1,109 @@
+package dev.packtable.frontend.protocol;
+
+import dev.packtable.frontend.access.VisibleRefs;
+import dev.packtable.store.Deepen;
+import dev.packtable.store.FetchRequest;
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectFilter;
+import dev.packtable.store.Ref;
+import dev.packtable.store.Repository;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** Collects the arguments of a fetch, which both protocol versions spell alike. Not thread-safe. */
+final class FetchArguments {
+    private static final int MAX_DEEPEN_NOT_COUNT = 1_000;
+
+    private final Set<String> flags = new HashSet<>();
+    private final List<ObjectId> wants = new ArrayList<>();
+    private final List<ObjectId> shallowIds = new ArrayList<>();
+    private final List<String> excludedRefNames = new ArrayList<>();
+    private ObjectFilter filter = ObjectFilter.NONE;
+    private int depth;
+    private OptionalLong sinceEpochSeconds = OptionalLong.empty();
+
+    void parseLine(String line) {
+        String argument = Lines.getArgument(line);
+        switch (Lines.getKeyword(line)) {
+            case "want" -> parseWant(argument);
+            case "shallow" -> shallowIds.add(Lines.parseObjectId(argument));
+            case "deepen" -> depth = (int) Lines.parseNumber("deepen", argument, 1, Integer.MAX_VALUE);
+            case "deepen-since" ->
+                sinceEpochSeconds = OptionalLong.of(Lines.parseNumber("deepen-since", argument, 0, Long.MAX_VALUE));
+            case "deepen-not" -> excludedRefNames.add(argument);
+            case "filter" -> filter = FilterParser.parseFilter(argument);
+            case "thin-pack", "ofs-delta", "include-tag", "no-progress", "deepen-relative", "wait-for-done", "done" ->
+                flags.add(line);
+            default -> throw Lines.createSyntaxError("unexpected line", line);
+        }
+    }
+
+    /** Returns the capabilities of protocol v0, or the arguments without a value of protocol v2. */
+    Set<String> getFlags() {
+        return flags;
+    }
+
+    List<ObjectId> getWants() {
+        return wants;
+    }
+
+    boolean isDeepening() {
+        return depth > 0 || hasRevisionLimit();
+    }
+
+    boolean isClientShallow() {
+        return !shallowIds.isEmpty();
+    }
+
+    FetchRequest createRequest(Repository repository, Collection<ObjectId> haves) {
+        return new FetchRequest(
+                wants,
+                List.copyOf(haves),
+                shallowIds,
+                createDeepen(repository),
+                filter,
+                flags.contains("thin-pack"),
+                flags.contains("ofs-delta"),
+                flags.contains("include-tag"));
+    }
+
+    private void parseWant(String argument) {
+        wants.add(Lines.parseObjectId(Lines.getKeyword(argument)));
+        if (wants.size() == 1) {
+            flags.addAll(Lines.parseCapabilities(Lines.getArgument(argument)));
+        }
+    }
+
+    private boolean hasRevisionLimit() {
+        return sinceEpochSeconds.isPresent() || !excludedRefNames.isEmpty();
+    }
+
+    private Deepen createDeepen(Repository repository) {
+        if (!hasRevisionLimit()) {
+            return depth == 0 ? new Deepen.None() : new Deepen.ByDepth(depth, flags.contains("deepen-relative"));
+        } else if (depth > 0) {
+            throw new InvalidRequestException("deepen cannot be combined with deepen-since or deepen-not");
+        } else if (excludedRefNames.size() > MAX_DEEPEN_NOT_COUNT) {
+            throw new InvalidRequestException("a fetch may have at most " + MAX_DEEPEN_NOT_COUNT + " deepen-not lines");
+        }
+        return new Deepen.ByRevisions(
+                sinceEpochSeconds.orElse(0),
+                excludedRefNames.stream()
+                        .map(name -> resolveExcludedRef(repository, name))
+                        .toList());
+    }
+
+    private static ObjectId resolveExcludedRef(Repository repository, String name) {
+        List<Ref> matches = new VisibleRefs(repository).expandName(name);
+        if (matches.size() != 1) {
+            throw Lines.createSyntaxError(
+                    matches.isEmpty() ? "deepen-not is not a ref:" : "ambiguous deepen-not", name);
+        }
+        return matches.getFirst().id();
+    }
+}

@@ -1,0 +1,50 @@
+package dev.packtable.frontend.protocol;
+
+import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.access.RepositoryAccess;
+import dev.packtable.frontend.admission.AdmissionController;
+import dev.packtable.frontend.request.ActiveRequest;
+import dev.packtable.frontend.request.Heartbeats;
+
+/** Starts Git sessions, and holds what they share. Thread-safe. */
+public final class GitProtocol {
+    private final RepositoryAccess access;
+    private final AdmissionController admission;
+    private final RefAdvertiser advertiser;
+    private final Heartbeats heartbeats;
+
+    public GitProtocol(
+            RepositoryAccess access,
+            AdmissionController admission,
+            Heartbeats heartbeats,
+            long advertisementCacheBytes) {
+        this.access = access;
+        this.admission = admission;
+        this.heartbeats = heartbeats;
+        this.advertiser = new RefAdvertiser(advertisementCacheBytes);
+    }
+
+    public GitSession openSession(ActiveRequest request, GitCall call, GitStreams streams) {
+        if (call.service() == GitService.RECEIVE_PACK) {
+            call.grant().require(Permission.WRITE, call.repositoryName());
+        }
+        return new GitSession(
+                this,
+                request,
+                call,
+                streams,
+                admission.createTicket(request, call.repositoryName().value()));
+    }
+
+    Heartbeats getHeartbeats() {
+        return heartbeats;
+    }
+
+    RepositoryAccess getAccess() {
+        return access;
+    }
+
+    RefAdvertiser getAdvertiser() {
+        return advertiser;
+    }
+}

@@ -1,0 +1,124 @@
+package dev.packtable.frontend.protocol;
+
+import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.admission.Ticket;
+import dev.packtable.frontend.admission.Workload;
+import dev.packtable.frontend.request.ActiveRequest;
+import dev.packtable.frontend.request.Heartbeats;
+import dev.packtable.frontend.request.Problem;
+import dev.packtable.store.Repository;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** One HTTP request or SSH command of a Git client. Not thread-safe. Closing it releases its admission slot. */
+public final class GitSession implements AutoCloseable {
+    static final String COMMON_CAPABILITIES = "object-format=sha1 agent=packtable";
+
+    private final GitProtocol protocol;
+    private final ActiveRequest request;
+    private final GitCall call;
+    private final GitStreams streams;
+    private final Ticket ticket;
+    private final PacketWriter writer;
+
+    GitSession(GitProtocol protocol, ActiveRequest request, GitCall call, GitStreams streams, Ticket ticket) {
+        this.protocol = protocol;
+        this.request = request;
+        this.call = call;
+        this.streams = streams;
+        this.ticket = ticket;
+        this.writer = new PacketWriter(streams.output());
+    }
+
+    /** Writes the server's first message: its capabilities, and in protocol v0 its refs. Does not flush. */
+    public void writeAdvertisement() throws IOException {
+        if (call.isVersion2()) {
+            // Capabilities say nothing of the repository, so only the decision to ask for credentials needs a read.
+            if (!call.grant().allows(Permission.READ, call.repositoryName())) {
+                openRepository(Workload.SMALL);
+            }
+            UploadPackV2.writeCapabilities(writer);
+        } else {
+            Repository repository = openRepository(Workload.SMALL);
+            if (call.isStateless()) {
+                writer.writeLine("# service=" + call.service().getProgramName());
+                writer.writeFlushPacket();
+            }
+            writeRefs(
+                    repository,
+                    call.service() == GitService.UPLOAD_PACK
+                            ? UploadPackV0.getRefFormat(call.isStateless())
+                            : ReceivePack.REF_FORMAT);
+        }
+        ticket.releaseSlot();
+    }
+
+    /** Serves what follows the advertisement: one round if the call is stateless, otherwise all. Does not flush the end. */
+    public void serveCommands() throws IOException {
+        if (call.service() == GitService.RECEIVE_PACK) {
+            new ReceivePack(this).serve();
+        } else if (call.isVersion2()) {
+            while (new UploadPackV2(this).serveCommand() && !call.isStateless()) {
+                writer.flush();
+                ticket.close();
+            }
+        } else {
+            new UploadPackV0(this).serve();
+        }
+    }
+
+    /** Ends the conversation with an error that git prints. Does not flush. */
+    public void writeError(Problem problem) throws IOException {
+        writer.writeError(problem.detail());
+    }
+
+    @Override
+    public void close() {
+        ticket.close();
+    }
+
+    /** Waits for a slot, and then reads the repository's current state. */
+    Repository openRepository(Workload workload) {
+        ticket.acquireSlot(workload);
+        return protocol.getAccess().openReadable(call.grant(), call.repositoryName());
+    }
+
+    void writeRefs(Repository repository, RefFormat format) throws IOException {
+        protocol.getAdvertiser().writeRefs(repository, format, streams.output());
+        writer.writeFlushPacket();
+    }
+
+    PacketReader createReader() {
+        return new PacketReader(streams.input(), ticket::reserveMemory);
+    }
+
+    /** Runs {@code sender} and flushes about once a second, if the client can receive progress. */
+    Heartbeats.Heartbeat startHeartbeat(Heartbeats.Sender sender) {
+        return protocol.getHeartbeats().start(() -> {
+            if (streams.canSendProgress().getAsBoolean()) {
+                sender.send();
+                writer.flush();
+            }
+        });
+    }
+
+    ActiveRequest getRequest() {
+        return request;
+    }
+
+    GitCall getCall() {
+        return call;
+    }
+
+    InputStream getInput() {
+        return streams.input();
+    }
+
+    Ticket getTicket() {
+        return ticket;
+    }
+
+    PacketWriter getWriter() {
+        return writer;
+    }
+}

@@ -1,0 +1,72 @@
+package dev.packtable.frontend.protocol;
+
+import dev.packtable.frontend.request.ByteStrings;
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.RefCommand;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Collects what a client sends to receive-pack before the pack. Not thread-safe. */
+final class PushArguments {
+    private static final int MAX_OPTION_COUNT = 1_000;
+    /** Leaves room for a reason in the ref's report line. The store has its own, lower limit. */
+    private static final int MAX_COMMAND_LENGTH = 60_000;
+
+    private final List<RefCommand> commands = new ArrayList<>();
+    private final List<String> options = new ArrayList<>();
+    private Set<String> capabilities = Set.of();
+
+    /** After a failure, the getters return what preceded it. */
+    void parse(PacketReader reader) throws IOException {
+        for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+            // The store accepts a shallow client's push exactly if its history is complete here.
+            if (!line.startsWith("shallow ")) {
+                parseCommand(line);
+            }
+        }
+        if (commands.isEmpty()) {
+            return;
+        }
+        reader.requireFlush();
+        if (capabilities.contains("push-options")) {
+            reader.readSection(this::addOption);
+        }
+    }
+
+    List<RefCommand> getCommands() {
+        return commands;
+    }
+
+    List<String> getOptions() {
+        return options;
+    }
+
+    Set<String> getCapabilities() {
+        return capabilities;
+    }
+
+    boolean hasPack() {
+        return !commands.stream().allMatch(RefCommand::isDelete);
+    }
+
+    private void parseCommand(String line) {
+        int nulIndex = line.indexOf('\0');
+        if (nulIndex >= 0 && commands.isEmpty()) {
+            capabilities = Lines.parseCapabilities(line.substring(nulIndex + 1));
+        }
+        String[] fields = (nulIndex < 0 ? line : line.substring(0, nulIndex)).split(" ", 3);
+        if (fields.length < 3 || line.length() > MAX_COMMAND_LENGTH) {
+            throw Lines.createSyntaxError("expected old ID, new ID and ref name, not", line);
+        }
+        commands.add(new RefCommand(fields[2], Lines.parseObjectId(fields[0]), Lines.parseObjectId(fields[1])));
+    }
+
+    private void addOption(String option) {
+        if (options.size() == MAX_OPTION_COUNT) {
+            throw new InvalidRequestException("a push may have at most " + MAX_OPTION_COUNT + " push options");
+        }
+        options.add(ByteStrings.toText(option));
+    }
+}

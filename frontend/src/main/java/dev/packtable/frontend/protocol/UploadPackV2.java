@@ -1,0 +1,130 @@
+package dev.packtable.frontend.protocol;
+
+import dev.packtable.frontend.admission.Workload;
+import dev.packtable.store.FetchRequest;
+import dev.packtable.store.PackResponse;
+import dev.packtable.store.Repository;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** One command of protocol v2. See gitprotocol-v2(5). */
+final class UploadPackV2 {
+    private static final List<String> CAPABILITIES = List.of(
+            "version 2",
+            "agent=packtable",
+            "ls-refs=unborn",
+            "fetch=shallow wait-for-done filter",
+            "server-option",
+            "object-format=sha1");
+    private static final String COMMAND_PREFIX = "command=";
+
+    private final GitSession session;
+    private final PacketReader reader;
+    private final PacketWriter writer;
+    private final FetchArguments arguments = new FetchArguments();
+    private final List<ObjectId> haves = new ArrayList<>();
+
+    UploadPackV2(GitSession session) {
+        this.session = session;
+        this.reader = session.createReader();
+        this.writer = session.getWriter();
+    }
+
+    static void writeCapabilities(PacketWriter writer) throws IOException {
+        for (String capability : CAPABILITIES) {
+            writer.writeLine(capability);
+        }
+        writer.writeFlushPacket();
+    }
+
+    /** Returns false if the client ended the conversation instead of sending a command. */
+    boolean serveCommand() throws IOException {
+        String line = reader.readLine();
+        if (line == null && reader.getTerminator() != PacketReader.Terminator.DELIMITER) {
+            return false;
+        }
+        String command = "";
+        for (; line != null; line = reader.readLine()) {
+            Lines.checkObjectFormat(line);
+            if (line.startsWith(COMMAND_PREFIX)) {
+                command = line.substring(COMMAND_PREFIX.length());
+            }
+        }
+        switch (command) {
+            case "ls-refs" -> serveLsRefs();
+            case "fetch" -> serveFetch();
+            default -> throw Lines.createSyntaxError("unknown command", command);
+        }
+        return true;
+    }
+
+    private void serveLsRefs() throws IOException {
+        session.getRequest().setKind("ls_refs");
+        RefFormat format = RefFormat.Version2.parse(reader);
+        session.writeRefs(session.openRepository(Workload.SMALL), format);
+    }
+
+    private void serveFetch() throws IOException {
+        session.getRequest().setKind("negotiate");
+        reader.readArguments(this::parseFetchArgument);
+        boolean isDone = arguments.getFlags().contains("done");
+        boolean isWaitingForDone = !isDone && arguments.getFlags().contains("wait-for-done");
+        if (arguments.getWants().isEmpty() && !isWaitingForDone) {
+            return;
+        }
+        Repository repository = session.openRepository(Workload.SMALL);
+        boolean isNegotiating = isWaitingForDone || (!isDone && !haves.isEmpty());
+        if (!isNegotiating || acknowledgeHaves(repository, isWaitingForDone)) {
+            sendPack(repository);
+        }
+    }
+
+    private void parseFetchArgument(String line) {
+        if (line.startsWith("have ")) {
+            haves.add(Lines.parseObjectId(Lines.getArgument(line)));
+        } else {
+            arguments.parseLine(line);
+        }
+    }
+
+    /** Returns whether the pack follows in this response. */
+    private boolean acknowledgeHaves(Repository repository, boolean isWaitingForDone) throws IOException {
+        haves.retainAll(repository.findReachable(haves));
+        boolean isReady =
+                !isWaitingForDone && !haves.isEmpty() && repository.hasCommonBase(arguments.getWants(), haves);
+        writer.writeLine("acknowledgments");
+        if (haves.isEmpty()) {
+            writer.writeLine("NAK");
+        }
+        for (ObjectId id : haves) {
+            writer.writeLine("ACK " + id.name());
+        }
+        if (isReady) {
+            writer.writeLine("ready");
+            writer.writeDelimiterPacket();
+        } else {
+            writer.writeFlushPacket();
+        }
+        return isReady;
+    }
+
+    private void sendPack(Repository repository) throws IOException {
+        FetchRequest request = arguments.createRequest(repository, haves);
+        PackSender sender = new PackSender(session, arguments, () -> {
+            writer.writeLine("packfile");
+            writer.startSideBand(Set.of("side-band-64k"));
+        });
+        if (arguments.isDeepening() || arguments.isClientShallow()) {
+            PackResponse pack = repository.planPack(request);
+            writer.writeLine("shallow-info");
+            PackSender.writeShallowUpdate(writer, pack.getShallowUpdate());
+            writer.writeDelimiterPacket();
+            sender.sendPack(() -> pack);
+        } else {
+            sender.sendPack(() -> repository.planPack(request));
+        }
+    }
+}

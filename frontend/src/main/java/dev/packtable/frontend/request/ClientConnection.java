@@ -1,0 +1,9 @@
+package dev.packtable.frontend.request;
+
+/** The transport under a request. Thread-safe, and no method blocks. */
+public interface ClientConnection {
+    boolean isOpen();
+
+    /** Closes the connection, which fails the request's blocked and later reads and writes. */
+    void disconnect();
+}

@@ -1,0 +1,53 @@
+package dev.packtable.frontend.request;
+
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.NameTakenException;
+import dev.packtable.store.RepositoryNotFoundException;
+import dev.packtable.table.DataLossException;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.UnknownOutcomeException;
+import java.io.EOFException;
+import java.util.zip.ZipException;
+
+/**
+ * A failure as the client sees it.
+ *
+ * @param status an HTTP status code, on SSH too
+ */
+public record Problem(int status, String detail) {
+    public static final int BAD_REQUEST = 400;
+    public static final int UNAUTHORIZED = 401;
+    public static final int FORBIDDEN = 403;
+    public static final int NOT_FOUND = 404;
+    public static final int METHOD_NOT_ALLOWED = 405;
+    public static final int CONFLICT = 409;
+    public static final int CONTENT_TOO_LARGE = 413;
+    public static final int UNSUPPORTED_MEDIA_TYPE = 415;
+    /** Appears only in metrics and logs, as in nginx. */
+    public static final int CLIENT_DISCONNECTED = 499;
+
+    public static final int INTERNAL_ERROR = 500;
+    /** Nothing changed, and a later retry can succeed. */
+    public static final int UNAVAILABLE = 503;
+    /** The change may or may not take effect. */
+    public static final int UNKNOWN_OUTCOME = 504;
+
+    static Problem fromFailure(Throwable failure, String requestId) {
+        String message = String.valueOf(failure.getMessage());
+        return switch (failure) {
+            case ProblemException exception -> new Problem(exception.getStatus(), message);
+            case InvalidRequestException _ -> new Problem(BAD_REQUEST, message);
+            case ZipException _ -> new Problem(BAD_REQUEST, "the request body is not valid gzip: " + message);
+            case EOFException _ -> new Problem(BAD_REQUEST, "the request is truncated");
+            case RepositoryNotFoundException _ -> new Problem(NOT_FOUND, message);
+            case NameTakenException _ -> new Problem(CONFLICT, message);
+            case UnavailableException _ -> new Problem(UNAVAILABLE, "temporarily unavailable, retry later: " + message);
+            case UnknownOutcomeException _ ->
+                new Problem(
+                        UNKNOWN_OUTCOME,
+                        "outcome unknown: storage did not confirm the update, which may still take effect");
+            case DataLossException _ -> new Problem(INTERNAL_ERROR, "data loss: " + message);
+            default -> new Problem(INTERNAL_ERROR, "internal error in request " + requestId);
+        };
+    }
+}

@@ -1,0 +1,120 @@
+package dev.packtable.frontend.smarthttp;
+
+import dev.packtable.frontend.access.Authenticator;
+import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.http.Exchange;
+import dev.packtable.frontend.http.Route;
+import dev.packtable.frontend.protocol.GitCall;
+import dev.packtable.frontend.protocol.GitProtocol;
+import dev.packtable.frontend.protocol.GitService;
+import dev.packtable.frontend.protocol.GitSession;
+import dev.packtable.frontend.protocol.GitStreams;
+import dev.packtable.frontend.request.Problem;
+import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.frontend.request.ResponseStream;
+import dev.packtable.store.RepositoryName;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.GZIPInputStream;
+
+/** The three endpoints under {@code /OWNER/NAME.git}. Thread-safe. */
+public final class SmartHttpRoutes {
+    private static final String BASE_PATH = "/{owner}/{name}.git/";
+    /** git reads the refusal of a push only after it has sent the whole pack. */
+    private static final Duration MAX_SKIP_TIME = Duration.ofMinutes(2);
+
+    private final Authenticator authenticator;
+    private final GitProtocol protocol;
+
+    public SmartHttpRoutes(Authenticator authenticator, GitProtocol protocol) {
+        this.authenticator = authenticator;
+        this.protocol = protocol;
+    }
+
+    public List<Route> listRoutes() {
+        return List.of(
+                new Route(
+                        HttpMethod.POST,
+                        BASE_PATH + "git-upload-pack",
+                        "upload_pack",
+                        exchange -> serveCommands(exchange, GitService.UPLOAD_PACK)),
+                new Route(HttpMethod.GET, BASE_PATH + "info/refs", "info_refs", this::serveAdvertisement),
+                new Route(
+                        HttpMethod.POST,
+                        BASE_PATH + "git-receive-pack",
+                        "receive_pack",
+                        exchange -> serveCommands(exchange, GitService.RECEIVE_PACK)));
+    }
+
+    private void serveAdvertisement(Exchange exchange) throws IOException {
+        exchange.usePlainTextErrors();
+        GitCall call = createCall(exchange, GitService.fromProgramName(exchange.getQueryParameter("service", "")));
+        try (GitSession session = openSession(exchange, call, exchange.getRequestBody(), "advertisement")) {
+            session.writeAdvertisement();
+            exchange.finish();
+        }
+    }
+
+    private void serveCommands(Exchange exchange, GitService service) throws IOException {
+        exchange.usePlainTextErrors();
+        GitCall call = createCall(exchange, service);
+        // A cross-site form cannot send this type, so it cannot push with a browser's stored credentials.
+        String expectedType = formatContentType(service, "request");
+        if (!expectedType.equals(exchange.getHeader(HttpHeaderNames.CONTENT_TYPE))) {
+            throw new ProblemException(Problem.UNSUPPORTED_MEDIA_TYPE, "Content-Type must be " + expectedType);
+        }
+        try (InputStream input = decodeBody(exchange);
+                GitSession session = openSession(exchange, call, input, "result")) {
+            try {
+                session.serveCommands();
+            } catch (RuntimeException e) {
+                reportFailure(exchange, session, e);
+            }
+            exchange.getRequestBody().skipRemaining(MAX_SKIP_TIME);
+            exchange.finish();
+        }
+    }
+
+    /** git prints the text of an in-band error, but only the code of an HTTP one. It acts on 401, and proxies on 503. */
+    private static void reportFailure(Exchange exchange, GitSession session, RuntimeException failure)
+            throws IOException {
+        Problem problem = exchange.getRequest().recordFailure(failure);
+        if (!exchange.isCommitted()
+                && (problem.status() == Problem.UNAUTHORIZED || problem.status() == Problem.UNAVAILABLE)) {
+            throw failure;
+        }
+        session.writeError(problem);
+    }
+
+    private GitCall createCall(Exchange exchange, GitService service) {
+        Grant grant = authenticator.authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
+        RepositoryName name =
+                new RepositoryName(exchange.getPathParameter("owner") + "/" + exchange.getPathParameter("name"));
+        return new GitCall(service, name, grant, exchange.getHeader("git-protocol"), true);
+    }
+
+    private GitSession openSession(Exchange exchange, GitCall call, InputStream input, String responseKind) {
+        ResponseStream output = exchange.openResponse(formatContentType(call.service(), responseKind));
+        return protocol.openSession(
+                exchange.getRequest(), call, new GitStreams(input, output, exchange.getRequestBody()::isComplete));
+    }
+
+    private static InputStream decodeBody(Exchange exchange) throws IOException {
+        return switch (Objects.requireNonNullElse(exchange.getHeader(HttpHeaderNames.CONTENT_ENCODING), "identity")) {
+            case "identity" -> exchange.getRequestBody();
+            case "gzip", "x-gzip" -> new BufferedInputStream(new GZIPInputStream(exchange.getRequestBody()), 2_048);
+            default ->
+                throw new ProblemException(Problem.UNSUPPORTED_MEDIA_TYPE, "Content-Encoding must be gzip or identity");
+        };
+    }
+
+    private static String formatContentType(GitService service, String messageKind) {
+        return "application/x-" + service.getProgramName() + "-" + messageKind;
+    }
+}
