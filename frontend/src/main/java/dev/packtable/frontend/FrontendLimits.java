@@ -6,7 +6,7 @@ import java.time.Duration;
 /**
  * The resources that one front end may use.
  *
- * @param maxConnections the limit of HTTP and of SSH connections; further ones are closed at once
+ * @param maxConnections the limit of HTTP connections; further ones are closed at once
  * @param clientTimeout how long one read or write may wait for a client; a client may compress a pack for minutes
  */
 public record FrontendLimits(
@@ -15,6 +15,11 @@ public record FrontendLimits(
         Duration clientTimeout,
         long advertisementCacheBytes,
         AdmissionLimits admission) {
+    /** An SSH connection buffers up to 1 MiB of input, 16 times as much as an HTTP one. */
+    int getMaxSshConnections() {
+        return Math.ceilDiv(maxConnections, 16);
+    }
+
     /** Returns limits that fit this JVM's heap and cores. */
     public static FrontendLimits createDefault() {
         long heapBytes = Runtime.getRuntime().maxMemory();

@@ -1,6 +1,7 @@
 package dev.packtable.frontend;
 
 import dev.packtable.frontend.access.Authenticator;
+import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.access.TokenSigner;
 import dev.packtable.frontend.admission.AdmissionController;
@@ -12,12 +13,16 @@ import dev.packtable.frontend.protocol.GitProtocol;
 import dev.packtable.frontend.request.Heartbeats;
 import dev.packtable.frontend.request.RequestTracker;
 import dev.packtable.frontend.smarthttp.SmartHttpRoutes;
+import dev.packtable.frontend.ssh.GitSshServer;
+import dev.packtable.frontend.ssh.SshKeyStore;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +39,10 @@ public final class FrontendServer implements AutoCloseable {
 
     private final FrontendConfig config;
     private final RequestTracker tracker;
+    private final PushAuthorizer pushAuthorizer;
+    private final List<Route> routes = new ArrayList<>();
     private final HttpServer httpServer;
+    private final @Nullable GitSshServer sshServer;
     private final AtomicBoolean isDraining = new AtomicBoolean();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("frontend-timer").daemon().factory());
@@ -45,23 +53,31 @@ public final class FrontendServer implements AutoCloseable {
         tracker = new RequestTracker(services.registry());
         Heartbeats heartbeats = new Heartbeats();
         AdmissionController admission = new AdmissionController(limits.admission(), services.registry());
-        Authenticator authenticator = new Authenticator(config.adminToken(), new TokenSigner(config.tokenSigningKey()));
+        TokenSigner signer = new TokenSigner(config.tokenSigningKey());
+        Authenticator authenticator = new Authenticator(config.adminToken(), signer);
         RepositoryAccess access = new RepositoryAccess(services.store());
-        GitProtocol protocol = new GitProtocol(access, admission, heartbeats, limits.advertisementCacheBytes());
+        pushAuthorizer = new PushAuthorizer(config.preReceiveUrl(), signer);
+        GitProtocol protocol =
+                new GitProtocol(access, pushAuthorizer, admission, heartbeats, limits.advertisementCacheBytes());
+        SshKeyStore sshKeys = new SshKeyStore(services.metadata());
+        RequestStatistics statistics = new RequestStatistics(services.registry());
 
-        List<Route> routes = new ArrayList<>(new SmartHttpRoutes(authenticator, protocol).listRoutes());
-        routes.addAll(new ApiRoutes(authenticator, admission).listRoutes(services.store(), access, heartbeats));
-        routes.addAll(new OperatorRoutes(services, isDraining::get).listRoutes());
-        httpServer = new HttpServer(
-                new HttpServer.Options(
-                        config.httpAddress(),
-                        loadTls(config.tls()),
-                        limits.ioThreadCount(),
-                        limits.maxConnections(),
-                        limits.clientTimeout()),
-                new Router(routes, tracker));
+        routes.addAll(new SmartHttpRoutes(authenticator, protocol).listRoutes());
+        routes.addAll(new ApiRoutes(authenticator, admission)
+                .listRoutes(services.store(), access, pushAuthorizer, sshKeys, heartbeats));
+        routes.addAll(new OperatorRoutes(services, authenticator, statistics, isDraining::get).listRoutes());
+        httpServer = new HttpServer(createHttpOptions(config), new Router(routes, tracker));
+        try {
+            sshServer = config.ssh() == null
+                    ? null
+                    : new GitSshServer(createSshOptions(config.ssh(), limits), sshKeys, protocol, tracker);
+        } catch (IOException | RuntimeException e) {
+            httpServer.close();
+            throw e;
+        }
         scheduleTask(admission::reclaimSlots, TICK_INTERVAL);
         scheduleTask(heartbeats::sendDue, TICK_INTERVAL);
+        scheduleTask(statistics::recordSample, RequestStatistics.SAMPLE_INTERVAL);
     }
 
     /** Returns once the front end is listening. */
@@ -71,6 +87,14 @@ public final class FrontendServer implements AutoCloseable {
 
     public int getHttpPort() {
         return httpServer.getPort();
+    }
+
+    public OptionalInt getSshPort() {
+        return sshServer == null ? OptionalInt.empty() : OptionalInt.of(sshServer.getPort());
+    }
+
+    List<Route> listRoutes() {
+        return routes;
     }
 
     /**
@@ -86,9 +110,31 @@ public final class FrontendServer implements AutoCloseable {
         long timeoutNanos = config.drainTimeout().toNanos();
         waitUntil(() -> tracker.getTimeSinceLastRequest().compareTo(QUIET_PERIOD) > 0, startNanos + timeoutNanos / 4);
         httpServer.stopAccepting();
+        Optional.ofNullable(sshServer).ifPresent(GitSshServer::stopAccepting);
         waitUntil(() -> tracker.getActiveCount() == 0, startNanos + timeoutNanos);
         httpServer.close();
+        Optional.ofNullable(sshServer).ifPresent(GitSshServer::close);
+        pushAuthorizer.close();
         timer.shutdownNow();
+    }
+
+    private static HttpServer.Options createHttpOptions(FrontendConfig config) throws IOException {
+        FrontendLimits limits = config.limits();
+        return new HttpServer.Options(
+                config.httpAddress(),
+                loadTls(config.tls()),
+                limits.ioThreadCount(),
+                limits.maxConnections(),
+                limits.clientTimeout());
+    }
+
+    private static GitSshServer.Options createSshOptions(FrontendConfig.Ssh ssh, FrontendLimits limits) {
+        return new GitSshServer.Options(
+                ssh.address(),
+                ssh.hostKeyFile(),
+                limits.ioThreadCount(),
+                limits.getMaxSshConnections(),
+                limits.clientTimeout());
     }
 
     private static @Nullable SslContext loadTls(FrontendConfig.@Nullable Tls tls) throws IOException {

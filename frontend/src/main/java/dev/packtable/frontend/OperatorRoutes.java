@@ -3,12 +3,15 @@ package dev.packtable.frontend;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.packtable.frontend.access.Authenticator;
 import dev.packtable.frontend.http.Exchange;
 import dev.packtable.frontend.http.Route;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /** The endpoints for load balancers, monitoring and operators. They bypass admission control. */
@@ -16,10 +19,18 @@ final class OperatorRoutes {
     private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
     private final FrontendServices services;
+    private final Authenticator authenticator;
+    private final StatusPage statusPage;
     private final BooleanSupplier isDraining;
 
-    OperatorRoutes(FrontendServices services, BooleanSupplier isDraining) {
+    OperatorRoutes(
+            FrontendServices services,
+            Authenticator authenticator,
+            RequestStatistics requests,
+            BooleanSupplier isDraining) {
         this.services = services;
+        this.authenticator = authenticator;
+        this.statusPage = new StatusPage(services, requests);
         this.isDraining = isDraining;
     }
 
@@ -27,15 +38,32 @@ final class OperatorRoutes {
         return List.of(
                 new Route(GET, "/healthz", "get_health", exchange -> exchange.sendText("ok\n")),
                 new Route(GET, "/readyz", "get_readiness", this::serveReadiness),
-                new Route(GET, "/metrics", "get_metrics", this::serveMetrics));
+                new Route(GET, "/metrics", "get_metrics", this::serveMetrics),
+                new Route(GET, "/status", "get_status_page", this::serveStatusPage));
+    }
+
+    private Optional<String> findUnreadyReason() {
+        if (isDraining.getAsBoolean()) {
+            return Optional.of("the front end is shutting down");
+        }
+        return services.isReady().getAsBoolean() ? Optional.empty() : Optional.of("storage is not ready");
+    }
+
+    private void serveStatusPage(Exchange exchange) throws IOException {
+        authenticator
+                .authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION))
+                .requireClusterAdmin();
+        exchange.setHeader(
+                HttpHeaderNames.CONTENT_SECURITY_POLICY,
+                "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
+        String html = statusPage.renderHtml(findUnreadyReason().orElse("ready"));
+        exchange.openResponse("text/html; charset=utf-8").write(html.getBytes(UTF_8));
     }
 
     private void serveReadiness(Exchange exchange) throws IOException {
-        if (isDraining.getAsBoolean()) {
-            throw new ProblemException(Problem.UNAVAILABLE, "the front end is shutting down");
-        }
-        if (!services.isReady().getAsBoolean()) {
-            throw new ProblemException(Problem.UNAVAILABLE, "storage is not ready");
+        Optional<String> reason = findUnreadyReason();
+        if (reason.isPresent()) {
+            throw new ProblemException(Problem.UNAVAILABLE, reason.get());
         }
         exchange.sendText("ready\n");
     }

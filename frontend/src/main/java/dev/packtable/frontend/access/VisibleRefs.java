@@ -2,29 +2,66 @@ package dev.packtable.frontend.access;
 
 import dev.packtable.store.Ref;
 import dev.packtable.store.Repository;
+import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.RepositoryVersion;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.eclipse.jgit.lib.Constants;
 
-/** The refs of a repository that a caller may see. */
+/** The refs of a repository that a caller may see. Only its admins see the hidden ones. */
 public final class VisibleRefs {
     /** The rules of gitrevisions(7), in order of precedence. */
     private static final List<String> EXPANSIONS =
             List.of("%s", "refs/%s", "refs/tags/%s", "refs/heads/%s", "refs/remotes/%s", "refs/remotes/%s/HEAD");
 
     private final Repository repository;
+    private final RepositorySettings settings;
+    private final boolean isFiltered;
 
-    public VisibleRefs(Repository repository) {
+    public VisibleRefs(Repository repository, Grant grant) {
         this.repository = repository;
+        settings = repository.getSettings();
+        isFiltered = !settings.hiddenRefPrefixes().isEmpty() && !grant.allows(Permission.ADMIN, settings.name());
+    }
+
+    /** Two instances have the same refs if their versions and {@link #isFiltered} are equal. */
+    public RepositoryVersion getVersion() {
+        return repository.getVersion();
+    }
+
+    public boolean isFiltered() {
+        return isFiltered;
+    }
+
+    public String getHeadTarget() {
+        return settings.getHeadTarget();
+    }
+
+    public boolean isVisible(String name) {
+        return !isFiltered || !settings.isHidden(name);
+    }
+
+    public Optional<Ref> findRef(String name) {
+        return isVisible(name) ? repository.findRef(name) : Optional.empty();
+    }
+
+    /** As {@link Repository#listRefs}. */
+    public Iterable<Ref> listRefs(String prefix, String after) {
+        return isFiltered ? () -> streamRefs(prefix, after).iterator() : repository.listRefs(prefix, after);
+    }
+
+    public Stream<Ref> streamRefs(String prefix, String after) {
+        return StreamSupport.stream(repository.listRefs(prefix, after).spliterator(), false)
+                .filter(ref -> isVisible(ref.name()));
     }
 
     /** Returns the refs that a name such as {@code main} or {@code HEAD} can mean, in order of precedence. */
     public List<Ref> expandName(String name) {
         Stream<String> candidates = name.equals(Constants.HEAD)
-                ? Stream.of(repository.getSettings().getHeadTarget())
+                ? Stream.of(getHeadTarget())
                 : EXPANSIONS.stream().map(expansion -> expansion.replace("%s", name));
-        return candidates
-                .flatMap(candidate -> repository.findRef(candidate).stream())
-                .toList();
+        return candidates.flatMap(candidate -> findRef(candidate).stream()).toList();
     }
 }

@@ -21,7 +21,8 @@ public enum Workload {
         return queueTimeout;
     }
 
-    String getLabel() {
+    /** Returns the name in metrics. */
+    public String getLabel() {
         return name().toLowerCase(Locale.ROOT);
     }
 }

@@ -7,6 +7,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import dev.packtable.frontend.access.Authenticator;
 import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.AdmissionController;
 import dev.packtable.frontend.admission.Ticket;
@@ -16,6 +17,7 @@ import dev.packtable.frontend.http.Route;
 import dev.packtable.frontend.request.Heartbeats;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.frontend.ssh.SshKeyStore;
 import dev.packtable.store.RepositoryStore;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -40,16 +42,38 @@ public final class ApiRoutes {
         this.admission = admission;
     }
 
-    public List<Route> listRoutes(RepositoryStore store, RepositoryAccess access, Heartbeats heartbeats) {
+    public List<Route> listRoutes(
+            RepositoryStore store,
+            RepositoryAccess access,
+            PushAuthorizer pushAuthorizer,
+            SshKeyStore keyStore,
+            Heartbeats heartbeats) {
         RepositoryEndpoints repositories = new RepositoryEndpoints(store, access);
         MaintenanceEndpoint maintenance = new MaintenanceEndpoint(store, heartbeats);
+        RefEndpoints refs = new RefEndpoints(access, pushAuthorizer);
+        BrowseEndpoints browse = new BrowseEndpoints(access);
+        SshKeyEndpoints keys = new SshKeyEndpoints(keyStore);
         return List.of(
                 createRoute(POST, "/repositories", "create_repository", repositories::createRepository),
                 createRoute(GET, "/repositories", "list_repositories", repositories::listRepositories),
                 createRoute(GET, REPOSITORY, "get_repository", repositories::getRepository),
                 createRoute(PATCH, REPOSITORY, "update_repository", repositories::updateRepository),
                 createRoute(DELETE, REPOSITORY, "delete_repository", repositories::deleteRepository),
-                createRoute(POST, REPOSITORY + "/-/maintenance", "run_maintenance", maintenance::runMaintenance));
+                createRoute(POST, REPOSITORY + "/-/maintenance", "run_maintenance", maintenance::runMaintenance),
+                createRoute(GET, REPOSITORY + "/-/refs", "list_refs", refs::listRefs),
+                createRoute(POST, REPOSITORY + "/-/refs", "update_refs", refs::updateRefs),
+                createRoute(GET, REPOSITORY + "/-/ref-log", "read_ref_log", refs::readRefLog),
+                createRoute(GET, REPOSITORY + "/-/commit", "get_commit", browse::getCommit),
+                createRoute(GET, REPOSITORY + "/-/log", "list_commits", browse::listCommits),
+                createRoute(GET, REPOSITORY + "/-/tree", "list_tree", browse::listTree),
+                createRoute(GET, REPOSITORY + "/-/raw", "get_blob", browse::getBlob),
+                createRoute(GET, REPOSITORY + "/-/diff", "get_diff", browse::getDiff),
+                createRoute(GET, REPOSITORY + "/-/archive", "get_archive", browse::getArchive),
+                createRoute(POST, "/ssh-keys", "add_ssh_key", keys::addKey),
+                createRoute(GET, "/ssh-keys", "list_ssh_keys", keys::listKeys),
+                createRoute(GET, "/ssh-keys/{id}", "get_ssh_key", keys::getKey),
+                createRoute(PATCH, "/ssh-keys/{id}", "update_ssh_key", keys::updateKey),
+                createRoute(DELETE, "/ssh-keys/{id}", "delete_ssh_key", keys::deleteKey));
     }
 
     private Route createRoute(HttpMethod method, String path, String kind, Endpoint endpoint) {

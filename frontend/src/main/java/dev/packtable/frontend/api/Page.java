@@ -33,8 +33,12 @@ record Page<T>(List<T> items, @Nullable String nextPageToken) {
         try {
             return new String(Base64.getUrlDecoder().decode(token), ISO_8859_1);
         } catch (IllegalArgumentException e) {
-            throw new InvalidRequestException("page_token must be the next_page_token of an earlier response", e);
+            throw createTokenError();
         }
+    }
+
+    static InvalidRequestException createTokenError() {
+        return new InvalidRequestException("page_token must be the next_page_token of an earlier response");
     }
 
     Map<String, @Nullable Object> toJson(String itemsField, Function<T, Object> convertItem) {

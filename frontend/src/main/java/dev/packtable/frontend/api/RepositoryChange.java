@@ -8,6 +8,7 @@ import dev.packtable.frontend.request.ByteStrings;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The body of a request that creates or updates a repository. An absent field keeps its value. */
@@ -16,15 +17,31 @@ record RepositoryChange(
         @Nullable String forkOf,
         @Nullable String defaultBranch,
         @JsonProperty("public") @Nullable Boolean isPublic,
-        @Nullable Boolean allowForcePush) {
+        @Nullable Boolean allowForcePush,
+        @Nullable List<String> hiddenRefPrefixes,
+        @Nullable List<String> protectedRefPrefixes) {
     private static final int MAX_BRANCH_LENGTH = 1_000;
+    private static final int MAX_PREFIX_COUNT = 100;
+    private static final int MAX_PREFIX_LENGTH = 255;
 
     RepositorySettings applyTo(RepositorySettings settings) {
         return new RepositorySettings(
                 name == null ? settings.name() : new RepositoryName(name),
                 defaultBranch == null ? settings.defaultBranch() : parseBranch(defaultBranch),
                 requireNonNullElse(isPublic, settings.isPublic()),
-                requireNonNullElse(allowForcePush, settings.allowForcePush()));
+                requireNonNullElse(allowForcePush, settings.allowForcePush()),
+                hiddenRefPrefixes == null ? settings.hiddenRefPrefixes() : parsePrefixes(hiddenRefPrefixes),
+                protectedRefPrefixes == null ? settings.protectedRefPrefixes() : parsePrefixes(protectedRefPrefixes));
+    }
+
+    private static List<String> parsePrefixes(List<String> prefixes) {
+        if (prefixes.size() > MAX_PREFIX_COUNT
+                || !prefixes.stream()
+                        .allMatch(prefix -> prefix.startsWith("refs/") && prefix.length() <= MAX_PREFIX_LENGTH)) {
+            throw new InvalidRequestException("a list may have " + MAX_PREFIX_COUNT
+                    + " ref prefixes; each starts with refs/ and has at most " + MAX_PREFIX_LENGTH + " characters");
+        }
+        return prefixes.stream().map(ByteStrings::fromText).toList();
     }
 
     private static String parseBranch(String branch) {

@@ -6,6 +6,7 @@ import dev.packtable.frontend.request.ByteStrings;
 import dev.packtable.store.PoolStatistics;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositorySettings;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A repository in a response. A listing omits {@code pool}, which would cost a read per repository. */
@@ -15,6 +16,8 @@ record RepositoryJson(
         String defaultBranch,
         @JsonProperty("public") boolean isPublic,
         boolean allowForcePush,
+        List<String> hiddenRefPrefixes,
+        List<String> protectedRefPrefixes,
         @Nullable PoolStatistics pool) {
     static RepositoryJson from(Repository repository) {
         return from(repository.getSettings(), repository.getPoolStatistics());
@@ -26,6 +29,10 @@ record RepositoryJson(
                 ByteStrings.toText(settings.defaultBranch()),
                 settings.isPublic(),
                 settings.allowForcePush(),
+                settings.hiddenRefPrefixes().stream().map(ByteStrings::toText).toList(),
+                settings.protectedRefPrefixes().stream()
+                        .map(ByteStrings::toText)
+                        .toList(),
                 pool);
     }
 }

@@ -1,5 +1,6 @@
 package dev.packtable.frontend.protocol;
 
+import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.VisibleRefs;
 import dev.packtable.store.Deepen;
 import dev.packtable.store.FetchRequest;
@@ -19,6 +20,7 @@ import org.eclipse.jgit.lib.ObjectId;
 final class FetchArguments {
     private static final int MAX_DEEPEN_NOT_COUNT = 1_000;
 
+    private final Grant grant;
     private final Set<String> flags = new HashSet<>();
     private final List<ObjectId> wants = new ArrayList<>();
     private final List<ObjectId> shallowIds = new ArrayList<>();
@@ -26,6 +28,10 @@ final class FetchArguments {
     private ObjectFilter filter = ObjectFilter.NONE;
     private int depth;
     private OptionalLong sinceEpochSeconds = OptionalLong.empty();
+
+    FetchArguments(Grant grant) {
+        this.grant = grant;
+    }
 
     void parseLine(String line) {
         String argument = Lines.getArgument(line);
@@ -98,8 +104,8 @@ final class FetchArguments {
                         .toList());
     }
 
-    private static ObjectId resolveExcludedRef(Repository repository, String name) {
-        List<Ref> matches = new VisibleRefs(repository).expandName(name);
+    private ObjectId resolveExcludedRef(Repository repository, String name) {
+        List<Ref> matches = new VisibleRefs(repository, grant).expandName(name);
         if (matches.size() != 1) {
             throw Lines.createSyntaxError(
                     matches.isEmpty() ? "deepen-not is not a ref:" : "ambiguous deepen-not", name);

@@ -1,6 +1,7 @@
 package dev.packtable.frontend.protocol;
 
 import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.AdmissionController;
 import dev.packtable.frontend.request.ActiveRequest;
@@ -9,16 +10,19 @@ import dev.packtable.frontend.request.Heartbeats;
 /** Starts Git sessions, and holds what they share. Thread-safe. */
 public final class GitProtocol {
     private final RepositoryAccess access;
+    private final PushAuthorizer pushAuthorizer;
     private final AdmissionController admission;
     private final RefAdvertiser advertiser;
     private final Heartbeats heartbeats;
 
     public GitProtocol(
             RepositoryAccess access,
+            PushAuthorizer pushAuthorizer,
             AdmissionController admission,
             Heartbeats heartbeats,
             long advertisementCacheBytes) {
         this.access = access;
+        this.pushAuthorizer = pushAuthorizer;
         this.admission = admission;
         this.heartbeats = heartbeats;
         this.advertiser = new RefAdvertiser(advertisementCacheBytes);
@@ -42,6 +46,10 @@ public final class GitProtocol {
 
     RepositoryAccess getAccess() {
         return access;
+    }
+
+    PushAuthorizer getPushAuthorizer() {
+        return pushAuthorizer;
     }
 
     RefAdvertiser getAdvertiser() {

@@ -1,6 +1,7 @@
 package dev.packtable.frontend.protocol;
 
 import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.access.VisibleRefs;
 import dev.packtable.frontend.admission.Ticket;
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.request.ActiveRequest;
@@ -56,7 +57,7 @@ public final class GitSession implements AutoCloseable {
     /** Serves what follows the advertisement: one round if the call is stateless, otherwise all. Does not flush the end. */
     public void serveCommands() throws IOException {
         if (call.service() == GitService.RECEIVE_PACK) {
-            new ReceivePack(this).serve();
+            new ReceivePack(this, protocol.getPushAuthorizer()).serve();
         } else if (call.isVersion2()) {
             while (new UploadPackV2(this).serveCommand() && !call.isStateless()) {
                 writer.flush();
@@ -84,7 +85,7 @@ public final class GitSession implements AutoCloseable {
     }
 
     void writeRefs(Repository repository, RefFormat format) throws IOException {
-        protocol.getAdvertiser().writeRefs(repository, format, streams.output());
+        protocol.getAdvertiser().writeRefs(new VisibleRefs(repository, call.grant()), format, streams.output());
         writer.writeFlushPacket();
     }
 

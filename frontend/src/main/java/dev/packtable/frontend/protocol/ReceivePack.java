@@ -2,16 +2,16 @@ package dev.packtable.frontend.protocol;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.request.LatestProgress;
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.PushPolicy;
-import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.Collections;
 import java.util.List;
 
@@ -26,12 +26,14 @@ final class ReceivePack {
                     + GitSession.COMMON_CAPABILITIES);
 
     private final GitSession session;
+    private final PushAuthorizer authorizer;
     private final PacketWriter writer;
     private final PushArguments arguments = new PushArguments();
     private String unpackStatus = "ok";
     private boolean hasShownProgress;
 
-    ReceivePack(GitSession session) {
+    ReceivePack(GitSession session, PushAuthorizer authorizer) {
+        this.authorizer = authorizer;
         this.session = session;
         this.writer = session.getWriter();
     }
@@ -79,9 +81,13 @@ final class ReceivePack {
         LatestProgress progress = new LatestProgress("Processing the push");
         try (var _ = session.startHeartbeat(() -> writeProgress(progress.getReport()))) {
             Repository repository = session.openRepository(Workload.PUSH);
-            PushRequest request = new PushRequest(
-                    arguments.getCommands(), arguments.getCapabilities().contains("atomic"), PushPolicy.ALLOW_ALL);
-            return repository.push(request, arguments.hasPack() ? session.getInput() : null, progress);
+            boolean isAtomic = arguments.getCapabilities().contains("atomic");
+            InputStream pack = arguments.hasPack() ? session.getInput() : null;
+            return authorizer.runPush(
+                    repository.getSettings(),
+                    session.getCall().grant(),
+                    new PushAuthorizer.Proposal(arguments.getCommands(), isAtomic, arguments.getOptions()),
+                    request -> repository.push(request, pack, progress));
         }
     }
 

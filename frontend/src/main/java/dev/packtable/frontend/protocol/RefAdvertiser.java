@@ -2,7 +2,7 @@ package dev.packtable.frontend.protocol;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.packtable.store.Repository;
+import dev.packtable.frontend.access.VisibleRefs;
 import dev.packtable.store.RepositoryVersion;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,7 +18,7 @@ final class RefAdvertiser {
     private static final int ENTRY_OVERHEAD_BYTES = 320;
     private static final int PREFIX_OVERHEAD_BYTES = 48;
 
-    private record Key(long poolId, long repositoryId, RefFormat format) {}
+    private record Key(long poolId, long repositoryId, boolean isFiltered, RefFormat format) {}
 
     private record Listing(RepositoryVersion version, List<byte[]> blocks, int byteCount) {}
 
@@ -35,9 +35,9 @@ final class RefAdvertiser {
         collectionBudget = new Semaphore(Math.clamp(cacheBytes, 0, 1 << 30));
     }
 
-    void writeRefs(Repository repository, RefFormat format, OutputStream output) throws IOException {
-        RepositoryVersion version = repository.getVersion();
-        Key key = new Key(version.poolId(), version.repositoryId(), format);
+    void writeRefs(VisibleRefs refs, RefFormat format, OutputStream output) throws IOException {
+        RepositoryVersion version = refs.getVersion();
+        Key key = new Key(version.poolId(), version.repositoryId(), refs.isFiltered(), format);
         Listing cached = cache.getIfPresent(key);
         if (cached != null && cached.version().equals(version)) {
             for (byte[] block : cached.blocks()) {
@@ -46,7 +46,7 @@ final class RefAdvertiser {
             return;
         }
         try (BlockCollector collector = new BlockCollector(output)) {
-            new RefEncoder(repository, collector).encode(format);
+            new RefEncoder(refs, collector).encode(format);
             if (collector.hasAllBlocks) {
                 cache.put(key, new Listing(version, List.copyOf(collector.blocks), collector.byteCount));
             }

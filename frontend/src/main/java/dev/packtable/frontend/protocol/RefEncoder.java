@@ -2,8 +2,8 @@ package dev.packtable.frontend.protocol;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.packtable.frontend.access.VisibleRefs;
 import dev.packtable.store.Ref;
-import dev.packtable.store.Repository;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -22,14 +22,14 @@ final class RefEncoder {
         void accept(byte[] block) throws IOException;
     }
 
-    private final Repository repository;
+    private final VisibleRefs refs;
     private final BlockConsumer consumer;
     private ByteBuffer block = ByteBuffer.allocate(2 << 10);
     /** Protocol v0 appends the capabilities to whichever line comes first. */
     private String pendingCapabilities = "";
 
-    RefEncoder(Repository repository, BlockConsumer consumer) {
-        this.repository = repository;
+    RefEncoder(VisibleRefs refs, BlockConsumer consumer) {
+        this.refs = refs;
         this.consumer = consumer;
     }
 
@@ -44,8 +44,7 @@ final class RefEncoder {
     private void encodeVersion0(RefFormat.Version0 format) throws IOException {
         boolean isFetch = format.service() == GitService.UPLOAD_PACK;
         pendingCapabilities = "\0" + format.capabilities();
-        Optional<Ref> head =
-                isFetch ? repository.findRef(repository.getSettings().getHeadTarget()) : Optional.empty();
+        Optional<Ref> head = isFetch ? refs.findRef(refs.getHeadTarget()) : Optional.empty();
         if (head.isPresent()) {
             appendLine(
                     head.get().id(),
@@ -53,7 +52,7 @@ final class RefEncoder {
                     pendingCapabilities + " symref=HEAD:" + head.get().name(),
                     null);
         }
-        for (Ref ref : repository.listRefs("", "")) {
+        for (Ref ref : refs.listRefs("", "")) {
             appendLine(ref.id(), ref.name(), pendingCapabilities, null);
             if (isFetch && ref.peeledId() != null) {
                 appendLine(ref.peeledId(), ref.name(), "^{}", null);
@@ -69,7 +68,7 @@ final class RefEncoder {
             encodeHead(format);
         }
         for (String prefix : format.prefixes()) {
-            for (Ref ref : repository.listRefs(prefix, "")) {
+            for (Ref ref : refs.listRefs(prefix, "")) {
                 ObjectId peeledId = format.showPeeled() ? ref.peeledId() : null;
                 appendLine(ref.id(), ref.name(), peeledId == null ? "" : " peeled:", peeledId);
             }
@@ -77,9 +76,9 @@ final class RefEncoder {
     }
 
     private void encodeHead(RefFormat.Version2 format) throws IOException {
-        String target = repository.getSettings().getHeadTarget();
+        String target = refs.getHeadTarget();
         String attribute = format.showSymrefs() ? " symref-target:" + target : "";
-        Optional<Ref> head = repository.findRef(target);
+        Optional<Ref> head = refs.findRef(target);
         if (head.isPresent()) {
             appendLine(head.get().id(), Constants.HEAD, attribute, null);
         } else if (format.showUnborn() && format.showSymrefs()) {

@@ -20,13 +20,14 @@ final class UploadPackV0 {
     private final GitSession session;
     private final PacketReader reader;
     private final PacketWriter writer;
-    private final FetchArguments arguments = new FetchArguments();
+    private final FetchArguments arguments;
     private final LinkedHashSet<ObjectId> commonIds = new LinkedHashSet<>();
 
     UploadPackV0(GitSession session) {
         this.session = session;
         this.reader = session.createReader();
         this.writer = session.getWriter();
+        this.arguments = new FetchArguments(session.getCall().grant());
     }
 
     static RefFormat getRefFormat(boolean isStateless) {

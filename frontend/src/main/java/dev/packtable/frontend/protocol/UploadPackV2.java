@@ -24,13 +24,14 @@ final class UploadPackV2 {
     private final GitSession session;
     private final PacketReader reader;
     private final PacketWriter writer;
-    private final FetchArguments arguments = new FetchArguments();
+    private final FetchArguments arguments;
     private final List<ObjectId> haves = new ArrayList<>();
 
     UploadPackV2(GitSession session) {
         this.session = session;
         this.reader = session.createReader();
         this.writer = session.getWriter();
+        this.arguments = new FetchArguments(session.getCall().grant());
     }
 
     static void writeCapabilities(PacketWriter writer) throws IOException {

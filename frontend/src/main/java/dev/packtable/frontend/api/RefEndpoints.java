@@ -1,0 +1,126 @@
+package dev.packtable.frontend.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.access.PushAuthorizer;
+import dev.packtable.frontend.access.RepositoryAccess;
+import dev.packtable.frontend.access.VisibleRefs;
+import dev.packtable.frontend.request.ByteStrings;
+import dev.packtable.frontend.request.Json;
+import dev.packtable.frontend.request.Problem;
+import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.frontend.request.RefUpdateJson;
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.Ref;
+import dev.packtable.store.RefCommand;
+import dev.packtable.store.RefLogEntry;
+import dev.packtable.store.RefResult;
+import dev.packtable.store.Repository;
+import dev.packtable.store.RepositoryName;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Lists refs, updates them by compare-and-swap, and reads the log of their updates. */
+final class RefEndpoints {
+    private static final int MAX_UPDATE_COUNT = 1_000;
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record RefJson(String name, String id, @Nullable String peeledId) {
+        static RefJson from(Ref ref) {
+            return new RefJson(
+                    ByteStrings.toText(ref.name()),
+                    ref.id().name(),
+                    ref.peeledId() == null ? null : ref.peeledId().name());
+        }
+    }
+
+    /** {@code source} names a repository of the same pool that reaches the new IDs. */
+    record UpdateBody(
+            @Nullable List<RefUpdateJson> updates, @Nullable String source) {}
+
+    record LogEntryJson(String cursor, String time, String subject, List<RefUpdateJson> updates) {
+        static LogEntryJson from(RefLogEntry entry, VisibleRefs refs) {
+            return new LogEntryJson(
+                    Long.toString(entry.sequence()),
+                    entry.time().toString(),
+                    entry.actor(),
+                    entry.commands().stream()
+                            .filter(command -> refs.isVisible(command.name()))
+                            .map(RefUpdateJson::from)
+                            .toList());
+        }
+    }
+
+    record LogJson(List<LogEntryJson> entries, String nextCursor) {}
+
+    private final RepositoryAccess access;
+    private final PushAuthorizer pushAuthorizer;
+
+    RefEndpoints(RepositoryAccess access, PushAuthorizer pushAuthorizer) {
+        this.access = access;
+        this.pushAuthorizer = pushAuthorizer;
+    }
+
+    void listRefs(ApiCall call) throws IOException {
+        VisibleRefs refs = new VisibleRefs(access.openReadable(call.grant(), call.getRepositoryName()), call.grant());
+        Stream<Ref> matches = refs.streamRefs(call.exchange().getQueryParameter("prefix", ""), call.getPagePosition());
+        call.sendJson(Page.collect(matches, call.getPageSize(), Ref::name).toJson("refs", RefJson::from));
+    }
+
+    void updateRefs(ApiCall call) throws IOException {
+        RepositoryName name = call.authorize(Permission.WRITE);
+        UpdateBody body = call.readBody(UpdateBody.class);
+        List<RefCommand> commands = Json.requireField(body.updates(), "updates").stream()
+                .map(RefUpdateJson::toCommand)
+                .toList();
+        if (commands.isEmpty() || commands.size() > MAX_UPDATE_COUNT) {
+            throw new InvalidRequestException("updates must have 1 to " + MAX_UPDATE_COUNT + " elements");
+        }
+        Repository source =
+                body.source() == null ? null : access.openReadable(call.grant(), new RepositoryName(body.source()));
+        Repository repository = access.openReadable(call.grant(), name);
+        List<RefResult> results = pushAuthorizer.runPush(
+                repository.getSettings(),
+                call.grant(),
+                new PushAuthorizer.Proposal(commands, true, List.of()),
+                request -> source == null
+                        ? repository.push(request, null, ProgressListener.NONE)
+                        : repository.pushFrom(source, request));
+        requireUpdated(commands, results);
+        call.sendJson(
+                Map.of("updates", commands.stream().map(RefUpdateJson::from).toList()));
+    }
+
+    /** The log names users, so a public repository does not open it to everyone. */
+    void readRefLog(ApiCall call) throws IOException {
+        Repository repository = access.openReadable(call.grant(), call.authorize(Permission.READ));
+        String cursor = call.exchange().getQueryParameter("cursor", "0");
+        if (!cursor.matches("[0-9]{1,18}")) {
+            throw new InvalidRequestException("cursor must be the cursor or next_cursor of an earlier response");
+        }
+        VisibleRefs refs = new VisibleRefs(repository, call.grant());
+        List<LogEntryJson> entries = repository.readRefLog(Long.parseLong(cursor), call.getPageSize()).stream()
+                .map(entry -> LogEntryJson.from(entry, refs))
+                .toList();
+        call.sendJson(new LogJson(
+                entries.stream().filter(entry -> !entry.updates().isEmpty()).toList(),
+                entries.isEmpty() ? cursor : entries.getLast().cursor()));
+    }
+
+    private static void requireUpdated(List<RefCommand> commands, List<RefResult> results) {
+        List<String> rejections = new ArrayList<>();
+        for (int i = 0; i < results.size(); i++) {
+            if (results.get(i) instanceof RefResult.Rejected(String reason)) {
+                rejections.add(ByteStrings.toText(commands.get(i).name() + ": " + reason));
+            }
+        }
+        if (!rejections.isEmpty()) {
+            throw new ProblemException(Problem.CONFLICT, String.join("; ", rejections));
+        }
+    }
+}

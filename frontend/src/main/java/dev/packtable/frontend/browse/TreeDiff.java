@@ -1,0 +1,128 @@
+package dev.packtable.frontend.browse;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Iterator;
+import java.util.List;
+import org.eclipse.jgit.api.errors.CanceledException;
+import org.eclipse.jgit.diff.DiffConfig;
+import org.eclipse.jgit.diff.DiffEntry;
+import org.eclipse.jgit.diff.DiffFormatter;
+import org.eclipse.jgit.diff.RenameDetector;
+import org.eclipse.jgit.errors.StopWalkException;
+import org.eclipse.jgit.lib.Config;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.NullProgressMonitor;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.treewalk.CanonicalTreeParser;
+import org.eclipse.jgit.treewalk.EmptyTreeIterator;
+import org.eclipse.jgit.treewalk.TreeWalk;
+import org.eclipse.jgit.treewalk.filter.AndTreeFilter;
+import org.eclipse.jgit.treewalk.filter.TreeFilter;
+import org.jspecify.annotations.Nullable;
+
+/** The files that differ between two trees, with renames detected. Not thread-safe. */
+public final class TreeDiff {
+    /** Directories count too, since a few small trees can describe billions of them. */
+    private static final int MAX_PATH_COUNT = 10_000;
+
+    private static final int MAX_TEXT_BYTES = 1 << 20;
+
+    /** One side of a changed file. */
+    public record FileVersion(String path, String mode, String id) {}
+
+    /**
+     * @param patch in the format of {@code git diff}; a binary file or one of over 1 MiB has no hunks
+     */
+    public record FileChange(
+            DiffEntry.ChangeType change,
+            @Nullable FileVersion oldFile,
+            @Nullable FileVersion newFile,
+            String patch) {}
+
+    private final ByteArrayOutputStream patchBuffer = new ByteArrayOutputStream();
+    private final DiffFormatter formatter = new DiffFormatter(patchBuffer);
+    private final List<DiffEntry> entries;
+    private int pathCount;
+
+    TreeDiff(StoreObjectReader reader, @Nullable ObjectId oldTree, ObjectId newTree) throws IOException {
+        TreeWalk walk = new TreeWalk(reader);
+        walk.addTree(oldTree == null ? new EmptyTreeIterator() : new CanonicalTreeParser(null, reader, oldTree));
+        walk.addTree(newTree);
+        walk.setRecursive(true);
+        walk.setFilter(AndTreeFilter.create(TreeFilter.ANY_DIFF, new PathLimit()));
+        entries = detectRenames(reader, DiffEntry.scan(walk));
+        formatter.setReader(reader, new Config());
+        formatter.setAbbreviationLength(Constants.OBJECT_ID_STRING_LENGTH);
+        formatter.setBinaryFileThreshold(MAX_TEXT_BYTES);
+    }
+
+    /** Returns whether more files differ than are listed. */
+    public boolean isTruncated() {
+        return pathCount > MAX_PATH_COUNT;
+    }
+
+    /** Computes each patch as it is consumed, so that only one is in memory. */
+    public Iterator<FileChange> iterateFiles() {
+        return entries.stream().map(this::describeChange).iterator();
+    }
+
+    private static List<DiffEntry> detectRenames(StoreObjectReader reader, List<DiffEntry> changes) throws IOException {
+        RenameDetector detector = new RenameDetector(reader, new Config().get(DiffConfig.KEY));
+        detector.setBigFileThreshold(MAX_TEXT_BYTES);
+        detector.addAll(changes);
+        try {
+            return detector.compute(reader, NullProgressMonitor.INSTANCE);
+        } catch (CanceledException e) {
+            throw new IllegalStateException("NullProgressMonitor never cancels", e);
+        }
+    }
+
+    private FileChange describeChange(DiffEntry entry) {
+        patchBuffer.reset();
+        try {
+            formatter.format(entry);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new FileChange(
+                entry.getChangeType(),
+                describeSide(entry, DiffEntry.Side.OLD),
+                describeSide(entry, DiffEntry.Side.NEW),
+                patchBuffer.toString(UTF_8));
+    }
+
+    private static @Nullable FileVersion describeSide(DiffEntry entry, DiffEntry.Side side) {
+        int mode = entry.getMode(side).getBits();
+        return mode == FileMode.TYPE_MISSING
+                ? null
+                : new FileVersion(
+                        entry.getPath(side),
+                        TreeEntry.formatMode(mode),
+                        entry.getId(side).name());
+    }
+
+    private final class PathLimit extends TreeFilter {
+        @Override
+        public boolean include(TreeWalk walker) {
+            if (++pathCount > MAX_PATH_COUNT) {
+                throw StopWalkException.INSTANCE;
+            }
+            return true;
+        }
+
+        @Override
+        public boolean shouldBeRecursive() {
+            return false;
+        }
+
+        @Override
+        public TreeFilter clone() {
+            return this;
+        }
+    }
+}

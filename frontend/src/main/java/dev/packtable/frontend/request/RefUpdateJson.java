@@ -1,0 +1,33 @@
+package dev.packtable.frontend.request;
+
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.RefCommand;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link RefCommand} in JSON. The zero ID means "absent". */
+public record RefUpdateJson(
+        @Nullable String name,
+        @Nullable String oldId,
+        @Nullable String newId) {
+    public static RefUpdateJson from(RefCommand command) {
+        return new RefUpdateJson(
+                ByteStrings.toText(command.name()),
+                command.oldId().name(),
+                command.newId().name());
+    }
+
+    public RefCommand toCommand() {
+        return new RefCommand(
+                ByteStrings.fromText(Json.requireField(name, "name")),
+                parseId(oldId, "old_id"),
+                parseId(newId, "new_id"));
+    }
+
+    private static ObjectId parseId(@Nullable String text, String fieldName) {
+        if (text == null || !ObjectId.isId(text)) {
+            throw new InvalidRequestException(fieldName + " must be 40 hexadecimal digits, all zero for an absent ref");
+        }
+        return ObjectId.fromString(text);
+    }
+}

@@ -1,0 +1,134 @@
+package dev.packtable.frontend.ssh;
+
+import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.protocol.GitProtocol;
+import dev.packtable.frontend.request.Problem;
+import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.frontend.request.RequestTracker;
+import dev.packtable.table.UnavailableException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.PublicKey;
+import java.time.Duration;
+import java.util.List;
+import org.apache.sshd.common.AttributeRepository.AttributeKey;
+import org.apache.sshd.common.cipher.BuiltinCiphers;
+import org.apache.sshd.common.compression.BuiltinCompressions;
+import org.apache.sshd.common.session.Session;
+import org.apache.sshd.common.session.SessionListener;
+import org.apache.sshd.core.CoreModuleProperties;
+import org.apache.sshd.server.SshServer;
+import org.apache.sshd.server.auth.pubkey.UserAuthPublicKeyFactory;
+import org.apache.sshd.server.channel.ChannelSession;
+import org.apache.sshd.server.channel.ChannelSessionFactory;
+import org.apache.sshd.server.command.CommandFactory;
+import org.apache.sshd.server.session.ServerSession;
+
+/** An SSH server that accepts registered public keys under any user name, and runs only Git's two services. */
+public final class GitSshServer implements AutoCloseable {
+    private static final AttributeKey<String> KEY_ID = new AttributeKey<>();
+    private static final int MAX_CHANNELS_PER_CONNECTION = 10;
+    /** How much a client may send ahead of the server's reads, on each channel. */
+    private static final long WINDOW_BYTES = 1 << 20;
+
+    public record Options(
+            InetSocketAddress address, Path hostKeyFile, int threadCount, int maxConnections, Duration clientTimeout) {}
+
+    private final SshServer server = SshServer.setUpDefaultServer();
+    private final SshKeyStore keys;
+    private volatile boolean isAccepting = true;
+
+    public GitSshServer(Options options, SshKeyStore keys, GitProtocol protocol, RequestTracker tracker)
+            throws IOException {
+        this.keys = keys;
+        configureTransport(options);
+        server.setUserAuthFactories(List.of(UserAuthPublicKeyFactory.INSTANCE));
+        server.setPublickeyAuthenticator((_, key, session) -> authenticate(key, session));
+        server.setChannelFactories(List.of(ChannelSessionFactory.INSTANCE));
+        CommandFactory commands = (channel, commandLine) -> new SshChannel(
+                channel,
+                options.clientTimeout(),
+                new GitCommand(commandLine, () -> readGrant(channel), protocol, tracker));
+        server.setCommandFactory(commands);
+        server.setShellFactory(channel -> commands.createCommand(channel, ""));
+        try {
+            server.start();
+        } catch (IOException e) {
+            server.close(true);
+            throw new IOException("cannot listen on " + options.address() + ": " + e.getMessage(), e);
+        }
+    }
+
+    public int getPort() {
+        return server.getPort();
+    }
+
+    /** Refuses new connections. */
+    public void stopAccepting() {
+        isAccepting = false;
+    }
+
+    /** Closes all connections. */
+    @Override
+    public void close() {
+        try {
+            server.stop(true);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void configureTransport(Options options) throws IOException {
+        server.setHost(options.address().getHostString());
+        server.setPort(options.address().getPort());
+        server.setKeyPairProvider(HostKeys.load(options.hostKeyFile()));
+        // OpenSSH prefers ChaCha20 if it is offered, which MINA computes in Java. AES runs on the CPU's instructions.
+        server.setCipherFactories(List.of(
+                BuiltinCiphers.aes128gcm,
+                BuiltinCiphers.aes256gcm,
+                BuiltinCiphers.aes128ctr,
+                BuiltinCiphers.aes256ctr));
+        server.setCompressionFactories(List.of(BuiltinCompressions.none));
+        // A login reads its key on one of these threads, so there are more of them than HTTP needs.
+        CoreModuleProperties.NIO_WORKERS.set(server, 4 * options.threadCount());
+        CoreModuleProperties.TCP_NODELAY.set(server, true);
+        CoreModuleProperties.WINDOW_SIZE.set(server, WINDOW_BYTES);
+        CoreModuleProperties.MAX_CONCURRENT_CHANNELS.set(server, MAX_CHANNELS_PER_CONNECTION);
+        CoreModuleProperties.IDLE_TIMEOUT.set(server, options.clientTimeout());
+        CoreModuleProperties.WINDOW_TIMEOUT.set(server, options.clientTimeout());
+        CoreModuleProperties.NIO2_MIN_WRITE_TIMEOUT.set(server, options.clientTimeout());
+        server.addSessionListener(new SessionListener() {
+            @Override
+            public void sessionCreated(Session session) {
+                if (!isAccepting
+                        || session.getIoSession()
+                                        .getService()
+                                        .getManagedSessions()
+                                        .size()
+                                >= options.maxConnections()) {
+                    session.close(true);
+                }
+            }
+        });
+    }
+
+    /** MINA calls this again with the key whose signature it then verifies, so the last call is the one that counts. */
+    private boolean authenticate(PublicKey key, ServerSession session) {
+        String id = SshKey.computeId(key);
+        session.setAttribute(KEY_ID, id);
+        try {
+            return keys.findKey(id).isPresent();
+        } catch (UnavailableException e) {
+            // Each command reads the key again, and can report the outage. "Permission denied" would be wrong.
+            return true;
+        }
+    }
+
+    private Grant readGrant(ChannelSession channel) {
+        return keys.findKey(channel.getSession().getAttribute(KEY_ID))
+                .orElseThrow(() -> new ProblemException(Problem.UNAUTHORIZED, "the SSH key is not registered"))
+                .grant();
+    }
+}

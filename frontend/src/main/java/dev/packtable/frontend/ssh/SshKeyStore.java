@@ -1,0 +1,132 @@
+package dev.packtable.frontend.ssh;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.request.Json;
+import dev.packtable.table.Condition;
+import dev.packtable.table.KeyRange;
+import dev.packtable.table.MetadataTable;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.VersionedCell;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The users' public keys, one cell each in the metadata table. Nothing is cached, so a deleted key is refused at once on
+ * every front end. Thread-safe.
+ */
+public final class SshKeyStore {
+    private static final int FORMAT_VERSION = 1;
+    /** A key's partition is the first character of its ID, which spreads logins over the Raft groups. In key order. */
+    private static final String PARTITION_CHARACTERS =
+            "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
+
+    private static final Pattern ID_SYNTAX = Pattern.compile("[A-Za-z0-9_-]{43}");
+
+    /** A cell's value is the format version in one byte, and then this record as JSON. */
+    record StoredKey(String publicKey, String subject, Permission permission, List<String> repositories) {}
+
+    private final MetadataTable table;
+
+    public SshKeyStore(MetadataTable table) {
+        this.table = table;
+    }
+
+    /** Returns false, and changes nothing, if the key is already registered. */
+    public boolean addKey(SshKey key) {
+        return writeKey(key, 0);
+    }
+
+    public Optional<SshKey> findKey(String id) {
+        return readCell(id).map(SshKeyStore::decodeKey);
+    }
+
+    /** Returns the changed key, or nothing if there is none. */
+    public Optional<SshKey> updateGrant(String id, UnaryOperator<Grant> change) {
+        for (Optional<VersionedCell> cell = readCell(id); cell.isPresent(); cell = readCell(id)) {
+            SshKey oldKey = decodeKey(cell.get());
+            SshKey newKey = new SshKey(id, oldKey.publicKey(), change.apply(oldKey.grant()));
+            if (writeKey(newKey, cell.get().version())) {
+                return Optional.of(newKey);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns the deleted key, or nothing if there was none. */
+    public Optional<SshKey> deleteKey(String id) {
+        Optional<SshKey> key = findKey(id);
+        if (key.isPresent()) {
+            table.write(
+                    getPartition(id.charAt(0)), List.of(), List.of(Mutation.deleteKey(ByteString.copyFromUtf8(id))));
+        }
+        return key;
+    }
+
+    /** Returns, in order, the first {@code limit} keys whose ID sorts after {@code afterId}. */
+    public Stream<SshKey> listKeys(String afterId, int limit) {
+        RangeQuery query = new RangeQuery(KeyRange.ALL.startAfter(ByteString.copyFromUtf8(afterId)), 0, limit);
+        return PARTITION_CHARACTERS
+                .chars()
+                .filter(character -> afterId.isEmpty() || character >= afterId.charAt(0))
+                .mapToObj(character -> table.read(getPartition(character), List.of(query)))
+                .flatMap(result -> result.cells().getFirst().stream())
+                .limit(limit)
+                .map(SshKeyStore::decodeKey);
+    }
+
+    private Optional<VersionedCell> readCell(String id) {
+        return ID_SYNTAX.matcher(id).matches()
+                ? table.readCell(getPartition(id.charAt(0)), ByteString.copyFromUtf8(id))
+                : Optional.empty();
+    }
+
+    private boolean writeKey(SshKey key, long expectedVersion) {
+        ByteString cellKey = ByteString.copyFromUtf8(key.id());
+        return table.write(
+                        getPartition(key.id().charAt(0)),
+                        List.of(new Condition.VersionEquals(cellKey, expectedVersion)),
+                        List.of(new Mutation.Put(cellKey, encodeKey(key))))
+                .isApplied();
+    }
+
+    private static ByteString getPartition(int firstIdCharacter) {
+        return ByteString.copyFromUtf8("ssh-key/" + Character.toString(firstIdCharacter));
+    }
+
+    private static ByteString encodeKey(SshKey key) {
+        Grant grant = key.grant();
+        try (ByteString.Output value = ByteString.newOutput()) {
+            value.write(FORMAT_VERSION);
+            Json.writeLine(
+                    value, new StoredKey(key.publicKey(), grant.subject(), grant.permission(), grant.repositories()));
+            return value.toByteString();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static SshKey decodeKey(VersionedCell cell) {
+        try (InputStream value = cell.value().newInput()) {
+            int formatVersion = value.read();
+            if (formatVersion != FORMAT_VERSION) {
+                throw new IOException("unsupported SSH key format version " + formatVersion);
+            }
+            StoredKey stored = Json.read(value, StoredKey.class);
+            return new SshKey(
+                    cell.key().toStringUtf8(),
+                    stored.publicKey(),
+                    new Grant(stored.subject(), stored.permission(), stored.repositories()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
