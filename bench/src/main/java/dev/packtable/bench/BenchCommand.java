@@ -12,7 +12,7 @@ import picocli.CommandLine.ScopeType;
         showDefaultValues = true,
         sortOptions = false,
         scope = ScopeType.INHERIT,
-        subcommands = {GenerateCommand.class})
+        subcommands = {GenerateCommand.class, RunCommand.class, PlotCommand.class})
 public final class BenchCommand {
     private BenchCommand() {}
 

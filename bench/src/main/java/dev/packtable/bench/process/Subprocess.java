@@ -50,6 +50,12 @@ public record Subprocess(List<String> command, Map<String, String> environment) 
                         .withArguments(command.toArray());
     }
 
+    /** Redirects standard output, for output that is too large for the heap. */
+    public Subprocess withOutputFile(Path file) {
+        return new Subprocess(List.of("sh", "-c", "exec \"$@\" >\"$0\"", file.toString()), environment)
+                .withArguments(command.toArray());
+    }
+
     /** Runs the command with more arguments, and returns its standard output. Throws if it fails. */
     public String run(Object... arguments) throws IOException {
         return new String(withArguments(arguments).runWithInput(new byte[0]), UTF_8);

@@ -1,0 +1,104 @@
+package dev.packtable.bench.host;
+
+import static org.eclipse.jgit.lib.Constants.R_HEADS;
+
+import dev.packtable.bench.client.Endpoint;
+import dev.packtable.bench.cluster.LocalCluster;
+import dev.packtable.bench.cluster.RestClient;
+import dev.packtable.bench.process.Directories;
+import dev.packtable.bench.process.Parallel;
+import dev.packtable.bench.process.ProcessUsage;
+import dev.packtable.bench.report.Report;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** A local packtable cluster as a system under test. */
+public record PacktableHost(LocalCluster cluster) implements GitHost {
+    public static final int REPLICA_COUNT = 3;
+    public static final String WRITTEN_BYTES_METRIC = "packtable_chunk_written_bytes_total";
+
+    @Override
+    public String getName() {
+        return Report.SUBJECT;
+    }
+
+    @Override
+    public List<Endpoint> getEndpoints() {
+        return cluster.getFrontends().stream().map(LocalCluster.Node::endpoint).toList();
+    }
+
+    @Override
+    public List<Long> getProcessIds() {
+        return cluster.getNodes().stream()
+                .filter(node -> cluster.isRunning(node.id()))
+                .map(LocalCluster.Node::pid)
+                .toList();
+    }
+
+    @Override
+    public void createRepository(String name, String defaultRefName) throws IOException {
+        getRestClient().createRepository(name);
+        getRestClient().updateRepository(name, Map.of("default_branch", defaultRefName.substring(R_HEADS.length())));
+    }
+
+    @Override
+    public void forkRepository(String parent, String name) throws IOException {
+        getRestClient().forkRepository(parent, name);
+    }
+
+    @Override
+    public void deleteRepository(String name) throws IOException {
+        getRestClient().deleteRepository(name);
+    }
+
+    public double readPeakFrontendMebibytes() throws IOException {
+        long peakBytes = 0;
+        for (LocalCluster.Node node : cluster.getFrontends()) {
+            peakBytes = Math.max(peakBytes, ProcessUsage.readPeakResidentBytes(node.pid()));
+        }
+        return (double) peakBytes / (1 << 20);
+    }
+
+    public RestClient getRestClient() {
+        return new RestClient(pickEndpoint());
+    }
+
+    /** Returns the sum of a metric over the front ends. */
+    public double readFrontendMetric(String name) throws IOException {
+        Double sum = LocalCluster.sumMetrics(cluster.getFrontends()).get(name);
+        if (sum == null) {
+            throw new IOException("the front ends have no metric " + name);
+        }
+        return sum;
+    }
+
+    public long measureDiskBytes() throws IOException {
+        long byteCount = 0;
+        for (LocalCluster.Node node : cluster.getStorageNodes()) {
+            byteCount += Directories.measureDiskBytes(node.dataDirectory());
+        }
+        return byteCount;
+    }
+
+    /** Restarts the front ends, which empties their caches and discards their compiled code. */
+    public void restartFrontends() throws IOException {
+        Parallel.forEach(cluster.getFrontends(), node -> {
+            cluster.killNode(node.id());
+            cluster.startNode(node.id());
+            cluster.waitUntilReady(node.id());
+        });
+    }
+
+    /** Runs {@code task} with one storage node killed, then restarts the node and waits until it has caught up. */
+    public void runWithNodeDown(Parallel.Task task) throws IOException {
+        String id = cluster.getStorageNodes().getLast().id();
+        cluster.killNode(id);
+        try {
+            task.run();
+        } finally {
+            cluster.startNode(id);
+        }
+        cluster.waitUntilReady(id);
+    }
+}

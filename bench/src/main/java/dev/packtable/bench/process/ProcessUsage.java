@@ -1,0 +1,85 @@
+package dev.packtable.bench.process;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Reads the CPU time and memory of processes from {@code /proc}. */
+public final class ProcessUsage {
+    private static final double TICKS_PER_SECOND = 100;
+
+    /** Indexes into {@code /proc/PID/stat}, counted from the field after the command name. */
+    private static final int PARENT_FIELD = 1;
+
+    private static final int FIRST_TIME_FIELD = 11;
+    private static final int TIME_FIELD_COUNT = 4;
+
+    private record Entry(long pid, long parentPid, long ticks) {}
+
+    private ProcessUsage() {}
+
+    /** Returns the user and system time of each live process, with that of all its descendants, running or exited. */
+    public static Map<Long, Double> readCpuSeconds(Collection<Long> pids) throws IOException {
+        Map<Long, Entry> entries = readEntries();
+        Set<Long> roots = Set.copyOf(pids);
+        Map<Long, Double> seconds = new HashMap<>();
+        for (Entry entry : entries.values()) {
+            Entry ancestor = entry;
+            while (ancestor != null && !roots.contains(ancestor.pid())) {
+                ancestor = entries.get(ancestor.parentPid());
+            }
+            if (ancestor != null) {
+                seconds.merge(ancestor.pid(), entry.ticks() / TICKS_PER_SECOND, Double::sum);
+            }
+        }
+        return seconds;
+    }
+
+    public static double sumCpuSeconds(Collection<Long> pids) throws IOException {
+        return readCpuSeconds(pids).values().stream()
+                .mapToDouble(Double::doubleValue)
+                .sum();
+    }
+
+    /** Returns the highest resident set size that the process has had. */
+    public static long readPeakResidentBytes(long pid) throws IOException {
+        return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
+                .filter(line -> line.startsWith("VmHWM:"))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+                .sum();
+    }
+
+    private static Map<Long, Entry> readEntries() throws IOException {
+        Map<Long, Entry> entries = new HashMap<>();
+        try (DirectoryStream<Path> directories = Files.newDirectoryStream(Path.of("/proc"), "[0-9]*")) {
+            for (Path directory : directories) {
+                readEntry(directory).ifPresent(entry -> entries.put(entry.pid(), entry));
+            }
+        }
+        return entries;
+    }
+
+    private static Optional<Entry> readEntry(Path directory) {
+        String stat;
+        try {
+            stat = Files.readString(directory.resolve("stat"), ISO_8859_1);
+        } catch (IOException e) {
+            return Optional.empty(); // The process exited after it was listed.
+        }
+        String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+        long ticks = Arrays.stream(fields, FIRST_TIME_FIELD, FIRST_TIME_FIELD + TIME_FIELD_COUNT)
+                .mapToLong(Long::parseLong)
+                .sum();
+        return Optional.of(new Entry(
+                Long.parseLong(directory.getFileName().toString()), Long.parseLong(fields[PARENT_FIELD]), ticks));
+    }
+}

@@ -1,0 +1,162 @@
+package dev.packtable.bench.scenario;
+
+import dev.packtable.bench.host.JGitServer;
+import dev.packtable.bench.host.PacktableHost;
+import dev.packtable.bench.load.ClosedLoop;
+import dev.packtable.bench.load.Measurement;
+import dev.packtable.bench.load.MixResult;
+import dev.packtable.bench.load.OpenLoop;
+import dev.packtable.bench.load.RequestStatistics;
+import dev.packtable.bench.load.Target;
+import dev.packtable.bench.process.Parallel;
+import dev.packtable.bench.report.Goal;
+import dev.packtable.bench.report.Report;
+import dev.packtable.bench.testbed.Testbed;
+import dev.packtable.bench.workload.HostedRepository;
+import dev.packtable.bench.workload.RequestKind;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Clones of the big pool. Unless a scenario says otherwise, a push moves each tip first, so no response is cached. */
+record CloneScenarios(Testbed testbed) {
+    static final Goal PACK_SIZE_GOAL = Goal.atMostTimesPeer(1.1);
+
+    private static final String INDEX_KEYS_METRIC = "packtable_object_index_keys_read_total";
+    private static final int SINGLE_CLONE_COUNT = 3;
+
+    void measureSingleClones() throws IOException {
+        Report report = testbed.getReport();
+        for (RequestKind kind :
+                List.of(RequestKind.CLONE, RequestKind.DEPTH_ONE, RequestKind.SINGLE_BRANCH, RequestKind.BLOBLESS)) {
+            Goal goal = kind == RequestKind.CLONE ? null : Goal.atMostTimesPeer(0.25);
+            testbed.runAlternately(testbed.loadReadTargets(), target -> {
+                Measurement measurement = ClosedLoop.sendToEach(target, kind, moveTips(target, SINGLE_CLONE_COUNT), 1);
+                RequestStatistics statistics = measurement.getStatistics(kind);
+                report.addValue(
+                        kind.getLabel() + ": time, ms",
+                        goal,
+                        target.getName(),
+                        measurement.getSeconds() * 1e3 / statistics.getCount());
+                report.addValue(
+                        kind.getLabel() + ": CPU, ms", goal, target.getName(), measurement.getCpuMillisPerRequest());
+                report.addValue(
+                        kind.getLabel() + ": latest first byte, ms",
+                        target.getName(),
+                        statistics.getFirstByteMillis(100));
+                report.addValue(
+                        kind.getLabel() + ": pack, MB",
+                        PACK_SIZE_GOAL,
+                        target.getName(),
+                        statistics.getMeanPackBytes() / 1e6);
+            });
+        }
+    }
+
+    void measureConcurrentClones() throws IOException {
+        testbed.runAlternately(
+                testbed.loadReadTargets(),
+                target -> cloneConcurrently(
+                        "12 concurrent clones",
+                        Goal.atMostTimesPeer(0.25),
+                        target,
+                        moveTips(target, OpenLoop.CLONES_PER_BURST)));
+    }
+
+    void measureRepeatedClone() throws IOException {
+        testbed.runAlternately(testbed.loadReadTargets(), target -> {
+            HostedRepository upstream = target.population().getBigPool().getUpstream();
+            // Each of packtable's front ends has a cache of its own, and the other systems have one in all.
+            int primingCount = target.server() instanceof PacktableHost
+                    ? 3 * target.server().getEndpoints().size()
+                    : 1;
+            ClosedLoop.sendToEach(
+                    target, RequestKind.CLONE, Collections.nCopies(primingCount, upstream), OpenLoop.CLONES_PER_BURST);
+            Measurement measurement = ClosedLoop.sendToEach(
+                    target, RequestKind.CLONE, Collections.nCopies(SINGLE_CLONE_COUNT, upstream), 1);
+            testbed.getReport()
+                    .addValue(
+                            "repeated clone: time, ms",
+                            Goal.atMostTimesPeer(1),
+                            target.getName(),
+                            measurement.getSeconds() * 1e3 / SINGLE_CLONE_COUNT);
+            testbed.getReport()
+                    .addValue("repeated clone: CPU, ms", target.getName(), measurement.getCpuMillisPerRequest());
+        });
+    }
+
+    /** Only packtable's front ends are made cold. The peer keeps its page cache, as the storage nodes do. */
+    void measureColdClones() throws IOException {
+        testbed.runAlternately(testbed.loadTargets(), target -> {
+            List<HostedRepository> forks = moveTips(target, OpenLoop.CLONES_PER_BURST);
+            Parallel.Task clones = () -> cloneConcurrently("12 cold clones", Goal.atMostTimesPeer(0.5), target, forks);
+            if (!(target.server() instanceof PacktableHost packtable)) {
+                clones.run();
+                return;
+            }
+            packtable.restartFrontends();
+            // Requests for other pools compile the code without caching anything of the big pool.
+            ClosedLoop.sendForDuration(
+                    target,
+                    MixResult.KINDS.stream()
+                            .filter(kind -> kind != RequestKind.PUSH)
+                            .toList(),
+                    ClosedLoop.pickUniformly(target.population().listUnforkedRepositories()),
+                    forks.size(),
+                    testbed.getSettings().getWarmUpDuration().dividedBy(3));
+            double keysBefore = readIndexKeyCount(testbed);
+            clones.run();
+            reportIndexKeys(
+                    testbed,
+                    "12 cold clones",
+                    keysBefore,
+                    (long) forks.size()
+                            * forks.getFirst().getBase().expected().full().count());
+            testbed.getReport()
+                    .addValue(
+                            "12 cold clones: largest front-end peak RSS, MiB",
+                            target.getName(),
+                            packtable.readPeakFrontendMebibytes());
+        });
+    }
+
+    static double readIndexKeyCount(Testbed testbed) throws IOException {
+        return testbed.getPacktable().readFrontendMetric(INDEX_KEYS_METRIC);
+    }
+
+    static void reportIndexKeys(Testbed testbed, String label, double keysBefore, long clonedObjectCount)
+            throws IOException {
+        double percent = 100 * (readIndexKeyCount(testbed) - keysBefore) / clonedObjectCount;
+        testbed.getReport()
+                .addValue(
+                        label + ": object-index keys read, % of the objects",
+                        Goal.atMost(0.1),
+                        Report.SUBJECT,
+                        percent);
+    }
+
+    private void cloneConcurrently(String label, Goal goal, Target target, List<HostedRepository> forks)
+            throws IOException {
+        Measurement measurement = ClosedLoop.sendToEach(target, RequestKind.CLONE, forks, forks.size());
+        testbed.getReport()
+                .addValue(label + ": time to last byte, ms", goal, target.getName(), measurement.getSeconds() * 1e3);
+        testbed.getReport()
+                .addValue(label + ": CPU per clone, ms", goal, target.getName(), measurement.getCpuMillisPerRequest());
+    }
+
+    /** Pushes to the default branch of {@code count} members, whose ranks are spread as the Zipf distribution's are. */
+    private static List<HostedRepository> moveTips(Target target, int count) throws IOException {
+        List<HostedRepository> members = target.population().getBigPool().members();
+        List<HostedRepository> picked = IntStream.range(0, count)
+                .mapToObj(i ->
+                        members.get((i - 1 + (int) Math.pow(members.size(), (i + 0.5) / count)) % members.size()))
+                .toList();
+        if (!(target.server() instanceof JGitServer)) {
+            Parallel.forEach(
+                    picked,
+                    member -> member.prepareSmallPushes(target.server(), 0, 1).execute());
+        }
+        return picked;
+    }
+}

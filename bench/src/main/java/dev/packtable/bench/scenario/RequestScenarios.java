@@ -1,0 +1,118 @@
+package dev.packtable.bench.scenario;
+
+import dev.packtable.bench.host.GitHost;
+import dev.packtable.bench.load.ClosedLoop;
+import dev.packtable.bench.load.Measurement;
+import dev.packtable.bench.load.MixResult;
+import dev.packtable.bench.load.RequestStatistics;
+import dev.packtable.bench.load.Target;
+import dev.packtable.bench.report.Goal;
+import dev.packtable.bench.report.Report;
+import dev.packtable.bench.testbed.Testbed;
+import dev.packtable.bench.workload.HostedRepository;
+import dev.packtable.bench.workload.Pool;
+import dev.packtable.bench.workload.Population;
+import dev.packtable.bench.workload.RequestKind;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Polls, incremental fetches and small pushes by themselves. */
+record RequestScenarios(Testbed testbed) {
+    private static final int SAMPLE_COUNT = 1000;
+
+    /** Few enough that no request waits for a core. */
+    private static final int CLIENT_COUNT = 4;
+
+    private static final int PUSH_RATE_CLIENT_COUNT = 128;
+
+    void measureSmallRequests() throws IOException {
+        Report report = testbed.getReport();
+        for (RequestKind kind : List.of(RequestKind.POLL, RequestKind.FETCH, RequestKind.PUSH)) {
+            Goal goal = Goal.atMostTimesPeer(kind == RequestKind.FETCH ? 0.25 : 0.5);
+            testbed.runAlternately(
+                    kind == RequestKind.PUSH ? testbed.loadWarmTargets() : testbed.loadReadTargets(), target -> {
+                        Measurement measurement =
+                                sampleRequests(target, kind, target.population().getBigPool(), SAMPLE_COUNT);
+                        RequestStatistics statistics = measurement.getStatistics(kind);
+                        report.addValue(
+                                kind.getLabel() + ": p50, ms", goal, target.getName(), statistics.getLatencyMillis(50));
+                        report.addValue(
+                                kind.getLabel() + ": p99, ms", goal, target.getName(), statistics.getLatencyMillis(99));
+                        report.addValue(
+                                kind.getLabel() + ": CPU, ms",
+                                kind == RequestKind.FETCH ? goal : null,
+                                target.getName(),
+                                measurement.getCpuMillisPerRequest());
+                        if (kind == RequestKind.FETCH) {
+                            report.addValue(
+                                    kind.getLabel() + ": pack, kB",
+                                    CloneScenarios.PACK_SIZE_GOAL,
+                                    target.getName(),
+                                    statistics.getMeanPackBytes() / 1e3);
+                        }
+                    });
+        }
+        for (RequestKind kind : MixResult.KINDS) {
+            testbed.runAlternately(testbed.loadWarmTargets(), target -> {
+                List<HostedRepository> repositories = pickRepositories(
+                        ClosedLoop.pickUniformly(target.population().listUnforkedRepositories()), SAMPLE_COUNT / 5);
+                double millis = ClosedLoop.sendToEach(target, kind, repositories, CLIENT_COUNT)
+                        .getStatistics(kind)
+                        .getLatencyMillis(50);
+                report.addValue(
+                        "small repository, " + kind.getLabel() + ": p50, ms",
+                        Goal.atMostTimesPeer(1),
+                        target.getName(),
+                        millis);
+            });
+        }
+    }
+
+    void measurePushRate() throws IOException {
+        // The response cache has no part in a push.
+        List<Target> targets = testbed.loadWarmTargets().stream()
+                .filter(target -> target.server() instanceof GitHost)
+                .toList();
+        testbed.runAlternately(targets, target -> {
+            Measurement measurement = ClosedLoop.sendForDuration(
+                    target,
+                    List.of(RequestKind.PUSH),
+                    ClosedLoop.pickUniformly(target.population().getBigPool().members()),
+                    PUSH_RATE_CLIENT_COUNT,
+                    testbed.getSettings().getRunDuration());
+            Report report = testbed.getReport();
+            String prefix = "small pushes into one pool: ";
+            report.addValue(
+                    prefix + "per second",
+                    Goal.atLeast(2000),
+                    target.getName(),
+                    measurement.getSuccessCount() / measurement.getSeconds());
+            report.addValue(
+                    prefix + "p99, ms",
+                    target.getName(),
+                    measurement.getStatistics(RequestKind.PUSH).getLatencyMillis(99));
+            report.addValue(prefix + "CPU, ms", target.getName(), measurement.getCpuMillisPerRequest());
+            report.addValue(prefix + "failed", target.getName(), (double) measurement.getFailureCount());
+            measurement.getErrorExamples().forEach(report::addNote);
+        });
+    }
+
+    /** Sends requests to the members of {@code pool} by popularity. Every call picks the same members. */
+    static Measurement sampleRequests(Target target, RequestKind kind, Pool pool, int requestCount) throws IOException {
+        return ClosedLoop.sendToEach(
+                target,
+                kind,
+                pickRepositories(new Population(List.of(pool))::pickRepository, requestCount),
+                CLIENT_COUNT);
+    }
+
+    private static List<HostedRepository> pickRepositories(
+            Function<RandomGenerator, HostedRepository> picker, int count) {
+        RandomGenerator random = new SplittableRandom(count);
+        return Stream.generate(() -> picker.apply(random)).limit(count).toList();
+    }
+}

@@ -1,0 +1,62 @@
+package dev.packtable.bench.scenario;
+
+import dev.packtable.bench.testbed.Testbed;
+import java.io.IOException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+
+/** The values of {@code --scenarios}. docs/benchmark.md describes each. */
+public enum Scenario {
+    SET_UP,
+    ROUND_TRIP,
+    IMPORT,
+    DUPLICATES,
+    FORK,
+    REQUESTS,
+    CLONES,
+    CONCURRENT_CLONES,
+    REPEATED_CLONE,
+    GIT_CLONE,
+    AGEING,
+    MIX,
+    FAULTS,
+    PUSH_RATE,
+    SAMPLE_PACKS,
+    COLD_CLONES,
+    FIXED_RATES,
+    OVERLOAD,
+    GC;
+
+    /** The order keeps the scenarios that add much history, or restart front ends, from affecting the others. */
+    public static final List<Scenario> GOAL_TABLE = List.copyOf(EnumSet.range(IMPORT, COLD_CLONES));
+
+    public void runScenario(Testbed testbed) throws IOException {
+        switch (this) {
+            case SET_UP -> testbed.loadTargets();
+            case ROUND_TRIP -> new StockClientScenarios(testbed).verifyRoundTrip();
+            case IMPORT -> new ImportScenarios(testbed).measureImport();
+            case DUPLICATES -> new DuplicateScenario(testbed).measureDuplicatePushes();
+            case FORK -> new ImportScenarios(testbed).measureFork();
+            case REQUESTS -> new RequestScenarios(testbed).measureSmallRequests();
+            case CLONES -> new CloneScenarios(testbed).measureSingleClones();
+            case CONCURRENT_CLONES -> new CloneScenarios(testbed).measureConcurrentClones();
+            case REPEATED_CLONE -> new CloneScenarios(testbed).measureRepeatedClone();
+            case GIT_CLONE -> new StockClientScenarios(testbed).measureGitClone();
+            case AGEING -> new MaintenanceScenarios(testbed).compareAgedWithFresh();
+            case MIX -> new MixScenarios(testbed).measureSustainedRates();
+            case FAULTS -> new FaultScenarios(testbed).measureFaults();
+            case PUSH_RATE -> new RequestScenarios(testbed).measurePushRate();
+            case SAMPLE_PACKS -> new StockClientScenarios(testbed).verifySamplePacks();
+            case COLD_CLONES -> new CloneScenarios(testbed).measureColdClones();
+            case FIXED_RATES -> new MixScenarios(testbed).measureFixedRates();
+            case OVERLOAD -> new FaultScenarios(testbed).measureOverload();
+            case GC -> new MaintenanceScenarios(testbed).measureGarbageCollection();
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,69 @@
+package dev.packtable.bench.testbed;
+
+import dev.packtable.bench.client.Retry;
+import dev.packtable.bench.host.GitHost;
+import dev.packtable.bench.host.PacktableHost;
+import dev.packtable.bench.process.Parallel;
+import dev.packtable.bench.process.Progress;
+import dev.packtable.bench.process.Timing;
+import dev.packtable.bench.report.Report;
+import dev.packtable.bench.workload.Ageing;
+import dev.packtable.bench.workload.Pool;
+import dev.packtable.bench.workload.Population;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Creates, diverges and ages the repositories of one host, or finds that an earlier run did. */
+record HostSetUp(Settings settings, Report report, GitHost host, Path hostDirectory) {
+    private static final String INCOMPLETE = "an incomplete set-up";
+
+    /** Brings the host and {@code population} to the same state. */
+    void populateHost(Population population) throws IOException {
+        Path stateFile = hostDirectory.resolve("dataset.txt");
+        if (Files.exists(stateFile)) {
+            String state = Files.readString(stateFile);
+            if (!state.equals(settings.describeDataset())) {
+                throw new IOException(hostDirectory + " holds " + state + "; delete it, or choose another --dir");
+            }
+            Parallel.forEach(
+                    population.getRepositories(),
+                    repository -> Retry.runUntilAccepted(() -> repository.replayHistory(host)));
+            return;
+        }
+        Files.writeString(stateFile, INCOMPLETE);
+        Progress.log(
+                "%s: creating %,d repositories",
+                host.getName(), population.getRepositories().size());
+        List<Pool> pools = population.getPools();
+        Parallel.forEachIndex(
+                4, pools.size(), index -> pools.get(index).createRepositories(host, settings.forkCommitCount));
+        if (settings.ageingPushCount > 0) {
+            agePool(population.getBigPool());
+        }
+        Progress.log("%s: finishing the set-up", host.getName());
+        Parallel.forEach(pools, pool -> host.optimizePool(pool.listNames()));
+        Files.writeString(stateFile, settings.describeDataset());
+    }
+
+    private void agePool(Pool pool) throws IOException {
+        Progress.log("%s: ageing by %,d pushes", host.getName(), settings.ageingPushCount);
+        Ageing ageing = new Ageing(pool, settings.ageingPushCount, settings.seed);
+        if (!(host instanceof PacktableHost packtable)) {
+            ageing.pushInBatches(host);
+            return;
+        }
+        double writtenBefore = packtable.readFrontendMetric(PacktableHost.WRITTEN_BYTES_METRIC);
+        long startNanos = System.nanoTime();
+        long pushedBytes = ageing.pushIndividually(host);
+        report.addValue(
+                "Ageing: pushes per second",
+                host.getName(),
+                settings.ageingPushCount / Timing.getSecondsSince(startNanos));
+        report.addValue(
+                "Ageing: chunk bytes written per pushed byte, one replica",
+                host.getName(),
+                (packtable.readFrontendMetric(PacktableHost.WRITTEN_BYTES_METRIC) - writtenBefore) / pushedBytes);
+    }
+}

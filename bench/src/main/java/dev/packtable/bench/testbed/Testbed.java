@@ -1,0 +1,264 @@
+package dev.packtable.bench.testbed;
+
+import dev.packtable.bench.cluster.LocalCluster;
+import dev.packtable.bench.host.GitHost;
+import dev.packtable.bench.host.JGitServer;
+import dev.packtable.bench.host.PacktableHost;
+import dev.packtable.bench.host.StockGitHost;
+import dev.packtable.bench.load.ClosedLoop;
+import dev.packtable.bench.load.Measurement;
+import dev.packtable.bench.load.Target;
+import dev.packtable.bench.process.Directories;
+import dev.packtable.bench.process.Parallel;
+import dev.packtable.bench.process.Progress;
+import dev.packtable.bench.process.Subprocess;
+import dev.packtable.bench.report.Report;
+import dev.packtable.bench.testbed.Settings.SystemName;
+import dev.packtable.bench.workload.Population;
+import dev.packtable.bench.workload.RequestKind;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The running systems of one benchmark invocation. They are stopped on close, and when the JVM is interrupted. */
+public final class Testbed implements Closeable {
+    /** Short, so that a run frees the disk space of the segments that it replaced. */
+    public static final Duration GRACE_PERIOD = Duration.ofSeconds(60);
+
+    private static final int PEER_PORT_COUNT = 100;
+
+    private final Settings settings;
+    private final Report report;
+    private final Sources sources;
+    private final Path scratchDirectory;
+    private final Deque<Closeable> resources = new ConcurrentLinkedDeque<>();
+    private final List<GitHost> hosts = new ArrayList<>();
+    private final List<Target> targets = new ArrayList<>();
+    private final Set<String> warmSystems = new HashSet<>();
+    private @Nullable Target jgitTarget;
+
+    public Testbed(Settings settings, Report report) throws IOException {
+        this.settings = settings;
+        this.report = report;
+        sources = new Sources(settings);
+        scratchDirectory = Files.createTempDirectory(Files.createDirectories(settings.resolvePath("")), "scratch");
+        resources.push(() -> Directories.deleteRecursively(scratchDirectory));
+    }
+
+    public void startHosts() throws IOException {
+        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+        report.addNote("%s; %d storage nodes, %d front ends %s; %s; servers on CPUs %s, clients on %s%s"
+                .formatted(
+                        settings.describeDataset(),
+                        settings.storageNodeCount,
+                        settings.frontendCount,
+                        settings.clusterOptions,
+                        settings.getStockGit().run("version").strip(),
+                        settings.serverCpus,
+                        settings.clientCpus,
+                        settings.useTls ? "; TLS" : ""));
+        sources.loadBigHistory();
+        Subprocess.of(
+                        "taskset",
+                        "--all-tasks",
+                        "--cpu-list",
+                        "--pid",
+                        settings.clientCpus,
+                        ProcessHandle.current().pid())
+                .run();
+        if (settings.systems.contains(SystemName.PACKTABLE)) {
+            hosts.add(startPacktable());
+        }
+        if (!settings.systems.equals(Set.of(SystemName.PACKTABLE))) {
+            hosts.add(startStockGit());
+        }
+    }
+
+    public Settings getSettings() {
+        return settings;
+    }
+
+    public Report getReport() {
+        return report;
+    }
+
+    public Sources getSources() {
+        return sources;
+    }
+
+    public Path getScratchDirectory() {
+        return scratchDirectory;
+    }
+
+    /** Returns the hosts, for a scenario that creates its own repositories. */
+    public List<GitHost> getHosts() {
+        return hosts;
+    }
+
+    public PacktableHost getPacktable() throws IOException {
+        if (hosts.getFirst() instanceof PacktableHost packtable) {
+            return packtable;
+        }
+        throw new IOException("this scenario needs packtable in --systems");
+    }
+
+    /** Returns the systems that accept pushes. The first call sets up their repositories. */
+    public List<Target> loadTargets() throws IOException {
+        if (targets.isEmpty()) {
+            Map<GitHost, Population> populations = new LinkedHashMap<>();
+            for (GitHost host : hosts) {
+                populations.put(host, sources.createPopulation());
+            }
+            Parallel.forEach(
+                    List.copyOf(populations.entrySet()),
+                    entry -> new HostSetUp(
+                                    settings,
+                                    report,
+                                    entry.getKey(),
+                                    settings.resolvePath(entry.getKey().getName()))
+                            .populateHost(entry.getValue()));
+            for (Map.Entry<GitHost, Population> entry : populations.entrySet()) {
+                addTargets(entry.getKey(), entry.getValue());
+            }
+        }
+        return targets;
+    }
+
+    /** Returns {@link #loadTargets} after untimed load has filled their caches and compiled their code. */
+    public List<Target> loadWarmTargets() throws IOException {
+        for (Target target : loadTargets()) {
+            if (warmSystems.add(target.getName())) {
+                // Stock git has only the page cache to warm.
+                warmUp(
+                        target,
+                        RequestKind.listUnitRequests(),
+                        settings.getWarmUpDuration().dividedBy(target.server() instanceof PacktableHost ? 1 : 12));
+            }
+        }
+        return targets;
+    }
+
+    public Target loadPacktableTarget() throws IOException {
+        return new Target(getPacktable(), loadWarmTargets().getFirst().population());
+    }
+
+    /** Returns {@link #loadWarmTargets} and JGit, which serves the peer's repositories and accepts no pushes. */
+    public List<Target> loadReadTargets() throws IOException {
+        List<Target> readTargets = new ArrayList<>(loadWarmTargets());
+        if (jgitTarget == null
+                && settings.systems.contains(SystemName.JGIT)
+                && hosts.getLast() instanceof StockGitHost peer) {
+            JGitServer server = new JGitServer(
+                    peer.getRepositoryRoot(),
+                    settings.basePort,
+                    settings.serverCpus,
+                    settings.resolvePath("git/jgit.log"));
+            resources.push(server);
+            jgitTarget = new Target(server, readTargets.getLast().population());
+            warmUp(
+                    jgitTarget,
+                    RequestKind.listUnitRequests().stream()
+                            .filter(kind -> kind != RequestKind.PUSH)
+                            .toList(),
+                    settings.getWarmUpDuration().dividedBy(3));
+        }
+        Optional.ofNullable(jgitTarget).ifPresent(readTargets::add);
+        return readTargets;
+    }
+
+    /** Runs {@code measurement} on each system in turn, {@code --repeats} times. */
+    public <T> void runAlternately(List<T> systems, Parallel.ElementTask<T> measurement) throws IOException {
+        for (int repeat = 0; repeat < settings.repeatCount; repeat++) {
+            for (T system : systems) {
+                measurement.run(system);
+            }
+        }
+    }
+
+    /** Returns an owner name that no earlier run has used. */
+    public static String createOwnerName(String prefix) {
+        return prefix + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+    }
+
+    @Override
+    public synchronized void close() {
+        for (Closeable resource = resources.poll(); resource != null; resource = resources.poll()) {
+            try {
+                resource.close();
+            } catch (IOException e) {
+                Progress.log("cannot stop a server: %s", e);
+            }
+        }
+    }
+
+    private static void warmUp(Target target, List<RequestKind> kinds, Duration duration) throws IOException {
+        Measurement measurement = ClosedLoop.sendForDuration(
+                target, kinds, target.population()::pickRepository, Parallel.DEFAULT_THREAD_COUNT / 4, duration);
+        Progress.log(
+                "%s: warmed up by %,d requests; %d failed %s",
+                target.getName(),
+                measurement.getSuccessCount(),
+                measurement.getFailureCount(),
+                measurement.getErrorExamples());
+    }
+
+    private void addTargets(GitHost host, Population population) throws IOException {
+        if (!(host instanceof StockGitHost peer)) {
+            targets.add(new Target(host, population));
+            return;
+        }
+        peer.startMaintenance();
+        if (settings.systems.contains(SystemName.GIT) || !settings.systems.contains(SystemName.GIT_CACHED)) {
+            targets.add(new Target(peer, population));
+        }
+        if (settings.systems.contains(SystemName.GIT_CACHED)) {
+            targets.add(new Target(peer.getCachedServer(), population));
+        }
+    }
+
+    private PacktableHost startPacktable() throws IOException {
+        LocalCluster cluster = new LocalCluster(settings.resolvePath(Report.SUBJECT), settings.serverCpus);
+        List<String> options = new ArrayList<>(List.of(
+                "--storage-nodes=" + settings.storageNodeCount,
+                "--frontends=" + settings.frontendCount,
+                "--base-port=" + (settings.basePort + PEER_PORT_COUNT),
+                settings.useTls ? "--tls" : "--no-tls",
+                "--frontend-setting=grace_period=" + GRACE_PERIOD.toSeconds() + "s",
+                // A killed node must stay a missing replica for the whole measurement.
+                "--storage-setting=dead_node_timeout=24h"));
+        options.addAll(settings.clusterOptions);
+        cluster.startCluster(options.toArray());
+        resources.push(cluster);
+        return new PacktableHost(cluster);
+    }
+
+    private StockGitHost startStockGit() throws IOException {
+        int coreCount = Integer.parseInt(
+                Subprocess.of("nproc").withAffinity(settings.serverCpus).run().strip());
+        StockGitHost peer = new StockGitHost(new StockGitHost.Options(
+                settings.resolvePath(Report.PEER),
+                settings.git,
+                settings.lighttpd,
+                settings.serverCpus,
+                settings.basePort + 1,
+                Math.min(2 * coreCount, PEER_PORT_COUNT - 1),
+                settings.useTls,
+                settings.gitConfig));
+        resources.push(peer);
+        peer.startListeners();
+        return peer;
+    }
+}

@@ -1,0 +1,215 @@
+package dev.packtable.bench.workload;
+
+import static java.util.Objects.requireNonNull;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+
+import dev.packtable.bench.client.GitClient;
+import dev.packtable.bench.client.RefUpdate;
+import dev.packtable.bench.client.RefusedException;
+import dev.packtable.bench.client.WrongAnswerException;
+import dev.packtable.bench.history.SourceText;
+import dev.packtable.bench.pack.PackEntry;
+import dev.packtable.bench.pack.PackOutput;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.random.RandomGenerator;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A linear series of commits on top of the base history's tip. Commit {@code n} depends only on the seed and
+ * {@code n}. Reads are thread-safe; preparing and sending a push need {@link #pushPermit}.
+ */
+final class Branch {
+    private static final int MIN_OBJECTS_PER_PUSH = 5;
+    private static final int MAX_OBJECTS_PER_PUSH = 50;
+    private static final int MAX_REPLAYED_COMMITS = 1_000_000;
+
+    /**
+     * The branch after {@code index} commits.
+     *
+     * @param added the objects that it reaches beyond the base history
+     * @param snapshotChange its commit, trees and blobs, minus those of the base history's tip
+     */
+    record Revision(int index, ObjectId id, ObjectSet added, ObjectSet addedBlobs, ObjectSet snapshotChange) {}
+
+    private record ThinEntry(PackEntry entry, ObjectId baseId) {}
+
+    final Semaphore pushPermit = new Semaphore(1);
+    final String refName;
+
+    private final BaseHistory base;
+    private final long seed;
+    private final WorkTree workTree;
+    private final List<Revision> revisions = Collections.synchronizedList(new ArrayList<>());
+    private volatile Revision acknowledged;
+
+    /** The pack from {@link #acknowledged} to the last revision. It is sent again until it is known to be applied. */
+    private byte @Nullable [] pendingPack;
+
+    Branch(BaseHistory base, String refName, long seed) {
+        this.base = base;
+        this.refName = refName;
+        this.seed = HashCommon.murmurHash3(seed);
+        workTree = new WorkTree(base.snapshot(), new SplittableRandom(this.seed));
+        acknowledged = new Revision(0, base.getTip(), ObjectSet.EMPTY, ObjectSet.EMPTY, ObjectSet.EMPTY);
+        revisions.add(acknowledged);
+    }
+
+    Revision getAcknowledged() {
+        return acknowledged;
+    }
+
+    Revision getRevision(int index) {
+        return revisions.get(index);
+    }
+
+    /** Returns the revision that the server advertised, which must not be older than {@code oldest}. */
+    Revision findAdvertised(Map<String, ObjectId> advertisedRefs, Revision oldest) {
+        ObjectId advertised = advertisedRefs.getOrDefault(refName, ObjectId.zeroId());
+        for (int index = oldest.index(); index < revisions.size(); index++) {
+            if (getRefValue(revisions.get(index)).equals(advertised)) {
+                return revisions.get(index);
+            }
+        }
+        throw new WrongAnswerException(refName + " is " + advertised.name() + ", expected the acknowledged "
+                + oldest.id().name() + " or a later push");
+    }
+
+    /** Regenerates the commits that an earlier invocation pushed. */
+    void replayUntil(ObjectId tip) {
+        while (!getLastRevision().id().equals(tip)) {
+            if (revisions.size() > MAX_REPLAYED_COMMITS) {
+                throw new WrongAnswerException(refName + " is " + tip.name() + ", which this workload never pushed");
+            }
+            appendCommit(null);
+        }
+        acknowledged = getLastRevision();
+    }
+
+    /** Prepares the commits of {@code pushCount} small pushes as one pack, unless a pack is pending. */
+    void prepareSmallPushes(int pushCount) throws IOException {
+        if (pendingPack == null) {
+            List<ThinEntry> entries = new ArrayList<>();
+            for (int i = 0; i < pushCount; i++) {
+                int minEntryCount = entries.size()
+                        + new SplittableRandom(seed - revisions.size())
+                                .nextInt(
+                                        MIN_OBJECTS_PER_PUSH,
+                                        MAX_OBJECTS_PER_PUSH - WorkTree.MAX_OBJECTS_PER_CHANGE + 1);
+                while (entries.size() < minEntryCount) {
+                    appendCommit(entries);
+                }
+            }
+            pendingPack = encodePack(entries);
+        }
+    }
+
+    /** Prepares {@code commitCount} commits as one pack, unless a pack is pending. */
+    void prepareCommits(int commitCount) throws IOException {
+        if (pendingPack == null) {
+            List<ThinEntry> entries = new ArrayList<>();
+            for (int i = 0; i < commitCount; i++) {
+                appendCommit(entries);
+            }
+            pendingPack = encodePack(entries);
+        }
+    }
+
+    /** Sends the pending pack, and returns its size. */
+    int sendPush(GitClient client) throws IOException {
+        byte[] pack = requireNonNull(pendingPack, "no push is prepared");
+        Revision current = findAdvertised(client.listRefsForPush(), acknowledged);
+        Revision last = getLastRevision();
+        if (current.index() < last.index()) {
+            Map<String, String> rejections =
+                    client.pushPack(List.of(new RefUpdate(refName, getRefValue(current), last.id())), pack);
+            if (!rejections.isEmpty()) {
+                throw new RefusedException(200, rejections.toString());
+            }
+        }
+        acknowledged = last;
+        pendingPack = null;
+        return pack.length;
+    }
+
+    private ObjectId getRefValue(Revision revision) {
+        return revision.index() > 0 ? revision.id() : base.refs().getOrDefault(refName, ObjectId.zeroId());
+    }
+
+    private Revision getLastRevision() {
+        return revisions.get(revisions.size() - 1);
+    }
+
+    private void appendCommit(@Nullable List<ThinEntry> entries) {
+        Revision parent = getLastRevision();
+        int index = parent.index() + 1;
+        RandomGenerator random = new SplittableRandom(seed + index);
+        CommitRecorder recorder = new CommitRecorder(entries);
+        ObjectId tree = workTree.applyChange(random, recorder);
+        byte[] commit = SourceText.formatCommit(
+                random, tree, List.of(parent.id()), base.snapshot().epochSecond() + index);
+        ObjectId id = PackEntry.hashObject(OBJ_COMMIT, commit);
+        recorder.onReplaced(
+                OBJ_COMMIT, new WorkTree.Version(parent.id(), new byte[0]), new WorkTree.Version(id, commit));
+        revisions.add(new Revision(
+                index,
+                id,
+                parent.added().plus(recorder.added),
+                parent.addedBlobs().plus(recorder.addedBlobs),
+                parent.snapshotChange().plus(recorder.added).minus(recorder.replaced)));
+    }
+
+    private static byte[] encodePack(List<ThinEntry> entries) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        PackOutput pack = new PackOutput(bytes, entries.size());
+        Map<ObjectId, Long> offsets = new HashMap<>();
+        entries.sort(Comparator.comparingInt(thin -> thin.entry().type()));
+        for (ThinEntry thin : entries) {
+            offsets.put(thin.entry().id(), pack.getOffset());
+            Long baseOffset = offsets.get(thin.baseId());
+            if (!thin.entry().isDelta()) {
+                pack.writeWhole(thin.entry());
+            } else if (baseOffset != null) {
+                pack.writeOffsetDelta(thin.entry(), baseOffset);
+            } else {
+                pack.writeRefDelta(thin.entry(), thin.baseId());
+            }
+        }
+        pack.writeTrailer();
+        return bytes.toByteArray();
+    }
+
+    private static final class CommitRecorder implements WorkTree.ObjectListener {
+        private final @Nullable List<ThinEntry> entries;
+        private ObjectSet added = ObjectSet.EMPTY;
+        private ObjectSet addedBlobs = ObjectSet.EMPTY;
+        private ObjectSet replaced = ObjectSet.EMPTY;
+
+        CommitRecorder(@Nullable List<ThinEntry> entries) {
+            this.entries = entries;
+        }
+
+        @Override
+        public void onReplaced(int type, WorkTree.Version oldVersion, WorkTree.Version newVersion) {
+            ObjectSet object = ObjectSet.of(newVersion.id());
+            added = added.plus(object);
+            addedBlobs = type == OBJ_BLOB ? addedBlobs.plus(object) : addedBlobs;
+            replaced = replaced.plus(ObjectSet.of(oldVersion.id()));
+            if (entries != null) {
+                entries.add(new ThinEntry(
+                        PackEntry.encodeAgainst(type, newVersion.content(), oldVersion.content()), oldVersion.id()));
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package dev.packtable.bench.workload;
+
+import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
+
+import dev.packtable.bench.process.Subprocess;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.eclipse.jgit.lib.AnyObjectId;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** A summary of a set of object IDs that ignores order. The summaries of disjoint sets add up. */
+public record ObjectSet(int count, long checksum) {
+    public static final ObjectSet EMPTY = new ObjectSet(0, 0);
+
+    public static ObjectSet of(AnyObjectId id) {
+        ByteBuffer raw = ByteBuffer.allocate(OBJECT_ID_LENGTH);
+        id.copyRawTo(raw);
+        return new ObjectSet(1, raw.getLong(0));
+    }
+
+    /** Summarizes the output of {@code git rev-list --objects} with {@code arguments}. */
+    public static ObjectSet listObjects(Subprocess git, Object... arguments) throws IOException {
+        return git.withArguments("rev-list", "--objects", "--no-object-names")
+                .run(arguments)
+                .lines()
+                .map(line -> of(ObjectId.fromString(line)))
+                .reduce(EMPTY, ObjectSet::plus);
+    }
+
+    public ObjectSet plus(ObjectSet disjoint) {
+        return new ObjectSet(count + disjoint.count, checksum + disjoint.checksum);
+    }
+
+    public ObjectSet minus(ObjectSet subset) {
+        return new ObjectSet(count - subset.count, checksum - subset.checksum);
+    }
+}

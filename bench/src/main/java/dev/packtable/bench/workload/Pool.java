@@ -1,0 +1,42 @@
+package dev.packtable.bench.workload;
+
+import dev.packtable.bench.client.Retry;
+import dev.packtable.bench.host.GitHost;
+import dev.packtable.bench.process.Parallel;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A repository, first in {@code members}, and its forks. */
+public record Pool(List<HostedRepository> members) {
+    /** Models {@code owner/upstream} and its forks. Pools with the same base and seed get the same commits. */
+    public static Pool createModel(String owner, BaseHistory base, int forkCount, long seed) {
+        return new Pool(IntStream.rangeClosed(0, forkCount)
+                .mapToObj(i ->
+                        new HostedRepository(owner + (i == 0 ? "/upstream" : "/fork-" + i), base, (seed << 24) + i + 1))
+                .toList());
+    }
+
+    public HostedRepository getUpstream() {
+        return members.getFirst();
+    }
+
+    public List<String> listNames() {
+        return members.stream().map(HostedRepository::getName).toList();
+    }
+
+    /** Imports the base history, forks it, and gives every member {@code commitCount} commits of its own. */
+    public void createRepositories(GitHost host, int commitCount) throws IOException {
+        String upstream = getUpstream().getName();
+        host.createRepository(upstream, getUpstream().getBase().defaultBranch());
+        Retry.runUntilAccepted(() -> getUpstream().getBase().pushAllRefs(host, upstream));
+        host.optimizePool(List.of(upstream));
+        Parallel.forEach(
+                members.subList(1, members.size()),
+                fork -> Retry.runUntilAccepted(() -> host.forkRepository(upstream, fork.getName())));
+        Parallel.forEach(
+                members,
+                member -> Retry.callUntilAccepted(
+                        () -> member.prepareCommits(host, 0, commitCount).execute()));
+    }
+}
