@@ -1,18 +1,19 @@
 package dev.packtable.table.memory;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.CellVerifier;
-import java.util.concurrent.ConcurrentSkipListMap;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.KeyRange;
+import dev.packtable.table.RepairReport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
-import dev.packtable.table.RepairReport;
+
 /** A {@link ContentTable} with one replica, in memory, for tests of the layers above the table. */
 public class InMemoryContentTable implements ContentTable {
     private final NavigableMap<CellKey, byte[]> values = new ConcurrentSkipListMap<>();
@@ -69,7 +70,8 @@ public class InMemoryContentTable implements ContentTable {
 
     @Override
     public RepairReport repair(List<CellKey> keys) {
-        return new RepairReport(0, keys.stream().filter(key -> !values.containsKey(key)).toList());
+        return new RepairReport(
+                0, keys.stream().filter(key -> !values.containsKey(key)).toList());
     }
 
     @Override

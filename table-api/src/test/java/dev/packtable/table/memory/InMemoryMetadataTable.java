@@ -1,20 +1,21 @@
 package dev.packtable.table.memory;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import dev.packtable.table.Condition;
-import java.util.HashMap;
 import dev.packtable.table.KeyRange;
-import java.util.List;
-import java.util.Map;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
-import java.util.NavigableMap;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
-import java.util.TreeMap;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.WriteResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
 /** A {@link MetadataTable} with one replica, in memory, for tests of the layers above the table. */
 public class InMemoryMetadataTable implements MetadataTable {
     private final Map<ByteString, NavigableMap<ByteString, VersionedCell>> partitions = new HashMap<>();

@@ -1,0 +1,35 @@
+package dev.packtable.cluster;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.client.MetadataClient;
+import dev.packtable.table.Condition;
+import dev.packtable.table.MetadataTable;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.UnknownOutcomeException;
+import dev.packtable.table.WriteResult;
+import java.util.List;
+
+/** Runs the operations of a {@link MetadataClient} on the calling thread. */
+record BlockingMetadataTable(MetadataClient client) implements MetadataTable {
+    @Override
+    public ReadResult read(ByteString partition, List<RangeQuery> queries) {
+        return TableClient.await(scheduler -> client.read(scheduler, partition, queries));
+    }
+
+    /** An interrupt after the write has been sent leaves its outcome unknown, so it must not read as "not applied". */
+    @Override
+    public WriteResult write(ByteString partition, List<Condition> conditions, List<Mutation> mutations) {
+        boolean interruptedBefore = Thread.currentThread().isInterrupted();
+        try {
+            return TableClient.await(scheduler -> client.write(scheduler, partition, conditions, mutations));
+        } catch (UnavailableException e) {
+            if (e.getCause() instanceof InterruptedException && !interruptedBefore) {
+                throw new UnknownOutcomeException("interrupted while the write was in flight", e);
+            }
+            throw e;
+        }
+    }
+}

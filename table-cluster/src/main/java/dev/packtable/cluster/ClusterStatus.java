@@ -1,0 +1,102 @@
+package dev.packtable.cluster;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.client.AdminClient;
+import dev.packtable.cluster.placement.ClusterReports;
+import dev.packtable.cluster.placement.ContentKeys;
+import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.proto.NodeReport;
+import dev.packtable.cluster.proto.ReplicaReport;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes and tablets of a cluster, as the nodes that answered describe them. Sizes are estimates. */
+public record ClusterStatus(long epoch, List<NodeStatus> nodes, List<TabletStatus> tablets) {
+    /** {@code state} is {@code active}, {@code draining} or {@code dead}. */
+    public record NodeStatus(
+            Member member,
+            String state,
+            boolean reachable,
+            boolean ready,
+            int replicaCount,
+            int leaderCount,
+            long storedBytes,
+            long freeDiskBytes,
+            int catchingUpCount) {}
+
+    /** {@code movingTo} is the replicas after the current move, or empty. Only Raft groups have a {@code leader}. */
+    public record TabletStatus(
+            long id,
+            String table,
+            String startRowHex,
+            List<String> replicas,
+            List<String> movingTo,
+            @Nullable String leader,
+            int healthyReplicaCount,
+            long storedBytes) {}
+
+    static ClusterStatus fromSurvey(AdminClient.Survey survey) {
+        return new ClusterStatus(
+                survey.map().getEpoch(),
+                survey.map().getNodes().stream()
+                        .map(node -> describeNode(node, survey))
+                        .toList(),
+                survey.map().getTablets().stream()
+                        .map(tablet -> describeTablet(tablet, survey.reports()))
+                        .toList());
+    }
+
+    private static NodeStatus describeNode(NodeRecord node, AdminClient.Survey survey) {
+        NodeReport report = survey.reports().getNodeReport(node.getId());
+        return new NodeStatus(
+                Member.fromRecord(node),
+                node.getState().name().toLowerCase(Locale.ROOT),
+                survey.reports().isReachable(node.getId()),
+                report.getReady(),
+                survey.map().getHostedTablets(node.getId()).size(),
+                countLeaders(report),
+                sumStoredBytes(report),
+                report.getFreeDiskBytes(),
+                countCatchingUp(report));
+    }
+
+    static int countLeaders(NodeReport report) {
+        return (int) report.getReplicasList().stream()
+                .filter(ReplicaReport::getLeader)
+                .count();
+    }
+
+    static int countCatchingUp(NodeReport report) {
+        return (int) report.getReplicasList().stream()
+                .filter(replica -> !replica.getCaughtUp())
+                .count();
+    }
+
+    static long sumStoredBytes(NodeReport report) {
+        return report.getReplicasList().stream()
+                .mapToLong(ReplicaReport::getStoredBytes)
+                .sum();
+    }
+
+    private static TabletStatus describeTablet(Tablet tablet, ClusterReports reports) {
+        return new TabletStatus(
+                tablet.getId(),
+                tablet.getTableName(),
+                formatRow(tablet.getStartKey()),
+                List.copyOf(tablet.getReplicas()),
+                List.copyOf(tablet.getRecord().getNextReplicasList()),
+                reports.findLeaderId(tablet).orElse(null),
+                reports.countCaughtUp(tablet),
+                reports.getStoredBytes(tablet));
+    }
+
+    /** Returns an empty string for the start or end of a table. */
+    static String formatRow(ByteString boundaryKey) {
+        return boundaryKey.size() <= 1
+                ? ""
+                : HexFormat.of().formatHex(ContentKeys.decode(boundaryKey).row().toByteArray());
+    }
+}

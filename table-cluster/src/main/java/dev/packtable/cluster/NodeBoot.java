@@ -1,0 +1,149 @@
+package dev.packtable.cluster;
+
+import dev.packtable.cluster.node.Node;
+import dev.packtable.cluster.node.NodeContext;
+import dev.packtable.cluster.node.RequestDispatcher;
+import dev.packtable.cluster.placement.InitialMap;
+import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.NodeReport;
+import dev.packtable.cluster.rpc.Credentials;
+import dev.packtable.cluster.rpc.EventLoops;
+import dev.packtable.cluster.rpc.RpcServer;
+import dev.packtable.cluster.rpc.Transport;
+import dev.packtable.cluster.storage.Directories;
+import dev.packtable.cluster.storage.RocksStore;
+import dev.packtable.cluster.storage.SequencedStore;
+import dev.packtable.cluster.storage.Watermark;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Node} with the threads, sockets and open stores of one boot. */
+final class NodeBoot implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeBoot.class);
+    private static final long BUDGET_BYTES_PER_THREAD = 32 << 20;
+
+    private final StorageNodeConfig config;
+    private final Deque<Runnable> closeActions = new ArrayDeque<>();
+    private final Set<Path> corruptDirectories = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean failed = new AtomicBoolean();
+    private volatile @Nullable Node node;
+
+    NodeBoot(StorageNodeConfig config) {
+        this.config = config;
+    }
+
+    /** The caller must close this boot even if this method throws. */
+    void start(StateDirectory state, LongSupplier freeDiskBytes, MeterRegistry meters) throws IOException {
+        long budgetBytes = config.memoryBudgetBytes();
+        Credentials credentials = config.network().loadCredentials();
+        NodeContext.Disk disk = new NodeContext.Disk(
+                openStore("raft", Math.min(budgetBytes / 4, 64 << 20), state.raftWatermark),
+                openStore("content", budgetBytes / 2, state.contentWatermark),
+                freeDiskBytes);
+        int threadCount = Math.clamp(
+                budgetBytes / BUDGET_BYTES_PER_THREAD, 1, Runtime.getRuntime().availableProcessors());
+        ExecutorService workers = Executors.newFixedThreadPool(
+                threadCount + 1,
+                Thread.ofPlatform().name("table-worker-", 1).daemon().factory());
+        closeActions.push(workers::close);
+        EventLoops loops = new EventLoops(Math.clamp(threadCount / 2, 1, 4));
+        closeActions.push(loops::close);
+
+        TabletMap initialMap = InitialMap.create(
+                config.initialMembers().stream().map(Member::toRecord).toList());
+        NodeContext.Settings settings = new NodeContext.Settings(
+                config.self().toRecord(),
+                initialMap,
+                config.deadNodeTimeout(),
+                config.minFreeDiskBytes(),
+                getRequestBudgetBytes());
+        Transport transport = config.network().createTransport(loops, credentials);
+        Node created = new Node(new NodeContext(
+                settings, loops, workers, transport, disk, new SecureRandom(), meters, this::reportFailure));
+        Address address = config.listenAddress();
+        RpcServer.listen(
+                new InetSocketAddress(address.host(), address.port()),
+                loops,
+                credentials,
+                new RequestDispatcher(created));
+        created.start();
+        node = created;
+    }
+
+    /** A request of small cells takes several times its serialized size on the heap. */
+    private long getRequestBudgetBytes() {
+        return Math.min(config.memoryBudgetBytes() / 4, Runtime.getRuntime().maxMemory() / 16);
+    }
+
+    private SequencedStore openStore(String name, long memoryBytes, Watermark watermark) throws IOException {
+        Path directory = Directories.create(config.dataDirectory().resolve(name));
+        RocksStore rocks = new RocksStore(directory, memoryBytes, failure -> {
+            if (failure.isCorruption()) {
+                corruptDirectories.add(directory);
+            }
+            reportFailure(failure);
+        });
+        closeActions.push(rocks::close);
+        SequencedStore store =
+                new SequencedStore(rocks, watermark, config.self().id());
+        if (store.getOrigin() == SequencedStore.Origin.LOST_WRITES) {
+            LOG.warn("the {} store is behind its watermark; it will catch up from its peers", name);
+        }
+        return store;
+    }
+
+    void reportFailure(Throwable failure) {
+        if (failed.compareAndSet(false, true)) {
+            LOG.error(
+                    "node {} has failed and will reopen its stores",
+                    config.self().id(),
+                    failure);
+        }
+    }
+
+    boolean hasFailed() {
+        return failed.get();
+    }
+
+    boolean hasFoundCorruption() {
+        return !corruptDirectories.isEmpty();
+    }
+
+    NodeReport getReport() {
+        Node running = node;
+        return running == null || hasFailed() ? NodeReport.getDefaultInstance() : running.getLastReport();
+    }
+
+    /** A corrupt store is renamed, not deleted, in case it holds the last copy of something. */
+    @Override
+    public void close() throws IOException {
+        node = null;
+        while (!closeActions.isEmpty()) {
+            closeActions.pop().run();
+        }
+        for (Path directory : corruptDirectories) {
+            Path quarantine = directory.resolveSibling(directory.getFileName() + ".corrupt");
+            LOG.warn("moving the corrupt store to {}; delete it once this node is ready again", quarantine);
+            Directories.deleteRecursively(quarantine);
+            if (Files.exists(directory)) {
+                Files.move(directory, quarantine);
+            }
+        }
+        corruptDirectories.clear();
+    }
+}

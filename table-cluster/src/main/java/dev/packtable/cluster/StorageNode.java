@@ -1,0 +1,106 @@
+package dev.packtable.cluster;
+
+import dev.packtable.cluster.proto.NodeReport;
+import dev.packtable.cluster.storage.Directories;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import org.rocksdb.RocksDB;
+
+/**
+ * A running storage node. When a store fails or turns out to have lost writes, the node boots again within its process,
+ * and rebuilds what it lacks from its peers.
+ */
+public final class StorageNode implements AutoCloseable {
+    private static final Duration SUPERVISION_PERIOD = Duration.ofMillis(500);
+
+    private final StorageNodeConfig config;
+    private final MeterRegistry meters;
+    private final StateDirectory state;
+    private final ScheduledExecutorService supervisor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("table-supervisor").daemon().factory());
+    private volatile NodeBoot boot;
+    private volatile long freeDiskBytes;
+
+    private StorageNode(StorageNodeConfig config, MeterRegistry meters) throws IOException {
+        this.config = config;
+        this.meters = meters;
+        this.state = new StateDirectory(config.stateDirectory(), config.self().id());
+        this.boot = new NodeBoot(config);
+    }
+
+    /** Returns once the node is listening. It does not wait for any other node. */
+    public static StorageNode start(StorageNodeConfig config, MeterRegistry meters) throws IOException {
+        RocksDB.loadLibrary();
+        StorageNode node = new StorageNode(config, meters);
+        try {
+            node.startBoot();
+        } catch (IOException | RuntimeException e) {
+            if (!node.boot.hasFoundCorruption()) {
+                node.close();
+                throw e;
+            }
+        }
+        node.registerGauges();
+        long periodMillis = SUPERVISION_PERIOD.toMillis();
+        var _ = node.supervisor.scheduleWithFixedDelay(node::supervise, 0, periodMillis, TimeUnit.MILLISECONDS);
+        return node;
+    }
+
+    private void startBoot() throws IOException {
+        measureFreeSpace();
+        boot.start(state, () -> freeDiskBytes, meters);
+    }
+
+    private void measureFreeSpace() throws IOException {
+        freeDiskBytes = Directories.create(config.dataDirectory()).toFile().getUsableSpace();
+    }
+
+    private void registerGauges() {
+        registerGauge("packtable.node.replicas", NodeReport::getReplicasCount);
+        registerGauge("packtable.node.replicas.catching.up", ClusterStatus::countCatchingUp);
+        registerGauge("packtable.node.raft.leaders", ClusterStatus::countLeaders);
+        registerGauge("packtable.node.stored.bytes", ClusterStatus::sumStoredBytes);
+        registerGauge("packtable.node.free.disk.bytes", _ -> freeDiskBytes);
+    }
+
+    private void registerGauge(String name, ToLongFunction<NodeReport> getter) {
+        meters.gauge(name, this, node -> (double) getter.applyAsLong(node.boot.getReport()));
+    }
+
+    private void supervise() {
+        try {
+            measureFreeSpace();
+            state.sync();
+            // A store that failed on a full disk still serves reads, and could not be opened again until there is
+            // space.
+            if (boot.hasFoundCorruption() || (boot.hasFailed() && freeDiskBytes >= config.minFreeDiskBytes())) {
+                boot.close();
+                boot = new NodeBoot(config);
+                startBoot();
+            }
+        } catch (IOException | RuntimeException e) {
+            boot.reportFailure(e);
+        }
+    }
+
+    /** Returns whether all the node's replicas have caught up, and each of its Raft groups has a leader. */
+    public boolean isReady() {
+        return boot.getReport().getReady();
+    }
+
+    @Override
+    public void close() {
+        supervisor.close();
+        try (state) {
+            boot.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

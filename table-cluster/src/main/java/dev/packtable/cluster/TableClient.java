@@ -1,0 +1,98 @@
+package dev.packtable.cluster;
+
+import dev.packtable.cluster.client.AdminClient;
+import dev.packtable.cluster.client.ClusterConnection;
+import dev.packtable.cluster.client.ContentClient;
+import dev.packtable.cluster.client.MetadataClient;
+import dev.packtable.cluster.rpc.Credentials;
+import dev.packtable.cluster.rpc.EventLoops;
+import dev.packtable.cluster.runtime.CallerScheduler;
+import dev.packtable.cluster.runtime.Scheduler;
+import dev.packtable.table.ContentTable;
+import dev.packtable.table.MetadataTable;
+import dev.packtable.table.UnavailableException;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A process's access to the replicated table. Thread-safe. It connects to a node when it first needs that node. */
+public final class TableClient implements AutoCloseable {
+    private final EventLoops loops;
+    private final ClusterConnection cluster;
+    private final MetadataTable metadataTable;
+    private final AdminClient admin;
+
+    private TableClient(TableClientConfig config, MeterRegistry meters) {
+        Credentials credentials = config.network().loadCredentials();
+        SecureRandom random = new SecureRandom();
+        loops = new EventLoops(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
+        cluster = new ClusterConnection(
+                config.seeds().stream().map(Member::toRecord).toList(),
+                config.network().createTransport(loops, credentials),
+                System::nanoTime,
+                config.deadline(),
+                random.nextLong(),
+                meters);
+        metadataTable = new BlockingMetadataTable(new MetadataClient(cluster, random.nextLong()));
+        admin = new AdminClient(cluster);
+    }
+
+    /** Returns at once, even if no node is reachable. */
+    public static TableClient connect(TableClientConfig config, MeterRegistry meters) {
+        TableClient client = new TableClient(config, meters);
+        client.cluster.checkMapAvailable();
+        return client;
+    }
+
+    /** {@code name} is {@code chunk} or {@code object_index}. */
+    public ContentTable getContentTable(String name) {
+        return new BlockingContentTable(new ContentClient(cluster, name));
+    }
+
+    public MetadataTable getMetadataTable() {
+        return metadataTable;
+    }
+
+    /** Returns, without blocking, whether the client has a tablet map. */
+    public boolean isReady() {
+        return cluster.checkMapAvailable();
+    }
+
+    public ClusterStatus getStatus() {
+        return ClusterStatus.fromSurvey(await(admin::surveyCluster));
+    }
+
+    /**
+     * Moves all tablets off a node, which may be dead, and returns when none is left.
+     *
+     * @throws IllegalArgumentException if there is no such node, or too few others
+     */
+    public void removeNode(String nodeId) {
+        await(scheduler -> admin.removeNode(scheduler, nodeId));
+    }
+
+    /**
+     * Restores a tablet whose other replicas are lost for good from the one that is left. This can lose acknowledged
+     * writes. The abandoned replicas must not be running.
+     *
+     * @throws IllegalArgumentException if there is no such tablet, or it has a quorum
+     */
+    public RecoveryReport recoverTablet(long tabletId) {
+        return RecoveryReport.fromRecovery(await(scheduler -> admin.recoverTablet(scheduler, tabletId)));
+    }
+
+    static <T> T await(Function<Scheduler, CompletableFuture<T>> operation) {
+        try {
+            return CallerScheduler.run(operation);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UnavailableException("interrupted", e);
+        }
+    }
+
+    @Override
+    public void close() {
+        loops.close();
+    }
+}

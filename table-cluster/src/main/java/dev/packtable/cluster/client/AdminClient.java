@@ -1,0 +1,130 @@
+package dev.packtable.cluster.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.packtable.cluster.placement.ClusterReports;
+import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.NodeReport;
+import dev.packtable.cluster.proto.NodeState;
+import dev.packtable.cluster.proto.RecoverTablet;
+import dev.packtable.cluster.proto.ReplicaReport;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.runtime.Done;
+import dev.packtable.cluster.runtime.Scheduler;
+import dev.packtable.table.UnavailableException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Operator actions, asynchronously. Each is called and completes on the scheduler that it is given. */
+public final class AdminClient {
+    private static final Duration POLL_PERIOD = Duration.ofMillis(500);
+
+    /** A tablet map, and the reports of its nodes. */
+    public record Survey(TabletMap map, ClusterReports reports) {}
+
+    /** {@code tablet} is as it was before the recovery. */
+    public record Recovery(Tablet tablet, String survivorId, ReplicaReport survivorReport) {}
+
+    private final ClusterConnection cluster;
+
+    public AdminClient(ClusterConnection cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Asks every node directly, so it works without any quorum. */
+    public CompletableFuture<Survey> surveyCluster(Scheduler scheduler) {
+        return cluster.awaitMap(cluster.startDeadline(scheduler))
+                .thenCompose(_ -> collectReports(scheduler))
+                .thenCompose(
+                        survey -> survey.map().getEpoch() == cluster.getMap().getEpoch()
+                                ? CompletableFuture.completedFuture(survey)
+                                : collectReports(scheduler));
+    }
+
+    private CompletableFuture<Survey> collectReports(Scheduler scheduler) {
+        TabletMap map = cluster.getMap();
+        Map<String, NodeReport> reports = new ConcurrentHashMap<>();
+        CompletableFuture<?>[] pings = map.getNodes().stream()
+                .map(node -> cluster.ping(node, true).thenAccept(reply -> {
+                    if (reply.isOk()) {
+                        reports.put(node.getId(), reply.response().getPong().getReport());
+                    }
+                }))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(pings)
+                .thenApplyAsync(_ -> new Survey(map, new ClusterReports(reports)), scheduler);
+    }
+
+    /** Completes when the node has no tablets left. The removal goes on if the caller stops waiting. */
+    public CompletableFuture<Done> removeNode(Scheduler scheduler, String nodeId) {
+        return updateMap(scheduler, Request.newBuilder().setRemoveNode(nodeId))
+                .thenCompose(map -> requireNonNull(map.findNode(nodeId)).getState() == NodeState.REMOVED
+                        ? Done.asFuture()
+                        : scheduler.sleep(POLL_PERIOD).thenCompose(_ -> removeNode(scheduler, nodeId)));
+    }
+
+    /** Makes the best reachable replica the only one. Refuses a tablet that still has a quorum. */
+    public CompletableFuture<Recovery> recoverTablet(Scheduler scheduler, long tabletId) {
+        return surveyCluster(scheduler).thenCompose(survey -> {
+            Recovery recovery = selectSurvivor(survey.map().getTablet(tabletId), survey.reports());
+            Tablet placement = survey.map().getTablet(TabletMap.PLACEMENT_GROUP_ID);
+            if (tabletId != placement.getId() && !hasQuorum(placement, survey.reports())) {
+                throw new IllegalArgumentException("recover " + placement + " first, since it has no quorum either");
+            }
+            RecoverTablet.Builder request =
+                    RecoverTablet.newBuilder().setTabletId(tabletId).setSurvivorId(recovery.survivorId());
+            return updateMap(scheduler, Request.newBuilder().setRecoverTablet(request))
+                    .thenApply(_ -> recovery);
+        });
+    }
+
+    /** Returns whether a replica has kept what it acknowledged. */
+    public static boolean isIntact(ReplicaReport report) {
+        return report.getCaughtUp() || report.getVoting();
+    }
+
+    /** A node that is starting, or has not seen the latest map, may be intact although it does not report so. */
+    private static boolean hasQuorum(Tablet tablet, ClusterReports reports) {
+        List<String> reachableIds =
+                tablet.getHosts().stream().filter(reports::isReachable).toList();
+        List<String> intactIds = reachableIds.stream()
+                .filter(nodeId -> {
+                    ReplicaReport report = reports.getReplicaReport(tablet, nodeId);
+                    return isIntact(report)
+                            || report.getTabletEpoch() != tablet.getEpoch()
+                            || !reports.getNodeReport(nodeId).getAdmitted();
+                })
+                .toList();
+        return tablet.isReadQuorum(reachableIds, intactIds);
+    }
+
+    private static Recovery selectSurvivor(Tablet tablet, ClusterReports reports) {
+        if (hasQuorum(tablet, reports)) {
+            throw new IllegalArgumentException(tablet + " has a quorum and needs no recovery");
+        }
+        Comparator<ReplicaReport> quality = Comparator.comparing(AdminClient::isIntact)
+                .thenComparingLong(ReplicaReport::getLastLogIndex)
+                .thenComparingLong(ReplicaReport::getStoredBytes);
+        return tablet.getHosts().stream()
+                .filter(reports::isReachable)
+                .map(nodeId -> new Recovery(tablet, nodeId, reports.getReplicaReport(tablet, nodeId)))
+                .max(Comparator.comparing(Recovery::survivorReport, quality))
+                .orElseThrow(() -> new UnavailableException("no replica of " + tablet + " is reachable"));
+    }
+
+    private CompletableFuture<TabletMap> updateMap(Scheduler scheduler, Request.Builder request) {
+        Deadline deadline = cluster.startDeadline(scheduler);
+        return cluster.awaitMap(deadline)
+                .thenCompose(_ ->
+                        new LeaderCall(cluster, deadline, request.setTabletId(TabletMap.PLACEMENT_GROUP_ID)).start())
+                .thenApply(response -> {
+                    cluster.installMap(response.getMap());
+                    return cluster.getMap();
+                });
+    }
+}

@@ -1,0 +1,214 @@
+package dev.packtable.cluster.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.MapRecord;
+import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.proto.Ping;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.rpc.NodeCaller;
+import dev.packtable.cluster.rpc.Reply;
+import dev.packtable.cluster.rpc.Transport;
+import dev.packtable.cluster.runtime.Futures;
+import dev.packtable.cluster.runtime.Scheduler;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all operations of one client share: the cached tablet map, and what is known about slow and dead nodes.
+ * Thread-safe. It has no timers, so an idle client sends nothing.
+ */
+public final class ClusterConnection implements NodeCaller {
+    private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
+    private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long MAP_FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MAP_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long UNRESPONSIVE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_LATENCY_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long KEY_ALLOWANCE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+    private static final int MAP_SEARCH_NODE_COUNT = 3;
+
+    /** {@code firstPingNanos} is absent until the node has been pinged. */
+    private record Suspicion(long lastActionNanos, OptionalLong firstPingNanos) {}
+
+    /** By group ID, the node that last answered as leader. */
+    final Map<Long, String> leaderIds = new ConcurrentHashMap<>();
+
+    final Counter readRepairs;
+    private final Counter requests;
+    private final List<NodeRecord> seeds;
+    private final Transport transport;
+    private final LongSupplier nanoClock;
+    private final Duration deadline;
+    private final AtomicLong nextId;
+    private final AtomicReference<@Nullable TabletMap> map = new AtomicReference<>();
+    private final Map<String, Suspicion> suspicions = new ConcurrentHashMap<>();
+    private final AtomicLong lastMapFetchNanos;
+    private final AtomicLong lastMapSearchNanos;
+    private final AtomicLong meanReadNanos = new AtomicLong();
+    private volatile String lastPingError = "no seed has answered";
+
+    /** {@code firstId} must be random, since IDs that count up from it have to be unique among all clients. */
+    public ClusterConnection(
+            List<NodeRecord> seeds,
+            Transport transport,
+            LongSupplier nanoClock,
+            Duration deadline,
+            long firstId,
+            MeterRegistry meters) {
+        this.seeds = seeds;
+        this.transport = transport;
+        this.nanoClock = nanoClock;
+        this.deadline = deadline;
+        this.nextId = new AtomicLong(firstId);
+        this.requests = meters.counter("packtable.storage.requests");
+        this.readRepairs = meters.counter("packtable.read.repairs");
+        this.lastMapFetchNanos = new AtomicLong(nanoClock.getAsLong() - MAP_FETCH_INTERVAL_NANOS);
+        this.lastMapSearchNanos = new AtomicLong(nanoClock.getAsLong() - MAP_SEARCH_INTERVAL_NANOS);
+    }
+
+    long createId() {
+        return nextId.incrementAndGet();
+    }
+
+    Deadline startDeadline(Scheduler scheduler) {
+        return new Deadline(scheduler, deadline);
+    }
+
+    /** Returns whether a map is cached. If not, starts to fetch one. */
+    public boolean checkMapAvailable() {
+        if (map.get() == null) {
+            searchForNewerMap();
+        }
+        return map.get() != null;
+    }
+
+    /** Valid once {@link #awaitMap} has completed. */
+    TabletMap getMap() {
+        return requireNonNull(map.get());
+    }
+
+    CompletableFuture<TabletMap> awaitMap(Deadline limit) {
+        if (checkMapAvailable()) {
+            return CompletableFuture.completedFuture(getMap());
+        }
+        if (limit.isExpired()) {
+            return CompletableFuture.failedFuture(limit.createFailure("the tablet map", lastPingError));
+        }
+        return limit.getScheduler().sleep(limit.getRetryDelay()).thenCompose(_ -> awaitMap(limit));
+    }
+
+    /** Asks a few nodes for their map, in case a tablet has left all the nodes that the cached map names. */
+    void searchForNewerMap() {
+        if (acquireInterval(lastMapSearchNanos, MAP_SEARCH_INTERVAL_NANOS)) {
+            List<NodeRecord> nodes = new ArrayList<>(map.get() == null ? seeds : getMap().getNodes());
+            Collections.shuffle(nodes, new SplittableRandom(createId()));
+            nodes.stream().limit(MAP_SEARCH_NODE_COUNT).forEach(this::pingInBackground);
+        }
+    }
+
+    private boolean acquireInterval(AtomicLong lastNanos, long intervalNanos) {
+        long last = lastNanos.get();
+        long now = nanoClock.getAsLong();
+        return now - last >= intervalNanos && lastNanos.compareAndSet(last, now);
+    }
+
+    private void pingInBackground(NodeRecord node) {
+        Futures.onSuccess(ping(node, false), _ -> {});
+    }
+
+    CompletableFuture<Reply> ping(NodeRecord node, boolean includeReport) {
+        Ping.Builder ping = Ping.newBuilder()
+                .setMapEpoch(map.get() == null ? 0 : getMap().getEpoch())
+                .setIncludeReport(includeReport);
+        return transport
+                .call(node, Request.newBuilder().setPing(ping).build(), PING_TIMEOUT)
+                .thenApply(reply -> {
+                    if (reply.isOk()) {
+                        suspicions.remove(node.getId());
+                        installMap(reply.response().getPong().getMap());
+                    } else {
+                        lastPingError = node.getId() + ": " + reply.response().getError();
+                    }
+                    return reply;
+                });
+    }
+
+    synchronized void installMap(MapRecord record) {
+        if (record.getEpoch() > (map.get() == null ? 0 : getMap().getEpoch())) {
+            map.set(new TabletMap(record));
+        }
+    }
+
+    @Override
+    public CompletableFuture<Reply> call(String nodeId, Request request, Duration timeout) {
+        NodeRecord node = requireNonNull(getMap().findNode(nodeId));
+        requests.increment();
+        return transport.call(node, request, timeout).thenApply(reply -> {
+            if (!reply.isFromNode()) {
+                suspect(nodeId);
+            } else if (reply.response().getMapEpoch() > getMap().getEpoch()
+                    && acquireInterval(lastMapFetchNanos, MAP_FETCH_INTERVAL_NANOS)) {
+                pingInBackground(node);
+            }
+            return reply;
+        });
+    }
+
+    /** Makes reads prefer other nodes until this one has answered a ping. */
+    void suspect(String nodeId) {
+        suspicions.computeIfAbsent(nodeId, _ -> new Suspicion(nanoClock.getAsLong(), OptionalLong.empty()));
+    }
+
+    /** Also pings a suspected node from time to time, so that no user's request has to find out that it is back. */
+    boolean isSuspected(String nodeId) {
+        Suspicion suspicion = suspicions.get(nodeId);
+        if (suspicion == null) {
+            return false;
+        }
+        long now = nanoClock.getAsLong();
+        if (now - suspicion.lastActionNanos() >= PING_INTERVAL_NANOS
+                && suspicions.replace(
+                        nodeId,
+                        suspicion,
+                        new Suspicion(
+                                now, OptionalLong.of(suspicion.firstPingNanos().orElse(now))))) {
+            pingInBackground(requireNonNull(getMap().findNode(nodeId)));
+        }
+        return true;
+    }
+
+    /** Returns whether a node is not merely slow, but has left pings unanswered for some time. */
+    boolean isUnresponsive(String nodeId) {
+        Suspicion suspicion = isSuspected(nodeId) ? suspicions.get(nodeId) : null;
+        long now = nanoClock.getAsLong();
+        return suspicion != null && now - suspicion.firstPingNanos().orElse(now) >= UNRESPONSIVE_NANOS;
+    }
+
+    void recordReadLatency(long nanos, int keyCount) {
+        long sample = Math.clamp(nanos - keyCount * KEY_ALLOWANCE_NANOS / 4, 0, MAX_LATENCY_SAMPLE_NANOS);
+        meanReadNanos.updateAndGet(mean -> mean + (sample - mean) / 16);
+    }
+
+    /** The delay follows recent latencies, so that hedging does not double the load of a cluster that is overloaded. */
+    Duration getHedgeDelay(int keyCount) {
+        return Duration.ofNanos(
+                Math.max(MIN_HEDGE_DELAY_NANOS, 4 * meanReadNanos.get()) + keyCount * KEY_ALLOWANCE_NANOS);
+    }
+}

@@ -1,0 +1,182 @@
+package dev.packtable.cluster.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.placement.ContentKeys;
+import dev.packtable.cluster.proto.ContentCell;
+import dev.packtable.cluster.proto.ScanKeys;
+import dev.packtable.cluster.proto.WriteCells;
+import dev.packtable.cluster.runtime.Done;
+import dev.packtable.cluster.runtime.Scheduler;
+import dev.packtable.table.Cell;
+import dev.packtable.table.CellKey;
+import dev.packtable.table.CellVerifier;
+import dev.packtable.table.ContentTable;
+import dev.packtable.table.KeyRange;
+import dev.packtable.table.RepairReport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The operations of {@link ContentTable}, asynchronously. Each is called and completes on the scheduler that it is given. */
+public final class ContentClient {
+    private static final int MAX_WRITE_BATCH = 8192;
+    private static final int MAX_READ_BATCH = 16;
+    private static final int MAX_ROW_BATCH = 2048;
+    private static final int MAX_REPAIR_BATCH = 256;
+    private static final int MAX_SCAN_PAGE = 8192;
+
+    private final ClusterConnection cluster;
+    private final int tableId;
+
+    public ContentClient(ClusterConnection cluster, String tableName) {
+        this.cluster = cluster;
+        this.tableId = ContentKeys.getTableId(tableName);
+    }
+
+    public CompletableFuture<Done> write(Scheduler scheduler, List<Cell> cells) {
+        return BatchRunner.run(
+                cluster,
+                scheduler,
+                cells.stream().map(this::encodeCell).toList(),
+                new BatchRunner.Operation<>(
+                        ContentCell::getKey,
+                        ContentCell::getSerializedSize,
+                        MAX_WRITE_BATCH,
+                        (attempt, batch) ->
+                                WriteCall.run(attempt, WriteCells.newBuilder().addAllCells(batch))));
+    }
+
+    private ContentCell encodeCell(Cell cell) {
+        if (cell.value().length > ContentTable.MAX_VALUE_BYTES) {
+            throw new IllegalArgumentException(
+                    "value of " + cell.value().length + " bytes exceeds the limit of " + ContentTable.MAX_VALUE_BYTES);
+        }
+        return ContentKeys.createCell(ContentKeys.encode(tableId, cell.key()), cell.value());
+    }
+
+    public CompletableFuture<Done> delete(Scheduler scheduler, List<CellKey> keys) {
+        return runBatches(
+                scheduler,
+                encodeKeys(keys),
+                key -> key,
+                MAX_WRITE_BATCH,
+                (attempt, batch) ->
+                        WriteCall.run(attempt, WriteCells.newBuilder().addAllDeletedKeys(batch)));
+    }
+
+    public CompletableFuture<List<byte[]>> read(Scheduler scheduler, List<CellKey> keys, CellVerifier verifier) {
+        List<CellReadCall.Slot> slots = keys.stream()
+                .map(key -> new CellReadCall.Slot(key, ContentKeys.encode(tableId, key)))
+                .toList();
+        return runBatches(
+                        scheduler,
+                        slots,
+                        slot -> slot.key,
+                        MAX_READ_BATCH,
+                        (attempt, batch) -> CellReadCall.readAndRepair(attempt, batch, verifier))
+                .thenApply(_ ->
+                        slots.stream().map(slot -> requireNonNull(slot.value)).toList());
+    }
+
+    public CompletableFuture<List<List<Cell>>> readRows(Scheduler scheduler, List<ByteString> rows) {
+        List<RowReadCall.Slot> slots = rows.stream()
+                .map(row -> new RowReadCall.Slot(row, ContentKeys.encodeRow(tableId, row)))
+                .toList();
+        return runBatches(scheduler, slots, slot -> slot.prefix, MAX_ROW_BATCH, RowReadCall::run)
+                .thenApply(_ -> slots.stream().map(slot -> slot.cells).toList());
+    }
+
+    public CompletableFuture<RepairReport> repair(Scheduler scheduler, List<CellKey> keys) {
+        RepairCall.Totals totals = new RepairCall.Totals();
+        return runBatches(
+                        scheduler,
+                        encodeKeys(keys),
+                        key -> key,
+                        MAX_REPAIR_BATCH,
+                        (attempt, batch) -> RepairCall.run(attempt, batch, totals))
+                .thenApply(_ -> new RepairReport(
+                        totals.repairedCopyCount,
+                        keys.stream().filter(totals.lostKeys::contains).toList()));
+    }
+
+    public CompletableFuture<List<CellKey>> scanKeys(
+            Scheduler scheduler, KeyRange rows, @Nullable CellKey after, int limit) {
+        ByteString startKey = ContentKeys.encodeRow(tableId, rows.start());
+        if (after != null) {
+            startKey = Collections.max(
+                    List.of(startKey, ContentKeys.getSuccessor(ContentKeys.encode(tableId, after))),
+                    KeyRange.KEY_ORDER);
+        }
+        ByteString endKey = rows.end().isEmpty()
+                ? ContentKeys.getTableStart(tableId + 1)
+                : ContentKeys.encodeRow(tableId, rows.end());
+        return scanPages(
+                scheduler,
+                ScanKeys.newBuilder().setStartKey(startKey).setEndKey(endKey).setLimit(limit),
+                new ArrayList<>());
+    }
+
+    private CompletableFuture<List<CellKey>> scanPages(
+            Scheduler scheduler, ScanKeys.Builder remaining, List<CellKey> found) {
+        if (remaining.getLimit() <= 0
+                || KeyRange.KEY_ORDER.compare(remaining.getStartKey(), remaining.getEndKey()) >= 0) {
+            return CompletableFuture.completedFuture(found);
+        }
+        return runBatches(
+                        scheduler,
+                        List.of(remaining.getStartKey()),
+                        key -> key,
+                        1,
+                        (attempt, _) -> scanPage(attempt, remaining, found))
+                .thenCompose(_ -> scanPages(scheduler, remaining, found));
+    }
+
+    /** Moves one page of one tablet from {@code remaining} to {@code found}. */
+    private static CompletableFuture<Done> scanPage(Attempt attempt, ScanKeys.Builder remaining, List<CellKey> found) {
+        int pageSize = Math.min(remaining.getLimit(), MAX_SCAN_PAGE);
+        ByteString endKey =
+                Collections.min(List.of(remaining.getEndKey(), attempt.tablet().getEndKey()), KeyRange.KEY_ORDER);
+        QuorumReadCall call = new QuorumReadCall(
+                attempt,
+                attempt.tablet()
+                        .newRequest()
+                        .setScanKeys(remaining.clone().setEndKey(endKey).setLimit(pageSize)));
+        return call.askQuorum(pageSize).thenApply(done -> {
+            List<ByteString> page = call.responses.values().stream()
+                    .flatMap(response -> response.getKeys().getKeysList().stream())
+                    .distinct()
+                    .sorted(KeyRange.KEY_ORDER)
+                    .limit(pageSize)
+                    .toList();
+            page.forEach(key -> found.add(ContentKeys.decode(key)));
+            remaining
+                    .setStartKey(page.size() < pageSize ? endKey : ContentKeys.getSuccessor(page.getLast()))
+                    .setLimit(remaining.getLimit() - page.size());
+            return done;
+        });
+    }
+
+    private List<ByteString> encodeKeys(List<CellKey> keys) {
+        return keys.stream().map(key -> ContentKeys.encode(tableId, key)).toList();
+    }
+
+    private <T> CompletableFuture<Done> runBatches(
+            Scheduler scheduler,
+            List<T> items,
+            Function<T, ByteString> keyFunction,
+            int maxBatchSize,
+            BiFunction<Attempt, List<T>, CompletableFuture<Done>> action) {
+        return BatchRunner.run(
+                cluster,
+                scheduler,
+                items,
+                new BatchRunner.Operation<>(
+                        keyFunction, item -> keyFunction.apply(item).size(), maxBatchSize, action));
+    }
+}

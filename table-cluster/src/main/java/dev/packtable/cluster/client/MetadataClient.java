@@ -1,0 +1,118 @@
+package dev.packtable.cluster.client;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.proto.MetadataWrite;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.WriteOutcome;
+import dev.packtable.cluster.runtime.Scheduler;
+import dev.packtable.table.Condition;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
+import dev.packtable.table.UnknownOutcomeException;
+import dev.packtable.table.WriteResult;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The operations of {@link MetadataTable}, asynchronously. Each is called and completes on the scheduler that it is given. */
+public final class MetadataClient {
+    private static final int MAX_FINISHED_IDS_PER_WRITE = 64;
+
+    /** What this client remembers about one Raft group. */
+    private record Session(long groupId, AtomicLong knownVersion, Queue<ByteString> finishedIds) {
+        void observeVersion(long version) {
+            knownVersion.accumulateAndGet(version, Math::max);
+        }
+
+        Request.Builder newRequest() {
+            return Request.newBuilder().setTabletId(groupId);
+        }
+    }
+
+    private final ClusterConnection cluster;
+    private final long clientId;
+    private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
+
+    /** {@code clientId} must be random. */
+    public MetadataClient(ClusterConnection cluster, long clientId) {
+        this.cluster = cluster;
+        this.clientId = clientId;
+    }
+
+    private CompletableFuture<Session> openSession(Deadline deadline, ByteString partition) {
+        return cluster.awaitMap(deadline)
+                .thenApply(map -> sessions.computeIfAbsent(
+                        map.getMetadataGroupId(partition),
+                        groupId -> new Session(groupId, new AtomicLong(), new ConcurrentLinkedQueue<>())));
+    }
+
+    public CompletableFuture<ReadResult> read(Scheduler scheduler, ByteString partition, List<RangeQuery> queries) {
+        Deadline deadline = cluster.startDeadline(scheduler);
+        return openSession(deadline, partition).thenCompose(session -> {
+            Request.Builder request =
+                    session.newRequest().setMetadataRead(MetadataCodec.encodeRead(partition, queries));
+            return new LeaderCall(cluster, deadline, request).start().thenApply(response -> {
+                session.observeVersion(response.getMetadataRead().getVersion());
+                return MetadataCodec.decodeResult(response.getMetadataRead());
+            });
+        });
+    }
+
+    public CompletableFuture<WriteResult> write(
+            Scheduler scheduler, ByteString partition, List<Condition> conditions, List<Mutation> mutations) {
+        ByteString idempotencyId = ByteString.copyFrom(ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(clientId)
+                .putLong(cluster.createId())
+                .array());
+        MetadataWrite.Builder write =
+                MetadataCodec.encodeWrite(partition, conditions, mutations).setIdempotencyId(idempotencyId);
+        Deadline deadline = cluster.startDeadline(scheduler);
+        return openSession(deadline, partition).thenCompose(session -> submit(session, write, deadline));
+    }
+
+    private CompletableFuture<WriteResult> submit(Session session, MetadataWrite.Builder write, Deadline deadline) {
+        write.setKnownVersion(session.knownVersion().get());
+        ByteString finishedId;
+        while (write.getFinishedIdsCount() < MAX_FINISHED_IDS_PER_WRITE
+                && (finishedId = session.finishedIds().poll()) != null) {
+            write.addFinishedIds(finishedId);
+        }
+        LeaderCall call = new LeaderCall(
+                cluster,
+                deadline,
+                session.newRequest().setMetadataWrite(write.build().toByteString()));
+        return call.start()
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        call.hasUnresolvedCopies()
+                                ? new UnknownOutcomeException(
+                                        "the write may have been applied; " + failure.getMessage(), failure)
+                                : failure))
+                .thenCompose(response -> {
+                    WriteOutcome outcome = response.getWriteOutcome();
+                    session.observeVersion(outcome.getVersion());
+                    if (call.hasUnresolvedCopies()) {
+                        return CompletableFuture.completedFuture(decodeOutcome(outcome));
+                    }
+                    if (outcome.getKind() == WriteOutcome.Kind.EXPIRED) {
+                        return submit(session, write, deadline);
+                    }
+                    session.finishedIds().add(write.getIdempotencyId());
+                    return CompletableFuture.completedFuture(decodeOutcome(outcome));
+                });
+    }
+
+    private static WriteResult decodeOutcome(WriteOutcome outcome) {
+        return switch (outcome.getKind()) {
+            case APPLIED -> new WriteResult.Applied(outcome.getVersion());
+            case CONFLICT -> new WriteResult.Conflict(outcome.getConditionIndex());
+            case EXPIRED, UNRECOGNIZED ->
+                throw new UnknownOutcomeException("the outcome of an earlier attempt has expired", null);
+        };
+    }
+}

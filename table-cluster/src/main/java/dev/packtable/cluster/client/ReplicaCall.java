@@ -1,0 +1,166 @@
+package dev.packtable.cluster.client;
+
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.Status;
+import dev.packtable.cluster.rpc.Reply;
+import dev.packtable.cluster.rpc.RpcException;
+import dev.packtable.cluster.runtime.Done;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Asks a tablet's replicas until their answers suffice. It starts with as few as could be enough, adds one when an
+ * answer is late or insufficient, and asks a replica that failed again after a delay.
+ *
+ * <p>The result fails with {@link RpcException} if the operation must be routed or split again, and with
+ * {@link UnavailableException} at the deadline.
+ */
+abstract class ReplicaCall {
+    final Attempt attempt;
+    /** The replicas whose answer is final. */
+    final Set<String> answeredIds = new LinkedHashSet<>();
+
+    private final CompletableFuture<Done> result = new CompletableFuture<>();
+    private final Deque<String> unaskedIds = new ArrayDeque<>();
+    private final Set<String> outstandingIds = new LinkedHashSet<>();
+    private final Map<String, String> errors = new TreeMap<>();
+    private int hedgedKeyCount;
+
+    ReplicaCall(Attempt attempt) {
+        this.attempt = attempt;
+    }
+
+    abstract Request createRequest();
+
+    /** Takes in a successful reply to {@code request}. Returns false if the replica should be asked again later. */
+    abstract boolean accept(String nodeId, Request request, Reply reply);
+
+    /** May throw an unchecked exception to fail the call. */
+    abstract boolean isSatisfied();
+
+    final boolean haveAllAnswered() {
+        return answeredIds.size() == attempt.tablet().getHosts().size();
+    }
+
+    /** Returns the replicas that have neither answered nor failed so far. */
+    final List<String> getSilentIds() {
+        return outstandingIds.stream()
+                .filter(nodeId -> !errors.containsKey(nodeId))
+                .toList();
+    }
+
+    final CompletableFuture<Done> askAll() {
+        attempt.tablet().getHosts().forEach(this::ask);
+        return result;
+    }
+
+    /** Starts with {@code initialCount} replicas. Equal values of {@code affinity} select the same ones. */
+    final CompletableFuture<Done> askWithHedging(int initialCount, int affinity, int keyCount) {
+        List<String> replicas = attempt.tablet().getReplicas();
+        for (int index = 0; index < replicas.size(); index++) {
+            String nodeId = replicas.get(Math.floorMod((long) affinity + index, replicas.size()));
+            if (attempt.cluster().isSuspected(nodeId)) {
+                unaskedIds.addLast(nodeId);
+            } else {
+                unaskedIds.addFirst(nodeId);
+            }
+        }
+        attempt.tablet().findDestination().ifPresent(unaskedIds::addLast);
+        hedgedKeyCount = keyCount;
+        for (int count = 0; count < initialCount; count++) {
+            askNext();
+        }
+        scheduleHedge();
+        return result;
+    }
+
+    private void scheduleHedge() {
+        if (unaskedIds.isEmpty()) {
+            return;
+        }
+        attempt.getScheduler().schedule(attempt.cluster().getHedgeDelay(hedgedKeyCount), () -> {
+            if (!result.isDone()) {
+                outstandingIds.forEach(attempt.cluster()::suspect);
+                askNext();
+                scheduleHedge();
+            }
+        });
+    }
+
+    private void askNext() {
+        if (!unaskedIds.isEmpty()) {
+            ask(unaskedIds.remove());
+        }
+    }
+
+    private void ask(String nodeId) {
+        Request request = createRequest();
+        long startNanos = attempt.getScheduler().getNanoTime();
+        outstandingIds.add(nodeId);
+        attempt.getScheduler().onSuccess(attempt.call(nodeId, request), reply -> {
+            if (!result.isDone()) {
+                outstandingIds.remove(nodeId);
+                if (reply.isOk() && hedgedKeyCount > 0) {
+                    attempt.cluster()
+                            .recordReadLatency(attempt.getScheduler().getNanoTime() - startNanos, hedgedKeyCount);
+                }
+                handleReply(nodeId, request, reply);
+            }
+        });
+    }
+
+    private void handleReply(String nodeId, Request request, Reply reply) {
+        if (reply.getStatus() == Status.TOO_LARGE) {
+            result.completeExceptionally(
+                    new RpcException(Status.TOO_LARGE, reply.response().getError()));
+            return;
+        }
+        boolean answered = reply.isOk() && accept(nodeId, request, reply);
+        if (answered) {
+            answeredIds.add(nodeId);
+        } else {
+            errors.put(
+                    nodeId,
+                    reply.isOk()
+                            ? "the replica has not caught up"
+                            : reply.response().getError());
+            attempt.getScheduler().schedule(attempt.deadline().getRetryDelay(), () -> retry(nodeId));
+        }
+        completeIfSatisfied();
+        if (!result.isDone() && (!answered || outstandingIds.isEmpty())) {
+            askNext();
+        }
+    }
+
+    final void completeIfSatisfied() {
+        try {
+            if (!result.isDone() && isSatisfied()) {
+                result.complete(Done.DONE);
+            }
+        } catch (RuntimeException e) {
+            result.completeExceptionally(e);
+        }
+    }
+
+    private void retry(String nodeId) {
+        if (result.isDone()) {
+            return;
+        }
+        if (attempt.deadline().isExpired()) {
+            result.completeExceptionally(attempt.deadline().createFailure(attempt.tablet(), errors));
+        } else if (!attempt.isTabletCurrent()) {
+            result.completeExceptionally(RpcException.ofRefusal("the tablet map has changed"));
+        } else {
+            if (errors.size() >= attempt.tablet().getCatchUpSourceCount()) {
+                attempt.cluster().searchForNewerMap();
+            }
+            ask(nodeId);
+        }
+    }
+}

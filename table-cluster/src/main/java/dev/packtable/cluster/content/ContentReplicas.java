@@ -1,0 +1,187 @@
+package dev.packtable.cluster.content;
+
+import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.ContentStoreRecord;
+import dev.packtable.cluster.proto.MapRecord;
+import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.proto.WriteCells;
+import dev.packtable.cluster.rpc.RpcException;
+import dev.packtable.cluster.runtime.Done;
+import dev.packtable.cluster.runtime.Futures;
+import dev.packtable.cluster.storage.Batch;
+import dev.packtable.cluster.storage.SequencedStore;
+import dev.packtable.cluster.storage.StorageException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's copy of the tablet map, and the fence that orders content writes against changes of it. Thread-safe.
+ *
+ * <p>A replica is absent, incomplete or complete. A move makes it incomplete and catch-up makes it complete; losing
+ * writes makes it incomplete again; a map without it makes it absent and deletes its cells.
+ */
+public final class ContentReplicas {
+    private static final byte[] RECORD_KEY = {0, 1};
+
+    private final String nodeId;
+    private final SequencedStore store;
+    private final CellStore cells;
+    private final HintLog hints;
+    private final BooleanSupplier diskFull;
+    private final long storeId;
+    private volatile ReplicaView view;
+
+    public ContentReplicas(
+            String nodeId,
+            TabletMap initialMap,
+            SequencedStore store,
+            CellStore cells,
+            BooleanSupplier diskFull,
+            RandomGenerator random) {
+        this.nodeId = nodeId;
+        this.store = store;
+        this.cells = cells;
+        this.hints = new HintLog(store);
+        this.diskFull = diskFull;
+        ContentStoreRecord record = loadRecord(nodeId, initialMap, store, random);
+        this.storeId = record.getStoreId();
+        this.view = new ReplicaView(
+                nodeId,
+                new TabletMap(record.getMap()),
+                false,
+                Set.copyOf(record.getCompleteTabletIdsList()),
+                Done.asFuture());
+    }
+
+    private static ContentStoreRecord loadRecord(
+            String nodeId, TabletMap initialMap, SequencedStore store, RandomGenerator random) {
+        byte[] stored = store.get(RECORD_KEY);
+        ContentStoreRecord.Builder record = stored == null
+                ? ContentStoreRecord.newBuilder().setMap(initialMap.getRecord())
+                : StorageException.parseOrThrow(ContentStoreRecord.parser(), stored).toBuilder();
+        if (store.getOrigin() == SequencedStore.Origin.NEW && initialMap.findNode(nodeId) != null) {
+            initialMap.getHostedTablets(nodeId).forEach(tablet -> record.addCompleteTabletIds(tablet.getId()));
+        } else if (store.getOrigin() != SequencedStore.Origin.INTACT) {
+            record.clearCompleteTabletIds().setStoreId(random.nextLong(1, Long.MAX_VALUE));
+        }
+        return record.build();
+    }
+
+    public ReplicaView getView() {
+        return view;
+    }
+
+    public TabletMap getMap() {
+        return view.map();
+    }
+
+    public long getStoreId() {
+        return storeId;
+    }
+
+    public CellStore getCells() {
+        return cells;
+    }
+
+    public HintLog getHints() {
+        return hints;
+    }
+
+    /** Starts to take part in quorums. No other method that writes may be called before this. */
+    public synchronized void activate() {
+        publishMap(view.map(), view.completeTabletIds(), new Batch());
+    }
+
+    /** Adopts {@code record} if it is newer than the current map, and returns whether it was. */
+    public synchronized boolean installMap(MapRecord record) {
+        if (record.getEpoch() <= view.map().getEpoch()) {
+            return false;
+        }
+        TabletMap next = new TabletMap(record);
+        Set<Long> completeTabletIds = new TreeSet<>();
+        Batch batch = new Batch();
+        for (Tablet tablet : next.getTablets()) {
+            if (!tablet.isContent()) {
+                continue;
+            }
+            boolean hosted = tablet.getHosts().contains(nodeId);
+            if (hosted && view.staysComplete(tablet)) {
+                completeTabletIds.add(tablet.getId());
+            } else if (!hosted
+                    && view.map()
+                            .getContentTablet(tablet.getStartKey())
+                            .getHosts()
+                            .contains(nodeId)) {
+                batch.deleteRange(
+                        tablet.getStartKey().toByteArray(), tablet.getEndKey().toByteArray());
+            }
+        }
+        Set<String> formerPeerIds = view.map().getPeerIds(nodeId);
+        formerPeerIds.removeAll(next.getPeerIds(nodeId));
+        formerPeerIds.forEach(peerId -> hints.deleteAll(batch, peerId));
+        publishMap(next, completeTabletIds, batch);
+        return true;
+    }
+
+    /** The view changes before {@code batch} deletes anything, so a read that misses a deleted cell sees the new view. */
+    private void publishMap(TabletMap map, Set<Long> completeTabletIds, Batch batch) {
+        NodeRecord self = map.findNode(nodeId);
+        CompletableFuture<Done> fence = new CompletableFuture<>();
+        view = new ReplicaView(
+                nodeId, map, self != null && self.getContentStoreId() == storeId, completeTabletIds, fence);
+        Futures.onSuccess(persistView(batch), fence::complete);
+    }
+
+    private CompletableFuture<Done> persistView(Batch batch) {
+        ContentStoreRecord record = ContentStoreRecord.newBuilder()
+                .setStoreId(storeId)
+                .setMap(view.map().getRecord())
+                .addAllCompleteTabletIds(view.completeTabletIds())
+                .build();
+        return store.write(batch.put(RECORD_KEY, record.toByteArray()));
+    }
+
+    /** Records that this node has copied every cell from enough complete replicas at the tablet's epoch. */
+    public synchronized CompletableFuture<Done> markComplete(Tablet tablet) {
+        view.checkCurrent(tablet.getId(), tablet.getEpoch());
+        Set<Long> completeTabletIds = new TreeSet<>(view.completeTabletIds());
+        completeTabletIds.add(tablet.getId());
+        view = new ReplicaView(nodeId, view.map(), true, completeTabletIds, view.fence());
+        return persistView(new Batch());
+    }
+
+    /** Applies {@code write} if {@code tabletEpoch} is current. May block on the disk. */
+    public CompletableFuture<Done> write(long tabletId, long tabletEpoch, WriteCells write) {
+        view.checkCurrent(tabletId, tabletEpoch);
+        if (write.getCellsCount() > 0 && diskFull.getAsBoolean()) {
+            throw RpcException.ofRefusal("the disk is full");
+        }
+        Batch batch = cells.prepareBatch(write);
+        if (write.getBatchId() == 0) {
+            return commit(tabletId, tabletEpoch, batch, null);
+        }
+        long batchId = write.getBatchId();
+        return commit(tabletId, tabletEpoch, batch, HintLog.encodeHint(write)).thenApply(done -> {
+            hints.recordAppliedBatch(batchId);
+            return done;
+        });
+    }
+
+    private synchronized CompletableFuture<Done> commit(
+            long tabletId, long tabletEpoch, Batch batch, byte @Nullable [] hint) {
+        view.checkCurrent(tabletId, tabletEpoch);
+        List<String> peerIds = view.map().getTablet(tabletId).getHostsExcept(nodeId);
+        return store.writeNumbered(sequence -> {
+            if (hint != null) {
+                peerIds.forEach(peerId -> hints.append(batch, peerId, sequence, hint));
+            }
+            return batch;
+        });
+    }
+}

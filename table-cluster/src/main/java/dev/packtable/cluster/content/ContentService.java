@@ -1,0 +1,175 @@
+package dev.packtable.cluster.content;
+
+import dev.packtable.cluster.proto.FoundCells;
+import dev.packtable.cluster.proto.KeyList;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.Response;
+import dev.packtable.cluster.proto.RowCells;
+import dev.packtable.cluster.proto.Status;
+import dev.packtable.cluster.rpc.Attachment;
+import dev.packtable.cluster.rpc.Reply;
+import dev.packtable.cluster.rpc.RpcException;
+import dev.packtable.cluster.runtime.Done;
+import dev.packtable.table.ContentTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Serves the requests of {@link Lane#CONTENT}. Thread-safe. A request for a few keys runs on the network thread that
+ * received it, since a hand-off would cost more than the work. Larger ones run on workers.
+ */
+public final class ContentService {
+    private static final int MAX_INLINE_KEYS = 64;
+    /** Leaves room for a value of the largest size at the end of a batch. */
+    private static final int MAX_RESPONSE_BYTES = ContentTable.MAX_VALUE_BYTES + (2 << 20);
+    /** Charged for each request beside its size, so that the budget also bounds the number of queued requests. */
+    private static final int REQUEST_OVERHEAD_BYTES = 4 << 10;
+
+    private final ContentReplicas replicas;
+    private final CellStore cells;
+    private final TabletStatistics statistics;
+    private final Executor workers;
+    private final long budgetBytes;
+    private final AtomicLong admittedBytes = new AtomicLong();
+
+    /** {@code budgetBytes} bounds the serialized size of the requests in progress. */
+    public ContentService(ContentReplicas replicas, TabletStatistics statistics, Executor workers, long budgetBytes) {
+        this.replicas = replicas;
+        this.cells = replicas.getCells();
+        this.statistics = statistics;
+        this.workers = workers;
+        this.budgetBytes = budgetBytes;
+    }
+
+    public CompletableFuture<Reply> handle(Request request) {
+        if (admittedBytes.get() > (request.getBackground() ? budgetBytes / 4 : budgetBytes)) {
+            throw RpcException.ofRefusal("the node is overloaded");
+        }
+        long costBytes = (long) REQUEST_OVERHEAD_BYTES + request.getSerializedSize();
+        admittedBytes.addAndGet(costBytes);
+        return Done.asFuture()
+                .thenComposeAsync(_ -> execute(request), isSmall(request) ? Runnable::run : workers)
+                .whenComplete((_, _) -> admittedBytes.addAndGet(-costBytes));
+    }
+
+    private static boolean isSmall(Request request) {
+        int keyCount = switch (request.getBodyCase()) {
+            case WRITE_CELLS -> request.getWriteCells().getCellsCount();
+            case READ_CELLS -> request.getReadCells().getKeysCount();
+            case READ_ROWS -> request.getReadRows().getKeysCount();
+            default -> Integer.MAX_VALUE;
+        };
+        return keyCount <= MAX_INLINE_KEYS;
+    }
+
+    private CompletableFuture<Reply> execute(Request request) {
+        return switch (request.getBodyCase()) {
+            case WRITE_CELLS ->
+                replicas.write(request.getTabletId(), request.getTabletEpoch(), request.getWriteCells())
+                        .thenApply(_ -> Reply.OK);
+            case READ_CELLS -> CompletableFuture.completedFuture(readCells(request));
+            case READ_ROWS -> readFenced(request, response -> response.setRowCells(readRows(request)));
+            case SCAN_KEYS -> replicas.getView().fence().thenComposeAsync(_ -> scanKeys(request), workers);
+            case CHECK_CELLS ->
+                readFenced(request, response -> response.setFoundCells(checkCells(request.getCheckCells())));
+            case PULL_HINTS ->
+                replicas.getHints()
+                        .deleteApplied(request.getPullHints())
+                        .thenApplyAsync(
+                                _ -> Reply.of(Response.newBuilder()
+                                        .setHintPage(replicas.getHints().readPage(request.getPullHints()))),
+                                workers);
+            default -> throw new IllegalArgumentException("request " + request.getBodyCase() + " is not for content");
+        };
+    }
+
+    /** Catch-up relies on a scan seeing every write that was accepted under an earlier epoch. */
+    private CompletableFuture<Reply> scanKeys(Request request) {
+        return readFenced(request, response -> {
+            if (!replicas.getView().fence().isDone()) {
+                throw RpcException.ofRefusal("the tablet map is changing");
+            }
+            response.setKeys(cells.scanKeys(request.getScanKeys()));
+        });
+    }
+
+    /** Checks the epoch after the read too, because a new map may have deleted the tablet's cells meanwhile. */
+    private CompletableFuture<Reply> readFenced(Request request, Consumer<Response.Builder> read) {
+        ReplicaView before = replicas.getView();
+        before.checkCurrent(request.getTabletId(), request.getTabletEpoch());
+        Response.Builder response = Response.newBuilder().setComplete(before.isComplete(request.getTabletId()));
+        read.accept(response);
+        replicas.getView().checkCurrent(request.getTabletId(), request.getTabletEpoch());
+        return CompletableFuture.completedFuture(Reply.of(response));
+    }
+
+    /** A cell never changes, so a copy is served at any epoch. Only "absent" depends on the epoch. */
+    private Reply readCells(Request request) {
+        KeyList keys = request.getReadCells();
+        boolean wasCurrent = replicas.getView().isCurrent(request.getTabletId(), request.getTabletEpoch());
+        FoundCells.Builder found = FoundCells.newBuilder();
+        List<Attachment> values = new ArrayList<>();
+        long sizeBytes = 0;
+        for (int index = 0; index < keys.getKeysCount(); index++) {
+            CellStore.StoredValue stored = cells.find(keys.getKeys(index));
+            if (stored != null) {
+                found.addKeyIndexes(index).addChecksums(stored.checksum());
+                values.add(stored.value());
+                sizeBytes += stored.value().size();
+                checkResponseSize(sizeBytes, keys);
+            }
+        }
+        recordRead(request, keys);
+        ReplicaView view = replicas.getView();
+        boolean current = wasCurrent && view.isCurrent(request.getTabletId(), request.getTabletEpoch());
+        return new Reply(
+                Response.newBuilder()
+                        .setFoundCells(found)
+                        .setCurrent(current)
+                        .setMapEpoch(view.map().getEpoch())
+                        .build(),
+                values);
+    }
+
+    private RowCells.Builder readRows(Request request) {
+        KeyList rows = request.getReadRows();
+        RowCells.Builder result = RowCells.newBuilder();
+        AtomicLong sizeBytes = new AtomicLong();
+        cells.readRows(rows.getKeysList(), (cell, rowIndex) -> {
+            checkResponseSize(sizeBytes.addAndGet(cell.getSerializedSize()), rows);
+            result.addCells(cell).addRowIndexes(rowIndex);
+        });
+        recordRead(request, rows);
+        return result;
+    }
+
+    private FoundCells.Builder checkCells(KeyList keys) {
+        FoundCells.Builder found = FoundCells.newBuilder();
+        for (int index = 0; index < keys.getKeysCount(); index++) {
+            OptionalInt valueSize = cells.verify(keys.getKeys(index));
+            if (valueSize.isPresent()) {
+                found.addKeyIndexes(index).addValueSizes(valueSize.getAsInt());
+            }
+        }
+        return found;
+    }
+
+    private void recordRead(Request request, KeyList keys) {
+        if (!request.getBackground()) {
+            statistics.recordRead(request.getTabletId(), keys.getKeysCount());
+        }
+    }
+
+    /** A single row cannot be asked for in parts, so it has a higher limit. */
+    private static void checkResponseSize(long sizeBytes, KeyList keys) {
+        int maxBytes = keys.getKeysCount() == 1 ? 4 * MAX_RESPONSE_BYTES : MAX_RESPONSE_BYTES;
+        if (sizeBytes > maxBytes) {
+            throw new RpcException(Status.TOO_LARGE, "the response exceeds the limit of " + maxBytes + " bytes");
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package dev.packtable.cluster.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.packtable.cluster.proto.MetadataCell;
+import dev.packtable.cluster.proto.MetadataRead;
+import dev.packtable.cluster.proto.MetadataReadResult;
+import dev.packtable.cluster.proto.MetadataSnapshotChunk;
+import dev.packtable.cluster.proto.MetadataWrite;
+import dev.packtable.cluster.proto.VersionedRange;
+import dev.packtable.cluster.proto.WriteOutcome;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The replicated state of one Raft group: its partitions, and the outcomes of writes that a client may still retry. Not
+ * thread-safe. A write's version is its log index plus an offset that only an operator recovery changes.
+ */
+public final class MetadataState {
+    static final int MAX_OUTCOME_COUNT = 32_768;
+    private static final int SNAPSHOT_CHUNK_BYTES = 1 << 20;
+    private static final Partition EMPTY_PARTITION = new Partition();
+
+    private final Map<ByteString, Partition> partitions = new LinkedHashMap<>();
+    private final java.util.SequencedMap<ByteString, WriteOutcome> outcomes = new LinkedHashMap<>();
+    /** The version of the newest outcome that was dropped although its client might still retry. */
+    private long expiredVersion;
+
+    private long versionOffset;
+    private long appliedIndex;
+    private long sizeBytes;
+
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    public long getVersion() {
+        return versionOffset + appliedIndex;
+    }
+
+    public long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Raises the version above that of any write that this replica may have missed, so that none is used twice. */
+    public void skipLostVersions() {
+        versionOffset += 1L << 40;
+        expiredVersion = getVersion();
+    }
+
+    public MetadataReadResult read(MetadataRead read) {
+        Partition partition = partitions.getOrDefault(read.getPartition(), EMPTY_PARTITION);
+        MetadataReadResult.Builder result = MetadataReadResult.newBuilder().setVersion(getVersion());
+        for (MetadataRead.Query query : read.getQueriesList()) {
+            result.addMatches(MetadataReadResult.Matches.newBuilder()
+                    .addAllCells(partition.findNewer(query.getRange(), query.getLimit())));
+        }
+        return result.build();
+    }
+
+    /** Applies the log entry at {@code index}. A write without an idempotency ID is not deduplicated. */
+    public WriteOutcome apply(long index, MetadataWrite write) {
+        appliedIndex = index;
+        write.getFinishedIdsList().forEach(outcomes::remove);
+        if (write.getIdempotencyId().isEmpty()) {
+            return execute(write);
+        }
+        WriteOutcome recorded = outcomes.get(write.getIdempotencyId());
+        if (recorded != null) {
+            return recorded;
+        }
+        if (write.getKnownVersion() < expiredVersion) {
+            return newOutcome(WriteOutcome.Kind.EXPIRED).build();
+        }
+        WriteOutcome outcome = execute(write);
+        outcomes.put(write.getIdempotencyId(), outcome);
+        if (outcomes.size() > MAX_OUTCOME_COUNT) {
+            expiredVersion =
+                    requireNonNull(outcomes.pollFirstEntry()).getValue().getVersion();
+        }
+        return outcome;
+    }
+
+    private WriteOutcome execute(MetadataWrite write) {
+        Partition current = partitions.getOrDefault(write.getPartition(), EMPTY_PARTITION);
+        for (int index = 0; index < write.getChecksCount(); index++) {
+            if (!isSatisfied(write.getChecks(index), current)) {
+                return newOutcome(WriteOutcome.Kind.CONFLICT)
+                        .setConditionIndex(index)
+                        .build();
+            }
+        }
+        updatePartition(write.getPartition(), partition -> {
+            for (MetadataWrite.Change change : write.getChangesList()) {
+                if (change.hasPut()) {
+                    partition.put(change.getPut().getKey(), change.getPut().getValue(), getVersion());
+                } else {
+                    partition.delete(change.getDelete());
+                }
+            }
+        });
+        return newOutcome(WriteOutcome.Kind.APPLIED).build();
+    }
+
+    private static boolean isSatisfied(MetadataWrite.Check check, Partition partition) {
+        return check.hasVersionEquals()
+                ? partition.getVersion(check.getVersionEquals().getKey())
+                        == check.getVersionEquals().getVersion()
+                : partition.findNewer(check.getNoneNewer(), 1).isEmpty();
+    }
+
+    private void updatePartition(ByteString name, Consumer<Partition> update) {
+        Partition partition = partitions.computeIfAbsent(name, _ -> new Partition());
+        sizeBytes -= partition.getSizeBytes();
+        update.accept(partition);
+        sizeBytes += partition.getSizeBytes();
+        if (partition.isEmpty()) {
+            partitions.remove(name);
+        }
+    }
+
+    private WriteOutcome.Builder newOutcome(WriteOutcome.Kind kind) {
+        return WriteOutcome.newBuilder().setKind(kind).setVersion(getVersion());
+    }
+
+    /** Returns at least one serialized {@link MetadataSnapshotChunk}. */
+    public List<ByteString> takeSnapshot() {
+        List<ByteString> chunks = new ArrayList<>();
+        MetadataSnapshotChunk.Builder chunk = MetadataSnapshotChunk.newBuilder()
+                .setExpiredVersion(expiredVersion)
+                .setVersionOffset(versionOffset);
+        outcomes.forEach(
+                (id, outcome) -> chunk.addOutcomesBuilder().setIdempotencyId(id).setOutcome(outcome));
+        int chunkBytes = 0;
+        for (Map.Entry<ByteString, Partition> partition : partitions.entrySet()) {
+            var cells = chunk.addPartitionsBuilder().setPartition(partition.getKey());
+            for (MetadataCell cell :
+                    partition.getValue().findNewer(VersionedRange.getDefaultInstance(), Integer.MAX_VALUE)) {
+                if (chunkBytes >= SNAPSHOT_CHUNK_BYTES) {
+                    chunks.add(chunk.build().toByteString());
+                    cells = chunk.clear().addPartitionsBuilder().setPartition(partition.getKey());
+                    chunkBytes = 0;
+                }
+                cells.addCells(cell);
+                chunkBytes += cell.getSerializedSize();
+            }
+        }
+        chunks.add(chunk.build().toByteString());
+        return chunks;
+    }
+
+    public static MetadataState restore(long index, List<ByteString> chunks) throws InvalidProtocolBufferException {
+        MetadataState state = new MetadataState();
+        state.appliedIndex = index;
+        for (ByteString serialized : chunks) {
+            MetadataSnapshotChunk chunk = MetadataSnapshotChunk.parseFrom(serialized);
+            state.expiredVersion = Math.max(state.expiredVersion, chunk.getExpiredVersion());
+            state.versionOffset = Math.max(state.versionOffset, chunk.getVersionOffset());
+            chunk.getOutcomesList().forEach(entry -> state.outcomes.put(entry.getIdempotencyId(), entry.getOutcome()));
+            for (MetadataSnapshotChunk.PartitionCells cells : chunk.getPartitionsList()) {
+                state.updatePartition(
+                        cells.getPartition(),
+                        partition -> cells.getCellsList()
+                                .forEach(cell -> partition.put(cell.getKey(), cell.getValue(), cell.getVersion())));
+            }
+        }
+        return state;
+    }
+}

@@ -1,0 +1,241 @@
+package dev.packtable.cluster.node;
+
+import dev.packtable.cluster.content.CellStore;
+import dev.packtable.cluster.content.ContentReplicas;
+import dev.packtable.cluster.content.ReplicaView;
+import dev.packtable.cluster.content.TabletStatistics;
+import dev.packtable.cluster.placement.MapEditor;
+import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.MapRecord;
+import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.proto.NodeReport;
+import dev.packtable.cluster.proto.Ping;
+import dev.packtable.cluster.proto.Pong;
+import dev.packtable.cluster.proto.ReplicaReport;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.raft.RaftContext;
+import dev.packtable.cluster.raft.RaftHost;
+import dev.packtable.cluster.repair.AntiEntropy;
+import dev.packtable.cluster.repair.CatchUp;
+import dev.packtable.cluster.repair.CellCopier;
+import dev.packtable.cluster.repair.Scrubber;
+import dev.packtable.cluster.rpc.Reply;
+import dev.packtable.cluster.runtime.Scheduler;
+import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One boot of a storage node. It runs until its scheduler stops, and its state is confined to that scheduler.
+ *
+ * <p>It starts out serving only reads of single cells, which callers verify. Once peers have <em>admitted</em> it, it
+ * starts its Raft replicas. Once the tablet map has <em>registered</em> its content store, it accepts content writes.
+ * It is <em>ready</em> when all its replicas have caught up.
+ */
+public final class Node {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final Duration TICK_PERIOD = Duration.ofSeconds(1);
+    private static final Duration BUSY_TICK_PERIOD = Duration.ofMillis(200);
+    private static final int MAX_PINGS_PER_TICK = 8;
+    /** A map made without the placement group must be newer than any that the lost group could have made. */
+    private static final long RECOVERY_EPOCH_GAP = 1 << 20;
+
+    final NodeContext context;
+    final ContentReplicas content;
+    final TabletStatistics statistics;
+    final RaftHost raft;
+    final PlacementController controller;
+    private final String nodeId;
+    private final PeerMonitor peers;
+    private final PeerWatermarks peerWatermarks;
+    private final CatchUp catchUp;
+    private final AntiEntropy antiEntropy;
+    private final Scrubber scrubber;
+    private final Set<String> peerIdsWithHints = new TreeSet<>();
+    private Scheduler.Timer reconcileTimer = Scheduler.Timer.NONE;
+    private boolean admitted;
+    private boolean missedWritesApplied;
+    private volatile NodeReport lastReport = NodeReport.getDefaultInstance();
+
+    public Node(NodeContext context) {
+        this.context = context;
+        nodeId = context.getNodeId();
+        NodeContext.Disk disk = context.disk();
+        content = new ContentReplicas(
+                nodeId,
+                context.settings().initialMap(),
+                disk.contentStore(),
+                new CellStore(disk.contentStore()),
+                context::isDiskFull,
+                context.random());
+        statistics = new TabletStatistics(content);
+        peers = new PeerMonitor(context, content::getMap, this::handlePingReply);
+        peerWatermarks = new PeerWatermarks(disk.raftStore(), context.scheduler());
+        raft = new RaftHost(new RaftContext(
+                nodeId, disk.raftStore(), context.scheduler(), peers, context.random(), context.failureListener()));
+        controller = new PlacementController(context, raft, content::getMap, this::installMap);
+        CellCopier copier = new CellCopier(content, context.scheduler(), context.workers(), peers, context.meters());
+        catchUp = new CatchUp(copier, peers::isReachable);
+        antiEntropy = new AntiEntropy(copier);
+        scrubber = new Scrubber(copier, context.random(), context.meters());
+    }
+
+    /** May be called on any thread. */
+    public void start() {
+        context.scheduler().execute(this::reconcile);
+    }
+
+    /** Returns a report that is at most a second old. May be called on any thread. */
+    public NodeReport getLastReport() {
+        return lastReport;
+    }
+
+    private void admit() {
+        admitted = true;
+        try {
+            content.activate();
+            raft.start(context.settings().initialMap());
+        } catch (RuntimeException e) {
+            context.failureListener().accept(e);
+        }
+        scrubber.start();
+        context.scheduler().repeat(TICK_PERIOD, () -> {
+            content.getHints().offerSettledHints();
+            context.workers().execute(() -> statistics.refresh(TICK_PERIOD));
+            controller.runPlanner(this::createReport);
+        });
+    }
+
+    /** Takes the next step toward what the tablet map asks of this node. It repeats faster until the node is ready. */
+    private void reconcile() {
+        reconcileTimer.cancel();
+        reconcileTimer =
+                context.scheduler().schedule(lastReport.getReady() ? TICK_PERIOD : BUSY_TICK_PERIOD, this::reconcile);
+        Set<String> peerIds = selectPeerIds();
+        if (!admitted && peers.isAdmittedBy(peerIds)) {
+            admit();
+        }
+        Duration pingPeriod = controller.isLeader()
+                ? Duration.ZERO
+                : TICK_PERIOD.multipliedBy(peerIds.size()).dividedBy(MAX_PINGS_PER_TICK);
+        peerIds.forEach(peerId -> peers.ping(peerId, pingPeriod, controller.isLeader()));
+        if (admitted) {
+            registerIfNeeded();
+            raft.reconcile(content.getMap());
+            catchUp.startPass();
+            pullHints();
+            peerWatermarks.persistIfDue();
+        }
+        NodeReport report = createReport();
+        if (report.getReady() != lastReport.getReady()) {
+            LOG.info("node {} is {}", nodeId, report.getReady() ? "ready" : "catching up");
+        }
+        lastReport = report;
+    }
+
+    private Set<String> selectPeerIds() {
+        TabletMap map = content.getMap();
+        Set<String> peerIds = map.getPeerIds(nodeId);
+        peerIds.addAll(map.getTablet(TabletMap.PLACEMENT_GROUP_ID).getHosts());
+        if (controller.isLeader() || !content.getView().registered()) {
+            map.getNodes().forEach(node -> peerIds.add(node.getId()));
+        }
+        peerIds.remove(nodeId);
+        return peerIds;
+    }
+
+    private void registerIfNeeded() {
+        NodeRecord known = content.getMap().findNode(nodeId);
+        NodeRecord self = context.settings().self().toBuilder()
+                .setContentStoreId(content.getStoreId())
+                .build();
+        if (known == null || !self.equals(known.toBuilder().clearState().build())) {
+            Tablet placement = content.getMap().getTablet(TabletMap.PLACEMENT_GROUP_ID);
+            Request request = placement.newRequest().setRegisterNode(self).build();
+            for (String hostId : placement.getHosts()) {
+                context.scheduler()
+                        .onSuccess(
+                                peers.call(hostId, request, TICK_PERIOD),
+                                reply -> installMap(reply.response().getMap()));
+            }
+        }
+    }
+
+    private void pullHints() {
+        peerIdsWithHints.forEach(antiEntropy::pullFrom);
+        peerIdsWithHints.clear();
+        missedWritesApplied |= antiEntropy.hasAppliedBacklog();
+    }
+
+    private void handlePingReply(String peerId, Reply reply) {
+        Pong pong = reply.response().getPong();
+        controller.recordPingReply(peerId, reply);
+        if (pong.getHasHints()) {
+            peerIdsWithHints.add(peerId);
+        }
+        installMap(pong.getMap());
+    }
+
+    private void installMap(MapRecord map) {
+        if (admitted && content.installMap(map)) {
+            context.scheduler().execute(this::reconcile);
+        }
+    }
+
+    Pong answerPing(Ping ping) {
+        TabletMap map = content.getMap();
+        Pong.Builder pong = Pong.newBuilder().setFoundersChecksum(peers.getFoundersChecksum());
+        if (ping.getMapEpoch() < map.getEpoch()) {
+            pong.setMap(map.getRecord());
+        }
+        if (ping.getIncludeReport()) {
+            pong.setReport(createReport());
+        }
+        if (ping.hasHeartbeat()) {
+            String peerId = ping.getHeartbeat().getNodeId();
+            peerWatermarks.checkAndRecord(ping.getHeartbeat()).ifPresent(pong::setLostSequences);
+            pong.setHasHints(content.getHints().hasHints(peerId));
+            boolean peerHasNewerMap = admitted && ping.getMapEpoch() > map.getEpoch();
+            if (map.findNode(peerId) != null && (peerHasNewerMap || !peers.isReachable(peerId))) {
+                peers.ping(peerId, Duration.ZERO, false);
+            }
+        }
+        return pong.build();
+    }
+
+    /** Makes this node the only member of the placement group, which has lost its quorum and cannot decide that. */
+    void recoverPlacementGroup() {
+        if (!admitted) {
+            admit();
+        }
+        MapEditor editor = new MapEditor(content.getMap(), content.getMap().getEpoch() + RECOVERY_EPOCH_GAP);
+        editor.recoverTablet(TabletMap.PLACEMENT_GROUP_ID, nodeId);
+        installMap(editor.build());
+    }
+
+    private NodeReport createReport() {
+        ReplicaView view = content.getView();
+        NodeReport.Builder report = NodeReport.newBuilder()
+                .setFreeDiskBytes(context.disk().freeBytes().getAsLong())
+                .setDiskFull(context.isDiskFull())
+                .setAdmitted(admitted);
+        boolean ready = view.registered() && missedWritesApplied;
+        for (Tablet tablet : view.map().getHostedTablets(nodeId)) {
+            ReplicaReport.Builder replica =
+                    report.addReplicasBuilder().setTabletId(tablet.getId()).setTabletEpoch(tablet.getEpoch());
+            if (tablet.isContent()) {
+                statistics.describeReplica(tablet, replica.setCaughtUp(view.isComplete(tablet.getId())));
+            } else {
+                raft.describeReplica(tablet.getId(), replica);
+            }
+            // A replica that is moving in or out serves no request that the others could not.
+            boolean staying = tablet.getReplicas().contains(nodeId)
+                    && tablet.getTargetReplicas().contains(nodeId);
+            ready &= replica.getCaughtUp() || !staying;
+        }
+        return report.setReady(ready).build();
+    }
+}

@@ -1,0 +1,49 @@
+package dev.packtable.cluster.node;
+
+import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.rpc.Transport;
+import dev.packtable.cluster.runtime.Scheduler;
+import dev.packtable.cluster.storage.SequencedStore;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything that a {@link Node} takes from outside.
+ *
+ * @param workers runs tasks that may block on the disk
+ * @param random used on the scheduler's thread only
+ * @param failureListener told when the node cannot continue and must be started again from its disk
+ */
+public record NodeContext(
+        Settings settings,
+        Scheduler scheduler,
+        Executor workers,
+        Transport transport,
+        Disk disk,
+        RandomGenerator random,
+        MeterRegistry meters,
+        Consumer<Throwable> failureListener) {
+    /** {@code requestBudgetBytes} bounds the serialized size of the content requests in progress. */
+    public record Settings(
+            NodeRecord self,
+            TabletMap initialMap,
+            Duration deadNodeTimeout,
+            long minFreeDiskBytes,
+            long requestBudgetBytes) {}
+
+    /** The stores are separate so that corrupt content never costs a Raft vote. {@code freeBytes} must not block. */
+    public record Disk(SequencedStore raftStore, SequencedStore contentStore, LongSupplier freeBytes) {}
+
+    String getNodeId() {
+        return settings.self().getId();
+    }
+
+    boolean isDiskFull() {
+        return disk.freeBytes().getAsLong() < settings.minFreeDiskBytes();
+    }
+}

@@ -1,0 +1,172 @@
+package dev.packtable.cluster.node;
+
+import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.Heartbeat;
+import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.proto.Ping;
+import dev.packtable.cluster.proto.Pong;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.Sequences;
+import dev.packtable.cluster.proto.Status;
+import dev.packtable.cluster.raft.RaftNetwork;
+import dev.packtable.cluster.rpc.Reply;
+import dev.packtable.cluster.storage.SequencedStore;
+import dev.packtable.cluster.storage.StorageException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Pings other nodes. The replies say who is reachable, carry newer tablet maps, and verify that this node has lost no
+ * write that the peer knows of.
+ */
+final class PeerMonitor implements RaftNetwork {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
+    private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final class Peer {
+        long lastPingNanos;
+        boolean pinging;
+        boolean attempted;
+        boolean reachable;
+        boolean verified;
+    }
+
+    private final NodeContext context;
+    private final Supplier<TabletMap> mapSupplier;
+    private final BiConsumer<String, Reply> replyListener;
+    private final long bootId;
+    private final int foundersChecksum;
+    private final Map<String, Peer> peers = new HashMap<>();
+
+    PeerMonitor(NodeContext context, Supplier<TabletMap> mapSupplier, BiConsumer<String, Reply> replyListener) {
+        this.context = context;
+        this.mapSupplier = mapSupplier;
+        this.replyListener = replyListener;
+        this.bootId = context.random().nextLong();
+        this.foundersChecksum = context.settings().initialMap().getNodes().stream()
+                .map(node -> node.getId() + "/" + node.getZone())
+                .toList()
+                .hashCode();
+    }
+
+    int getFoundersChecksum() {
+        return foundersChecksum;
+    }
+
+    private Peer getPeer(String nodeId) {
+        return peers.computeIfAbsent(nodeId, _ -> new Peer());
+    }
+
+    boolean isReachable(String nodeId) {
+        return getPeer(nodeId).reachable;
+    }
+
+    @Override
+    public boolean isVerifiedBy(String nodeId) {
+        return getPeer(nodeId).verified;
+    }
+
+    /**
+     * Returns whether this node may start to vote and answer. One peer must have verified it, and the others must have
+     * had their chance to object. A founder with new stores needs all of them, or two replaced machines could found a
+     * second, empty cluster.
+     */
+    boolean isAdmittedBy(Set<String> peerIds) {
+        return peerIds.stream().allMatch(this::isVerifiedBy)
+                || (!isFounding()
+                        && peerIds.stream().anyMatch(this::isVerifiedBy)
+                        && peerIds.stream().allMatch(nodeId -> getPeer(nodeId).attempted));
+    }
+
+    private boolean isFounding() {
+        return context.settings().initialMap().findNode(context.getNodeId()) != null
+                && (context.disk().raftStore().getOrigin() == SequencedStore.Origin.NEW
+                        || context.disk().contentStore().getOrigin() == SequencedStore.Origin.NEW);
+    }
+
+    /** Pings {@code nodeId} unless a ping is in flight, or the last one was answered and sent within {@code period}. */
+    void ping(String nodeId, Duration period, boolean includeReport) {
+        Peer peer = getPeer(nodeId);
+        if (peer.pinging || (peer.reachable && !context.scheduler().hasElapsed(peer.lastPingNanos, period))) {
+            return;
+        }
+        peer.pinging = true;
+        peer.lastPingNanos = context.scheduler().getNanoTime();
+        Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
+                .setNodeId(context.getNodeId())
+                .setBootId(bootId)
+                .setAtBoot(readSequences(SequencedStore::getBootSequence))
+                .setDurable(readSequences(SequencedStore::getDurableSequence));
+        Ping.Builder ping = Ping.newBuilder()
+                .setMapEpoch(mapSupplier.get().getEpoch())
+                .setHeartbeat(heartbeat)
+                .setIncludeReport(includeReport);
+        context.scheduler()
+                .onSuccess(
+                        call(nodeId, Request.newBuilder().setPing(ping).build(), PING_TIMEOUT),
+                        reply -> handleReply(nodeId, peer, reply));
+    }
+
+    private Sequences readSequences(ToLongFunction<SequencedStore> getter) {
+        return Sequences.newBuilder()
+                .setRaft(getter.applyAsLong(context.disk().raftStore()))
+                .setContent(getter.applyAsLong(context.disk().contentStore()))
+                .build();
+    }
+
+    private void handleReply(String nodeId, Peer peer, Reply reply) {
+        boolean changed = !peer.attempted || peer.reachable != reply.isOk();
+        if (changed && !reply.isOk()) {
+            LOG.info("node {} is unreachable: {}", nodeId, reply.response().getError());
+        }
+        peer.pinging = false;
+        peer.reachable = reply.isOk();
+        Pong pong = reply.response().getPong();
+        if (pong.hasLostSequences()) {
+            context.disk()
+                    .raftStore()
+                    .recordPeerWatermark(pong.getLostSequences().getRaft());
+            context.disk()
+                    .contentStore()
+                    .recordPeerWatermark(pong.getLostSequences().getContent());
+            context.failureListener()
+                    .accept(new StorageException(
+                            "node " + nodeId + " remembers writes that this node has lost", false, null));
+            return;
+        }
+        peer.attempted = true;
+        if (reply.isOk() && isFounding() && pong.getFoundersChecksum() != foundersChecksum) {
+            if (changed) {
+                LOG.error("node {} has other initial members; this node waits until their IDs and zones agree", nodeId);
+            }
+            return;
+        }
+        peer.verified |= reply.isOk();
+        replyListener.accept(nodeId, reply);
+    }
+
+    /** Thread-safe, unlike the other methods. */
+    @Override
+    public CompletableFuture<Reply> call(String nodeId, Request request, Duration timeout) {
+        NodeRecord node = mapSupplier.get().findNode(nodeId);
+        return node == null
+                ? CompletableFuture.completedFuture(Reply.ofError(Status.NOT_SENT, "the node is not in the tablet map"))
+                : context.transport().call(node, request, timeout);
+    }
+
+    @Override
+    public void send(String nodeId, Request request) {
+        NodeRecord node = mapSupplier.get().findNode(nodeId);
+        if (node != null && isVerifiedBy(nodeId)) {
+            context.transport().send(node, request);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package dev.packtable.cluster.node;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.packtable.cluster.content.ContentService;
+import dev.packtable.cluster.placement.MapEditor;
+import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.RecoverTablet;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.Response;
+import dev.packtable.cluster.proto.Status;
+import dev.packtable.cluster.rpc.Lane;
+import dev.packtable.cluster.rpc.Reply;
+import dev.packtable.cluster.rpc.RequestHandler;
+import dev.packtable.cluster.rpc.RpcException;
+import dev.packtable.cluster.runtime.Futures;
+import dev.packtable.cluster.storage.StorageException;
+import io.micrometer.core.instrument.Counter;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Routes each request to the part of a {@link Node} that serves it, and turns failures into replies. */
+public final class RequestDispatcher implements RequestHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
+    private static final CompletableFuture<Reply> OK = CompletableFuture.completedFuture(Reply.OK);
+
+    private final Node node;
+    private final ContentService contentService;
+    private final Map<Request.BodyCase, Counter> requestCounters = new EnumMap<>(Request.BodyCase.class);
+    private final Counter refusalCounter;
+
+    public RequestDispatcher(Node node) {
+        this.node = node;
+        NodeContext context = node.context;
+        contentService = new ContentService(
+                node.content,
+                node.statistics,
+                context.workers(),
+                context.settings().requestBudgetBytes());
+        for (Request.BodyCase kind : Request.BodyCase.values()) {
+            requestCounters.put(
+                    kind,
+                    context.meters()
+                            .counter(
+                                    "packtable.node.requests",
+                                    "kind",
+                                    kind.name().toLowerCase(Locale.ROOT)));
+        }
+        refusalCounter = context.meters().counter("packtable.node.refused.requests");
+    }
+
+    @Override
+    public CompletableFuture<Reply> handle(Request request) {
+        requireNonNull(requestCounters.get(request.getBodyCase())).increment();
+        try {
+            CompletableFuture<Reply> reply =
+                    Lane.of(request) == Lane.CONTENT ? contentService.handle(request) : dispatch(request);
+            return reply.exceptionally(failure -> createErrorReply(request, Futures.unwrap(failure)));
+        } catch (RuntimeException e) {
+            return CompletableFuture.completedFuture(createErrorReply(request, e));
+        }
+    }
+
+    private CompletableFuture<Reply> dispatch(Request request) {
+        long groupId = request.getTabletId();
+        return switch (request.getBodyCase()) {
+            case RAFT -> {
+                node.raft.receive(groupId, request.getRaft());
+                yield OK;
+            }
+            case CONFIRM_TERM -> {
+                node.raft.confirmTerm(groupId, request.getConfirmTerm());
+                yield OK;
+            }
+            case JOIN_GROUP -> {
+                node.raft.admitMember(node.content.getMap().getTablet(groupId), request.getJoinGroup());
+                yield OK;
+            }
+            case METADATA_READ ->
+                node.raft
+                        .read(groupId, request.getMetadataRead())
+                        .thenApply(result -> Reply.of(Response.newBuilder().setMetadataRead(result)));
+            case METADATA_WRITE ->
+                node.raft
+                        .write(groupId, request.getMetadataWrite())
+                        .thenApply(outcome -> Reply.of(Response.newBuilder().setWriteOutcome(outcome)));
+            case PING ->
+                CompletableFuture.completedFuture(
+                        Reply.of(Response.newBuilder().setPong(node.answerPing(request.getPing()))));
+            case REGISTER_NODE -> updateMap(editor -> editor.registerNode(request.getRegisterNode()));
+            case REMOVE_NODE -> updateMap(editor -> editor.drainNode(request.getRemoveNode()));
+            case RECOVER_TABLET -> recoverTablet(request.getRecoverTablet());
+            default -> throw new IllegalArgumentException("request " + request.getBodyCase() + " is not supported");
+        };
+    }
+
+    private CompletableFuture<Reply> recoverTablet(RecoverTablet recovery) {
+        if (recovery.getTabletId() != TabletMap.PLACEMENT_GROUP_ID) {
+            return updateMap(editor -> editor.recoverTablet(recovery.getTabletId(), recovery.getSurvivorId()));
+        }
+        if (!recovery.getSurvivorId().equals(node.context.getNodeId())) {
+            throw RpcException.ofRefusal("not the surviving replica");
+        }
+        node.recoverPlacementGroup();
+        return CompletableFuture.completedFuture(createMapReply());
+    }
+
+    private CompletableFuture<Reply> updateMap(Consumer<MapEditor> edit) {
+        return node.controller.updateMap(edit).thenApply(_ -> createMapReply());
+    }
+
+    private Reply createMapReply() {
+        return Reply.of(Response.newBuilder().setMap(node.content.getMap().getRecord()));
+    }
+
+    /** The reply has what the caller needs to route its retry: this node's map epoch and the group's leader. */
+    private Reply createErrorReply(Request request, Throwable failure) {
+        refusalCounter.increment();
+        Status status = switch (failure) {
+            case RpcException expected -> expected.getStatus();
+            case IllegalArgumentException _ -> Status.INVALID;
+            case StorageException _, RejectedExecutionException _ -> Status.INDETERMINATE;
+            default -> {
+                LOG.error("request {} failed", request.getBodyCase(), failure);
+                yield Status.INDETERMINATE;
+            }
+        };
+        Response.Builder response = Response.newBuilder()
+                .setStatus(status)
+                .setError(String.valueOf(failure.getMessage()))
+                .setMapEpoch(node.content.getMap().getEpoch());
+        if (Lane.of(request) == Lane.CONTROL) {
+            node.raft.findLeaderId(request.getTabletId()).ifPresent(response::setLeaderId);
+        }
+        return Reply.of(response);
+    }
+}

@@ -1,0 +1,67 @@
+package dev.packtable.cluster.placement;
+
+import dev.packtable.cluster.proto.NodeReport;
+import dev.packtable.cluster.proto.ReplicaReport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The latest reports of the nodes that are reachable. */
+public final class ClusterReports {
+    private record Key(String nodeId, long tabletId) {}
+
+    private final Map<String, NodeReport> nodeReports;
+    private final Map<Key, ReplicaReport> replicaReports = new HashMap<>();
+
+    public ClusterReports(Map<String, NodeReport> nodeReports) {
+        this.nodeReports = Map.copyOf(nodeReports);
+        nodeReports.forEach((nodeId, report) -> report.getReplicasList()
+                .forEach(replica -> replicaReports.put(new Key(nodeId, replica.getTabletId()), replica)));
+    }
+
+    public boolean isReachable(String nodeId) {
+        return nodeReports.containsKey(nodeId);
+    }
+
+    /** Returns an empty report for a node that is not reachable. */
+    public NodeReport getNodeReport(String nodeId) {
+        return nodeReports.getOrDefault(nodeId, NodeReport.getDefaultInstance());
+    }
+
+    /** Returns an empty report unless the node has reported on this epoch of the tablet. */
+    public ReplicaReport getReplicaReport(Tablet tablet, String nodeId) {
+        ReplicaReport report = replicaReports.get(new Key(nodeId, tablet.getId()));
+        return report != null && report.getTabletEpoch() == tablet.getEpoch()
+                ? report
+                : ReplicaReport.getDefaultInstance();
+    }
+
+    public Stream<ReplicaReport> streamReplicaReports(Tablet tablet) {
+        return tablet.getReplicas().stream().map(nodeId -> getReplicaReport(tablet, nodeId));
+    }
+
+    public int countCaughtUp(Tablet tablet) {
+        return (int)
+                streamReplicaReports(tablet).filter(ReplicaReport::getCaughtUp).count();
+    }
+
+    /** Returns whether the tablet is not moving and all its replicas are caught up. */
+    boolean isSteady(Tablet tablet) {
+        return !tablet.isMoving()
+                && countCaughtUp(tablet) == tablet.getReplicas().size();
+    }
+
+    public long getStoredBytes(Tablet tablet) {
+        return streamReplicaReports(tablet)
+                .mapToLong(ReplicaReport::getStoredBytes)
+                .max()
+                .orElse(0);
+    }
+
+    public Optional<String> findLeaderId(Tablet tablet) {
+        return tablet.getHosts().stream()
+                .filter(nodeId -> getReplicaReport(tablet, nodeId).getLeader())
+                .findFirst();
+    }
+}

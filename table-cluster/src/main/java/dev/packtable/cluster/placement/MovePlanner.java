@@ -1,0 +1,160 @@
+package dev.packtable.cluster.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.proto.NodeState;
+import dev.packtable.cluster.proto.ReplicaReport;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Plans one epoch's moves: it ends those that are done, replaces lost replicas, and evens out zones and load. */
+final class MovePlanner {
+    private static final int MAX_INCOMING_MOVES_PER_TABLE = 4;
+    /** The load of an empty tablet, so that tablet counts even out too. */
+    private static final long BASE_LOAD_BYTES = 4 << 20;
+
+    private final MapEditor editor;
+    private final TabletMap map;
+    private final ClusterReports reports;
+    private final List<NodeRecord> usableNodes;
+    private final NodeLoads loads = new NodeLoads();
+    private final NodeLoads incomingMoveCounts = new NodeLoads();
+
+    MovePlanner(MapEditor editor, ClusterReports reports) {
+        this.editor = editor;
+        this.map = editor.getBase();
+        this.reports = reports;
+        this.usableNodes = map.getNodes().stream()
+                .filter(node -> isActive(node.getId())
+                        && reports.isReachable(node.getId())
+                        && !reports.getNodeReport(node.getId()).getDiskFull())
+                .toList();
+        for (Tablet tablet : map.getTablets()) {
+            long load = getLoad(tablet);
+            tablet.getTargetReplicas().forEach(nodeId -> loads.add(tablet.getTableName(), nodeId, load));
+            tablet.findDestination().ifPresent(nodeId -> incomingMoveCounts.add(tablet.getTableName(), nodeId, 1));
+        }
+    }
+
+    private long getLoad(Tablet tablet) {
+        return BASE_LOAD_BYTES + (tablet.isContent() ? reports.getStoredBytes(tablet) : 0);
+    }
+
+    private NodeRecord getNode(String nodeId) {
+        return requireNonNull(map.findNode(nodeId));
+    }
+
+    private boolean isActive(String nodeId) {
+        return getNode(nodeId).getState() == NodeState.ACTIVE;
+    }
+
+    void endMoves() {
+        for (Tablet tablet : map.getTablets()) {
+            if (tablet.isMoving() && isMoveComplete(tablet)) {
+                editor.finishMove(tablet);
+            } else if (tablet.findDestination()
+                    .filter(nodeId -> !isActive(nodeId) && canCancelMove(tablet, nodeId))
+                    .isPresent()) {
+                editor.cancelMove(tablet);
+            }
+        }
+    }
+
+    private boolean isMoveComplete(Tablet tablet) {
+        return tablet.isContent()
+                ? reports.getReplicaReport(tablet, tablet.findDestination().orElseThrow())
+                        .getCaughtUp()
+                : getVoterIds(tablet).equals(Set.copyOf(tablet.getTargetReplicas()));
+    }
+
+    /** A group whose destination already votes finishes its move without that node. */
+    private boolean canCancelMove(Tablet tablet, String destinationId) {
+        return tablet.isContent()
+                || (reports.findLeaderId(tablet).isPresent()
+                        && !getVoterIds(tablet).contains(destinationId));
+    }
+
+    private Set<String> getVoterIds(Tablet group) {
+        return reports.findLeaderId(group)
+                .map(leaderId ->
+                        Set.copyOf(reports.getReplicaReport(group, leaderId).getVoterIdsList()))
+                .orElse(Set.of());
+    }
+
+    void restoreReplicas() {
+        for (Tablet tablet : map.getTablets()) {
+            String sourceId = tablet.getReplicas().stream()
+                    .filter(nodeId -> !isActive(nodeId))
+                    .min(Comparator.comparing(reports::isReachable))
+                    .orElse(null);
+            boolean needsReplica = sourceId != null || tablet.getReplicas().size() < TabletMap.REPLICATION_FACTOR;
+            if (needsReplica && !tablet.isMoving() && reports.countCaughtUp(tablet) >= tablet.getCatchUpSourceCount()) {
+                loads.selectNode(tablet, getPeers(tablet, sourceId), usableNodes)
+                        .ifPresent(destination -> startMove(tablet, sourceId, destination.getId()));
+            }
+        }
+    }
+
+    void balanceLoad() {
+        // A tablet that has just changed has no report yet, and would look empty.
+        if (map.getTablets().stream()
+                .anyMatch(tablet -> reports.streamReplicaReports(tablet).noneMatch(ReplicaReport::hasStoredBytes))) {
+            return;
+        }
+        map.getTablets().stream()
+                .filter(tablet -> !editor.isChanged(tablet) && reports.isSteady(tablet))
+                .map(tablet -> Map.entry(tablet, -getLoad(tablet)))
+                .sorted(Map.Entry.comparingByValue())
+                .forEach(largestFirst -> improvePlacement(largestFirst.getKey()));
+    }
+
+    private void improvePlacement(Tablet tablet) {
+        String table = tablet.getTableName();
+        List<String> sourceIds = tablet.getReplicas().stream()
+                .sorted(Comparator.comparingLong(nodeId -> -loads.get(table, nodeId)))
+                .toList();
+        for (String sourceId : sourceIds) {
+            List<NodeRecord> peers = getPeers(tablet, sourceId);
+            Optional<NodeRecord> destination = loads.selectNode(tablet, peers, usableNodes);
+            if (destination.isPresent() && isImprovement(tablet, peers, getNode(sourceId), destination.get())) {
+                startMove(tablet, sourceId, destination.get().getId());
+                return;
+            }
+        }
+    }
+
+    /** Sizes are estimates, so a move must gain a clear margin, or tablets would move back and forth. */
+    private boolean isImprovement(Tablet tablet, List<NodeRecord> peers, NodeRecord source, NodeRecord destination) {
+        int zoneGain =
+                NodeLoads.countInZone(peers, source.getZone()) - NodeLoads.countInZone(peers, destination.getZone());
+        long sourceLoad = loads.get(tablet.getTableName(), source.getId());
+        long loadDifference = sourceLoad - loads.get(tablet.getTableName(), destination.getId());
+        return zoneGain > 0 || (zoneGain == 0 && loadDifference > Math.max(getLoad(tablet) * 3 / 2, sourceLoad / 5));
+    }
+
+    private List<NodeRecord> getPeers(Tablet tablet, @Nullable String sourceId) {
+        return tablet.getReplicas().stream()
+                .filter(nodeId -> !nodeId.equals(sourceId))
+                .map(this::getNode)
+                .toList();
+    }
+
+    /** Does nothing if the destination is busy. The move then waits, since any other node would be a worse choice. */
+    private void startMove(Tablet tablet, @Nullable String sourceId, String destinationId) {
+        String table = tablet.getTableName();
+        if (incomingMoveCounts.get(table, destinationId) >= MAX_INCOMING_MOVES_PER_TABLE) {
+            return;
+        }
+        editor.startMove(tablet, sourceId, destinationId);
+        incomingMoveCounts.add(table, destinationId, 1);
+        loads.add(table, destinationId, getLoad(tablet));
+        if (sourceId != null) {
+            loads.add(table, sourceId, -getLoad(tablet));
+        }
+    }
+}

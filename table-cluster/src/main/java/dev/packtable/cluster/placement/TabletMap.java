@@ -1,0 +1,121 @@
+package dev.packtable.cluster.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.proto.MapRecord;
+import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.proto.NodeState;
+import dev.packtable.cluster.proto.TabletRecord;
+import dev.packtable.table.KeyRange;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable, indexed view of one epoch of the tablet map. */
+public final class TabletMap {
+    public static final long PLACEMENT_GROUP_ID = 0;
+    /** Metadata groups have the IDs from 1 to this. It is part of the stored format. */
+    public static final int METADATA_GROUP_COUNT = 24;
+
+    public static final int REPLICATION_FACTOR = 3;
+
+    private final MapRecord record;
+    private final Map<String, NodeRecord> nodes = new LinkedHashMap<>();
+    private final Map<Long, Tablet> tablets = new LinkedHashMap<>();
+    private final Map<String, List<Tablet>> hostedTablets = new HashMap<>();
+    private final NavigableMap<ByteString, Tablet> contentTablets = new TreeMap<>(KeyRange.KEY_ORDER);
+
+    public TabletMap(MapRecord record) {
+        this.record = record;
+        record.getNodesList().forEach(node -> nodes.put(node.getId(), node));
+        for (TabletRecord tabletRecord : record.getTabletsList()) {
+            Tablet tablet = new Tablet(tabletRecord);
+            tablets.put(tablet.getId(), tablet);
+            tablet.getHosts()
+                    .forEach(host -> hostedTablets
+                            .computeIfAbsent(host, _ -> new ArrayList<>())
+                            .add(tablet));
+            if (tablet.isContent()) {
+                contentTablets.put(tablet.getStartKey(), tablet);
+            }
+        }
+    }
+
+    public MapRecord getRecord() {
+        return record;
+    }
+
+    public long getEpoch() {
+        return record.getEpoch();
+    }
+
+    /** Returns the nodes that have not been removed. */
+    public List<NodeRecord> getNodes() {
+        return nodes.values().stream()
+                .filter(node -> node.getState() != NodeState.REMOVED)
+                .toList();
+    }
+
+    public @Nullable NodeRecord findNode(String nodeId) {
+        return nodes.get(nodeId);
+    }
+
+    public Collection<Tablet> getTablets() {
+        return tablets.values();
+    }
+
+    public List<Tablet> getHostedTablets(String nodeId) {
+        return hostedTablets.getOrDefault(nodeId, List.of());
+    }
+
+    /** Returns a new set of the nodes that share a tablet with {@code nodeId}. */
+    public Set<String> getPeerIds(String nodeId) {
+        Set<String> peerIds = new TreeSet<>();
+        getHostedTablets(nodeId).forEach(tablet -> peerIds.addAll(tablet.getHosts()));
+        peerIds.remove(nodeId);
+        return peerIds;
+    }
+
+    public @Nullable Tablet findTablet(long tabletId) {
+        return tablets.get(tabletId);
+    }
+
+    public Tablet getTablet(long tabletId) {
+        Tablet tablet = findTablet(tabletId);
+        if (tablet == null) {
+            throw new IllegalArgumentException("there is no tablet " + tabletId);
+        }
+        return tablet;
+    }
+
+    public Tablet getContentTablet(ByteString key) {
+        return requireNonNull(contentTablets.floorEntry(key)).getValue();
+    }
+
+    public long getMetadataGroupId(ByteString partition) {
+        CRC32C hash = new CRC32C();
+        hash.update(partition.toByteArray());
+        int groupCount = tablets.size() - contentTablets.size() - 1;
+        return 1 + hash.getValue() % groupCount;
+    }
+
+    public <T> Map<Tablet, List<T>> groupByTablet(List<T> items, Function<T, ByteString> keyFunction) {
+        Map<Tablet, List<T>> groups = new LinkedHashMap<>();
+        for (T item : items) {
+            groups.computeIfAbsent(getContentTablet(keyFunction.apply(item)), _ -> new ArrayList<>())
+                    .add(item);
+        }
+        return groups;
+    }
+}

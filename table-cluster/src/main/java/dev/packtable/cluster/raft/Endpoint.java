@@ -1,0 +1,37 @@
+package dev.packtable.cluster.raft;
+
+import dev.packtable.cluster.proto.EndpointRecord;
+import io.microraft.RaftEndpoint;
+import java.util.Collection;
+import java.util.List;
+
+/** One membership of a node in a group. Founders have the token 0, and every later membership has a random one. */
+record Endpoint(String nodeId, long token) implements RaftEndpoint {
+    static final long FOUNDER_TOKEN = 0;
+
+    static Endpoint of(EndpointRecord record) {
+        return new Endpoint(record.getNodeId(), record.getToken());
+    }
+
+    static List<Endpoint> castAll(Collection<RaftEndpoint> endpoints) {
+        return endpoints.stream().map(Endpoint.class::cast).toList();
+    }
+
+    static EndpointRecord encode(RaftEndpoint raftEndpoint) {
+        Endpoint endpoint = (Endpoint) raftEndpoint;
+        return EndpointRecord.newBuilder()
+                .setNodeId(endpoint.nodeId)
+                .setToken(endpoint.token)
+                .build();
+    }
+
+    @Override
+    public Object getId() {
+        return this;
+    }
+
+    @Override
+    public String toString() {
+        return nodeId + "/" + Long.toHexString(token);
+    }
+}

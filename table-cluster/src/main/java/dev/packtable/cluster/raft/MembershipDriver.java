@@ -1,0 +1,129 @@
+package dev.packtable.cluster.raft;
+
+import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.proto.Status;
+import dev.packtable.cluster.rpc.RpcException;
+import dev.packtable.cluster.runtime.Futures;
+import dev.packtable.cluster.runtime.Scheduler;
+import io.microraft.MembershipChangeMode;
+import io.microraft.report.RaftGroupMembers;
+import io.microraft.report.RaftNodeReport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Run by a group's leader: changes the members, one step at a time, to those that the tablet map names. Every step
+ * follows from the current members, so a new leader continues where a crashed one stopped.
+ */
+final class MembershipDriver {
+    private static final Logger LOG = LoggerFactory.getLogger(MembershipDriver.class);
+    private static final int MAX_LAG_ENTRIES = 128;
+    private static final Duration LEADER_TRANSFER_DELAY = Duration.ofSeconds(10);
+    /** Two heartbeat periods, on MicroRaft's clock. */
+    private static final long MAX_RESPONSE_LAG_MILLIS = 2000;
+
+    private final RaftReplica replica;
+    private final Scheduler scheduler;
+    private long preferredLeaderUsableSinceNanos;
+
+    MembershipDriver(RaftReplica replica, Scheduler scheduler) {
+        this.replica = replica;
+        this.scheduler = scheduler;
+        this.preferredLeaderUsableSinceNanos = scheduler.getNanoTime();
+    }
+
+    /** Takes the next step toward making {@code joiner} a voter. The joiner repeats its request until it is one. */
+    void admit(Endpoint joiner, Tablet tablet) {
+        replica.checkLeader();
+        if (!tablet.getTargetReplicas().contains(joiner.nodeId())) {
+            throw RpcException.ofRefusal(tablet + " is not assigned to node " + joiner.nodeId());
+        }
+        RaftGroupMembers current = replica.getNode().getCommittedMembers();
+        Optional<Endpoint> member = findOnNode(Endpoint.castAll(current.getMembers()), joiner.nodeId());
+        if (joiner.token() == Endpoint.FOUNDER_TOKEN && !current.getMembers().contains(joiner)) {
+            throw new RpcException(Status.INVALID, "endpoint " + joiner + " was removed");
+        } else if (member.isEmpty()) {
+            changeMembers(current, joiner, MembershipChangeMode.ADD_LEARNER);
+        } else if (!member.get().equals(joiner)) {
+            changeMembers(current, member.get(), MembershipChangeMode.REMOVE_MEMBER);
+        } else if (!current.getVotingMembers().contains(joiner)) {
+            withReport(report -> {
+                if (isFollowing(report, joiner)) {
+                    changeMembers(current, joiner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+                }
+            });
+        }
+    }
+
+    /** Removes members that are no longer needed, and hands leadership to the tablet's first replica. */
+    void reconcile(Tablet tablet) {
+        if (!replica.isEstablishedLeader()) {
+            preferredLeaderUsableSinceNanos = scheduler.getNanoTime();
+            return;
+        }
+        RaftGroupMembers current = replica.getNode().getCommittedMembers();
+        List<Endpoint> voters = Endpoint.castAll(current.getVotingMembers());
+        List<String> targets = tablet.getTargetReplicas();
+        boolean targetsVote = voters.stream().map(Endpoint::nodeId).toList().containsAll(targets);
+        for (Endpoint member : Endpoint.castAll(current.getMembers())) {
+            if (!targets.contains(member.nodeId()) && (targetsVote || !voters.contains(member))) {
+                removeMember(current, member);
+                return;
+            }
+        }
+        findOnNode(voters, targets.getFirst())
+                .filter(preferred -> !preferred.equals(replica.getEndpoint()))
+                .ifPresent(preferred -> withReport(report -> transferWhenStable(report, preferred)));
+    }
+
+    private void removeMember(RaftGroupMembers current, Endpoint member) {
+        if (member.equals(replica.getEndpoint())) {
+            // A leader that removed itself would leave the group to wait for an election timeout.
+            withReport(report -> replica.getVoters().stream()
+                    .filter(voter -> isFollowing(report, voter))
+                    .findFirst()
+                    .ifPresent(replica::transferLeadership));
+        } else {
+            changeMembers(current, member, MembershipChangeMode.REMOVE_MEMBER);
+        }
+    }
+
+    private void transferWhenStable(RaftNodeReport report, Endpoint preferred) {
+        if (!isFollowing(report, preferred)) {
+            preferredLeaderUsableSinceNanos = scheduler.getNanoTime();
+        } else if (scheduler.hasElapsed(preferredLeaderUsableSinceNanos, LEADER_TRANSFER_DELAY)) {
+            preferredLeaderUsableSinceNanos = scheduler.getNanoTime();
+            replica.transferLeadership(preferred);
+        }
+    }
+
+    private static Optional<Endpoint> findOnNode(List<Endpoint> endpoints, String nodeId) {
+        return endpoints.stream()
+                .filter(endpoint -> endpoint.nodeId().equals(nodeId))
+                .findFirst();
+    }
+
+    private static boolean isFollowing(RaftNodeReport report, Endpoint follower) {
+        long matchIndex = report.getLog().getFollowerMatchIndices().getOrDefault(follower, 0L);
+        long responseLagMillis = report.getQuorumHeartbeatTimestamp().orElse(Long.MAX_VALUE)
+                - report.getHeartbeatTimestamps().getOrDefault(follower, 0L);
+        return matchIndex > 0
+                && report.getLog().getCommitIndex() - matchIndex <= MAX_LAG_ENTRIES
+                && responseLagMillis < MAX_RESPONSE_LAG_MILLIS;
+    }
+
+    private void withReport(Consumer<RaftNodeReport> action) {
+        scheduler.onSuccess(replica.getNode().getReport(), report -> action.accept(report.getResult()));
+    }
+
+    private void changeMembers(RaftGroupMembers expected, Endpoint member, MembershipChangeMode mode) {
+        Futures.onCompletion(
+                replica.getNode().changeMembership(member, mode, expected.getLogIndex()),
+                _ -> LOG.info("group {}: {} {}", replica.getGroupId(), mode, member),
+                failure -> LOG.debug("group {}: {} {} will be retried", replica.getGroupId(), mode, member, failure));
+    }
+}

@@ -1,0 +1,222 @@
+package dev.packtable.cluster.raft;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.ConfirmTerm;
+import dev.packtable.cluster.proto.EndpointRecord;
+import dev.packtable.cluster.proto.MetadataRead;
+import dev.packtable.cluster.proto.MetadataReadResult;
+import dev.packtable.cluster.proto.RaftEnvelope;
+import dev.packtable.cluster.proto.ReplicaRecord;
+import dev.packtable.cluster.proto.ReplicaReport;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.SnapshotChunkRecord;
+import dev.packtable.cluster.proto.Status;
+import dev.packtable.cluster.proto.WriteOutcome;
+import dev.packtable.cluster.rpc.RpcException;
+import dev.packtable.cluster.storage.Batch;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** All Raft replicas of a node. It creates and deletes them as the tablet map says, and routes requests to them. */
+public final class RaftHost {
+    private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(1);
+
+    private record Group(RaftReplica replica, MembershipDriver membership) {}
+
+    private final RaftContext context;
+    private final Map<Long, Group> groups = new TreeMap<>();
+
+    public RaftHost(RaftContext context) {
+        this.context = context;
+    }
+
+    /** Starts the stored replicas. A store that lost writes has none, so its endpoints never vote again. */
+    public void start(TabletMap initialMap) {
+        switch (context.store().getOrigin()) {
+            case INTACT -> StoredReplica.loadAll(context.store()).forEach(this::startReplica);
+            case LOST_WRITES -> persist(RaftKeys.deleteAllGroups());
+            case NEW ->
+                initialMap.getHostedTablets(context.nodeId()).stream()
+                        .filter(tablet -> !tablet.isContent())
+                        .forEach(tablet -> startEmptyReplica(tablet, Endpoint.FOUNDER_TOKEN));
+        }
+    }
+
+    /** A learner starts from a guess of the founders, which the leader's log or snapshot then replaces. */
+    private void startEmptyReplica(Tablet tablet, long token) {
+        List<Endpoint> founders = tablet.getReplicas().stream()
+                .map(nodeId -> new Endpoint(nodeId, Endpoint.FOUNDER_TOKEN))
+                .toList();
+        startReplica(StoredReplica.ofEmptyLog(createRecord(tablet, new Endpoint(context.nodeId(), token), founders)));
+    }
+
+    private static ReplicaRecord createRecord(Tablet tablet, Endpoint endpoint, List<Endpoint> initialMembers) {
+        return ReplicaRecord.newBuilder()
+                .setGroupId(tablet.getId())
+                .setCreatedEpoch(tablet.getEpoch())
+                .setEndpoint(Endpoint.encode(endpoint))
+                .setVoting(initialMembers.contains(endpoint))
+                .setInitialMembers(LogCodec.encodeMembers(0, initialMembers, initialMembers))
+                .build();
+    }
+
+    private void startReplica(StoredReplica stored) {
+        RaftReplica replica = new RaftReplica(stored, context);
+        groups.put(replica.getGroupId(), new Group(replica, new MembershipDriver(replica, context.scheduler())));
+    }
+
+    private void deleteReplica(Group group) {
+        if (groups.remove(group.replica().getGroupId(), group)) {
+            group.replica().stop();
+            group.replica().getLog().flush();
+            persist(RaftKeys.deleteGroup(group.replica().getGroupId()));
+        }
+    }
+
+    private void persist(Batch batch) {
+        context.scheduler().onCompletion(context.store().write(batch), _ -> {}, context.failureListener());
+    }
+
+    /** Takes the next step toward the replicas and members that {@code map} names. Called periodically. */
+    public void reconcile(TabletMap map) {
+        for (Group group : List.copyOf(groups.values())) {
+            Tablet tablet = map.getTablet(group.replica().getGroupId());
+            group.replica().compactLog();
+            // The map is kept in the content store, so it is older than a replica after that store lost writes.
+            if (tablet.getEpoch() >= group.replica().getLog().getRecord().getCreatedEpoch()) {
+                reconcileGroup(group, tablet);
+            }
+        }
+        for (Tablet tablet : map.getTablets()) {
+            if (!tablet.isContent()
+                    && tablet.getTargetReplicas().contains(context.nodeId())
+                    && !groups.containsKey(tablet.getId())) {
+                startEmptyReplica(tablet, createToken());
+            }
+        }
+    }
+
+    private void reconcileGroup(Group group, Tablet tablet) {
+        RaftReplica replica = group.replica();
+        boolean superseded = tablet.getRecord().getRecoveryEpoch()
+                > replica.getLog().getRecord().getCreatedEpoch();
+        if (superseded && tablet.getReplicas().equals(List.of(context.nodeId()))) {
+            replica.stop();
+            replica.getLog().runWhenDurable(() -> restartAsSoleMember(group, tablet));
+        } else if (superseded || !tablet.getHosts().contains(context.nodeId()) || replica.isRemoved()) {
+            deleteReplica(group);
+        } else {
+            group.membership().reconcile(tablet);
+            if (!replica.isCaughtUp()) {
+                requestMembership(group, tablet);
+            }
+        }
+    }
+
+    /** Carries out an operator's recovery. The new token keeps the former members out of the new group. */
+    private void restartAsSoleMember(Group group, Tablet tablet) {
+        if (!groups.remove(tablet.getId(), group)) {
+            return;
+        }
+        Endpoint endpoint = new Endpoint(context.nodeId(), createToken());
+        try {
+            StoredReplica recovered = StoredReplica.load(
+                            context.store(), group.replica().getLog().getRecord())
+                    .toSoleMember(createRecord(tablet, endpoint, List.of(endpoint)));
+            Batch batch = RaftKeys.deleteGroup(tablet.getId())
+                    .put(RaftKeys.ofReplica(tablet.getId()), recovered.record().toByteArray());
+            for (SnapshotChunkRecord chunk : recovered.snapshot()) {
+                batch.put(
+                        RaftKeys.ofSnapshotChunk(tablet.getId(), chunk.getIndex(), chunk.getChunkIndex()),
+                        chunk.toByteArray());
+            }
+            persist(batch);
+            startReplica(recovered);
+        } catch (InvalidProtocolBufferException e) {
+            context.failureListener().accept(e);
+        }
+    }
+
+    private long createToken() {
+        return context.random().nextLong(1, Long.MAX_VALUE);
+    }
+
+    private void requestMembership(Group group, Tablet tablet) {
+        Request request = tablet.newRequest()
+                .setJoinGroup(Endpoint.encode(group.replica().getEndpoint()))
+                .build();
+        for (String peer : tablet.getHostsExcept(context.nodeId())) {
+            context.scheduler().onSuccess(context.network().call(peer, request, JOIN_TIMEOUT), reply -> {
+                if (reply.getStatus() == Status.INVALID) {
+                    deleteReplica(group);
+                }
+            });
+        }
+    }
+
+    public void admitMember(Tablet tablet, EndpointRecord joiner) {
+        getGroup(tablet.getId()).membership().admit(Endpoint.of(joiner), tablet);
+    }
+
+    public void receive(long groupId, RaftEnvelope envelope) {
+        Group group = groups.get(groupId);
+        if (group != null && context.network().isVerifiedBy(envelope.getSender().getNodeId())) {
+            group.replica().receive(envelope);
+        }
+    }
+
+    public void confirmTerm(long groupId, ConfirmTerm request) {
+        if (!getGroup(groupId).replica().confirmTerm(request)) {
+            throw RpcException.ofRefusal("term " + request.getTerm() + " is not current");
+        }
+    }
+
+    public CompletableFuture<MetadataReadResult> read(long groupId, MetadataRead read) {
+        return getGroup(groupId).replica().read(read);
+    }
+
+    /** {@code command} is a serialized {@link MetadataWrite}. */
+    public CompletableFuture<WriteOutcome> write(long groupId, ByteString command) {
+        return getGroup(groupId).replica().write(command);
+    }
+
+    private Group getGroup(long groupId) {
+        Group group = groups.get(groupId);
+        if (group == null) {
+            throw RpcException.ofRefusal("no replica of group " + groupId);
+        }
+        return group;
+    }
+
+    public boolean isLeader(long groupId) {
+        Group group = groups.get(groupId);
+        return group != null && group.replica().isEstablishedLeader();
+    }
+
+    public Optional<String> findLeaderId(long groupId) {
+        return Optional.ofNullable(groups.get(groupId))
+                .map(group -> group.replica().findLeader())
+                .map(Endpoint::nodeId);
+    }
+
+    public void describeReplica(long groupId, ReplicaReport.Builder report) {
+        Group group = groups.get(groupId);
+        if (group != null) {
+            RaftReplica replica = group.replica();
+            report.setCaughtUp(replica.isCaughtUp())
+                    .setLeader(replica.isEstablishedLeader())
+                    .setStoredBytes(replica.getState().getSizeBytes())
+                    .setLastLogIndex(replica.getLog().getLastIndex())
+                    .setVoting(replica.getLog().getRecord().getVoting());
+            Endpoint.castAll(replica.getNode().getCommittedMembers().getVotingMembers())
+                    .forEach(voter -> report.addVoterIds(voter.nodeId()));
+        }
+    }
+}

@@ -1,0 +1,12 @@
+package dev.packtable.cluster.raft;
+
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.rpc.NodeCaller;
+
+/** How replicas reach other nodes. */
+public interface RaftNetwork extends NodeCaller {
+    /** Returns whether this node may exchange Raft messages with {@code nodeId}, which has found no lost writes. */
+    boolean isVerifiedBy(String nodeId);
+
+    void send(String nodeId, Request request);
+}

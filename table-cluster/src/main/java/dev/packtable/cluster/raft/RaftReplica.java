@@ -1,0 +1,267 @@
+package dev.packtable.cluster.raft;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.metadata.MetadataState;
+import dev.packtable.cluster.proto.ConfirmTerm;
+import dev.packtable.cluster.proto.MetadataRead;
+import dev.packtable.cluster.proto.MetadataReadResult;
+import dev.packtable.cluster.proto.RaftEnvelope;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.Status;
+import dev.packtable.cluster.proto.WriteOutcome;
+import dev.packtable.cluster.rpc.RpcException;
+import dev.packtable.cluster.runtime.Futures;
+import io.microraft.Ordered;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.exception.CannotReplicateException;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's replica of one Raft group.
+ *
+ * <p>MicroRaft believes that a flush is durable at once (see {@link RaftLogStore}). Three rules make that safe: a
+ * message leaves only when all earlier writes are durable, except a leader's append; a leader sees a follower's
+ * acknowledgement only when its own copy of those entries is durable; and a sole voter, which commits without
+ * acknowledgements, reveals nothing before it is durable.
+ */
+final class RaftReplica implements Transport {
+    private final long groupId;
+    private final Endpoint endpoint;
+    private final RaftNetwork network;
+    private final RaftTiming timing;
+    private final LogLimits limits;
+    private final RaftLogStore log;
+    private final RaftStateMachine stateMachine;
+    private final LeadershipCheck leadershipCheck;
+    private final RaftNode node;
+    /** The index of the first entry of the last term in which this replica was leader. */
+    private long termStartIndex = Long.MAX_VALUE;
+    /** The leader's commit index when this replica first heard from one. */
+    private long catchUpIndex = Long.MAX_VALUE;
+
+    private long uncommittedBytes;
+    private @Nullable Endpoint successor;
+
+    RaftReplica(StoredReplica stored, RaftContext context) {
+        groupId = stored.record().getGroupId();
+        endpoint = Endpoint.of(stored.record().getEndpoint());
+        network = context.network();
+        timing = new RaftTiming(context.scheduler());
+        limits = LogLimits.forGroup(groupId);
+        Consumer<Throwable> onFailure = failure -> {
+            stop();
+            context.failureListener().accept(failure);
+        };
+        log = new RaftLogStore(context.store(), context.scheduler(), stored, onFailure);
+        stateMachine = new RaftStateMachine(this::recordElection, onFailure);
+        leadershipCheck = new LeadershipCheck(this, context.scheduler(), network);
+        node = RaftNode.newBuilder()
+                .setGroupId(groupId)
+                .setRestoredState(stored.toRaftState())
+                .setConfig(limits.applyTo(RaftTiming.newConfig())
+                        .setTransferSnapshotsFromFollowersEnabled(false)
+                        .build())
+                .setExecutor(timing)
+                .setClock(timing.createClock())
+                .setRandom(new Random(context.random().nextLong()))
+                .setTransport(this)
+                .setStore(log)
+                .setStateMachine(stateMachine)
+                .build();
+        Futures.onCompletion(node.start(), _ -> {}, onFailure);
+    }
+
+    private void recordElection() {
+        termStartIndex = log.getLastIndex() + 1;
+        catchUpIndex = 0;
+    }
+
+    long getGroupId() {
+        return groupId;
+    }
+
+    Endpoint getEndpoint() {
+        return endpoint;
+    }
+
+    RaftNode getNode() {
+        return node;
+    }
+
+    RaftLogStore getLog() {
+        return log;
+    }
+
+    MetadataState getState() {
+        return stateMachine.getState();
+    }
+
+    int getTerm() {
+        return node.getTerm().getTerm();
+    }
+
+    List<Endpoint> getVoters() {
+        return Endpoint.castAll(node.getEffectiveMembers().getVotingMembers());
+    }
+
+    @Nullable
+    Endpoint findLeader() {
+        return timing.isStopped() ? null : (Endpoint) node.getTerm().getLeaderEndpoint();
+    }
+
+    /** Returns whether this replica is leader and has applied an entry of its term, and so every earlier entry. */
+    boolean isEstablishedLeader() {
+        return endpoint.equals(findLeader()) && getState().getAppliedIndex() >= termStartIndex;
+    }
+
+    boolean isCaughtUp() {
+        return findLeader() != null
+                && log.getLastIndex() >= catchUpIndex
+                && node.getCommittedMembers().getVotingMembers().contains(endpoint);
+    }
+
+    /** Returns whether this replica has applied its own removal from the group. */
+    boolean isRemoved() {
+        return node.getStatus() == RaftNodeStatus.TERMINATED
+                && !node.getCommittedMembers().getMembers().contains(endpoint);
+    }
+
+    void stop() {
+        timing.stop();
+    }
+
+    CompletableFuture<MetadataReadResult> read(MetadataRead read) {
+        checkLeader();
+        return leadershipCheck.confirm().thenCompose(_ -> {
+            checkLeader();
+            MetadataReadResult result = getState().read(read);
+            CompletableFuture<MetadataReadResult> durable = new CompletableFuture<>();
+            log.runWhenDurable(getState().getAppliedIndex(), () -> durable.complete(result));
+            return durable;
+        });
+    }
+
+    CompletableFuture<WriteOutcome> write(ByteString command) {
+        checkLeader();
+        if (successor != null
+                || !limits.canAppend(log.getLastIndex() - getState().getAppliedIndex(), uncommittedBytes)) {
+            throw RpcException.ofRefusal("the leader cannot append now");
+        }
+        uncommittedBytes += command.size();
+        CompletableFuture<WriteOutcome> outcome = new CompletableFuture<>();
+        CompletableFuture<Ordered<WriteOutcome>> replicated = node.replicate(command);
+        Futures.onCompletion(
+                replicated.whenComplete((_, _) -> finishWrite(command.size())),
+                applied -> log.runWhenDurable(applied.getCommitIndex(), () -> outcome.complete(applied.getResult())),
+                failure -> outcome.completeExceptionally(
+                        failure instanceof CannotReplicateException
+                                ? RpcException.ofRefusal("the leader cannot append now")
+                                : new RpcException(
+                                        Status.INDETERMINATE, "the leader stepped down before the write committed")));
+        return outcome;
+    }
+
+    /** Waits for uncommitted writes first. MicroRaft would refuse writes for a whole heartbeat period if there were any. */
+    void transferLeadership(Endpoint target) {
+        successor = target;
+        finishWrite(0);
+    }
+
+    private void finishWrite(int sizeBytes) {
+        uncommittedBytes -= sizeBytes;
+        if (uncommittedBytes == 0 && successor != null) {
+            // MembershipDriver tries again if the transfer fails.
+            var _ = node.transferLeadership(successor);
+            successor = null;
+        }
+    }
+
+    void checkLeader() {
+        if (!isEstablishedLeader()) {
+            throw RpcException.ofRefusal("not the leader");
+        }
+    }
+
+    boolean confirmTerm(ConfirmTerm request) {
+        return !timing.isStopped() && request.getTargetToken() == endpoint.token() && getTerm() == request.getTerm();
+    }
+
+    /** Takes a snapshot if the log has grown large. MicroRaft itself counts entries only. */
+    void compactLog() {
+        if (limits.isSnapshotDue(stateMachine, log.getLastIndex())) {
+            Futures.onSuccess(node.takeSnapshot(), _ -> {});
+        }
+    }
+
+    void receive(RaftEnvelope envelope) {
+        if (envelope.getTargetToken() != endpoint.token()) {
+            return;
+        }
+        switch (envelope.getKind()) {
+            case APPEND_SUCCESS -> log.runWhenDurable(envelope.getLogIndex(), () -> deliver(envelope));
+            case APPEND_FAILURE -> deliverAppendFailure(envelope);
+            case APPEND -> {
+                catchUpIndex = Math.min(catchUpIndex, envelope.getCommitIndex());
+                deliver(envelope);
+            }
+            default -> deliver(envelope);
+        }
+    }
+
+    /**
+     * MicroRaft steps back one entry per round trip. Every append beyond the end of the follower's log would fail, so
+     * this delivers those failures at once. Only the last has the flow control number that allows the next append.
+     */
+    private void deliverAppendFailure(RaftEnvelope failure) {
+        long index = failure.getLogIndex();
+        long lowestFailingIndex = Math.max(failure.getSenderLastLogIndex() + 2, index - limits.getMaxEntryCount());
+        for (; index > lowestFailingIndex && failure.getFlowControlSequence() != 0; index--) {
+            deliver(failure.toBuilder()
+                    .setLogIndex(index)
+                    .clearFlowControlSequence()
+                    .build());
+        }
+        deliver(failure.toBuilder().setLogIndex(index).build());
+    }
+
+    private void deliver(RaftEnvelope envelope) {
+        node.handle(RaftCodec.decode(groupId, envelope));
+    }
+
+    @Override
+    public void send(RaftEndpoint raftTarget, RaftMessage message) {
+        if (message instanceof InstallSnapshotRequest install && !install.isSenderLeader()) {
+            return;
+        }
+        Endpoint target = (Endpoint) raftTarget;
+        RaftEnvelope.Builder envelope =
+                RaftCodec.encode(message).setTargetToken(target.token()).setSenderLastLogIndex(log.getLastIndex());
+        Request request =
+                Request.newBuilder().setTabletId(groupId).setRaft(envelope).build();
+        if (envelope.getKind() == RaftEnvelope.Kind.APPEND) {
+            log.runWhenDurable(
+                    getVoterCount() > 1 ? envelope.getCommitIndex() : Long.MAX_VALUE,
+                    () -> network.send(target.nodeId(), request));
+        } else {
+            log.runWhenDurable(() -> network.send(target.nodeId(), request));
+        }
+    }
+
+    private int getVoterCount() {
+        return node.getCommittedMembers().getVotingMembers().size();
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint target) {
+        return network.isVerifiedBy(((Endpoint) target).nodeId());
+    }
+}

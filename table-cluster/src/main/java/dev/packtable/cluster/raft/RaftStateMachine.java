@@ -1,0 +1,80 @@
+package dev.packtable.cluster.raft;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.metadata.MetadataState;
+import dev.packtable.cluster.proto.MetadataWrite;
+import io.microraft.statemachine.StateMachine;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+
+/** Adapts {@link MetadataState} to MicroRaft, which would swallow an exception and let the replica diverge. */
+final class RaftStateMachine implements StateMachine {
+    private final Runnable onElected;
+    private final Consumer<Throwable> onFailure;
+    private MetadataState state = new MetadataState();
+    private long snapshotIndex;
+    private long bytesSinceSnapshot;
+
+    RaftStateMachine(Runnable onElected, Consumer<Throwable> onFailure) {
+        this.onElected = onElected;
+        this.onFailure = onFailure;
+    }
+
+    MetadataState getState() {
+        return state;
+    }
+
+    long getSnapshotIndex() {
+        return snapshotIndex;
+    }
+
+    long getBytesSinceSnapshot() {
+        return bytesSinceSnapshot;
+    }
+
+    @Override
+    public Object runOperation(long index, Object operation) {
+        ByteString command = (ByteString) operation;
+        bytesSinceSnapshot += command.size();
+        return callOrFail(() -> state.apply(index, MetadataWrite.parseFrom(command)));
+    }
+
+    @Override
+    public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
+        callOrFail(state::takeSnapshot).forEach(chunkConsumer);
+        snapshotIndex = index;
+        bytesSinceSnapshot = 0;
+    }
+
+    @Override
+    public void installSnapshot(long index, List<Object> chunks) {
+        state = callOrFail(() -> MetadataState.restore(
+                index, chunks.stream().map(ByteString.class::cast).toList()));
+        snapshotIndex = index;
+        bytesSinceSnapshot = 0;
+    }
+
+    /** MicroRaft calls this when the replica has become leader, just before it appends the result. */
+    @Override
+    public Object getNewTermOperation() {
+        onElected.run();
+        return ByteString.EMPTY;
+    }
+
+    private boolean failed;
+
+    /** After a failure the state is undefined, so it must neither answer a later entry nor become a snapshot. */
+    private <T> T callOrFail(Callable<T> action) {
+        if (failed) {
+            throw new IllegalStateException("the state machine has failed");
+        }
+        try {
+            return action.call();
+        } catch (Exception | Error e) {
+            failed = true;
+            onFailure.accept(e);
+            throw new IllegalStateException("the state machine has failed", e);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package dev.packtable.cluster.raft;
+
+import static dev.packtable.cluster.raft.LogCodec.MODELS;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.packtable.cluster.metadata.MetadataState;
+import dev.packtable.cluster.proto.LogEntryRecord;
+import dev.packtable.cluster.proto.MetadataWrite;
+import dev.packtable.cluster.proto.ReplicaRecord;
+import dev.packtable.cluster.proto.SnapshotChunkRecord;
+import dev.packtable.cluster.storage.KeyValueStore;
+import dev.packtable.cluster.storage.StorageException;
+import io.microraft.model.log.SnapshotEntry;
+import io.microraft.persistence.RestoredRaftState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The durable state from which a replica starts.
+ *
+ * @param snapshot the chunks of the newest complete snapshot, or none
+ * @param entries the log entries that follow the snapshot
+ */
+record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, List<LogEntryRecord> entries) {
+    static StoredReplica ofEmptyLog(ReplicaRecord record) {
+        return new StoredReplica(record, List.of(), List.of());
+    }
+
+    static List<StoredReplica> loadAll(KeyValueStore store) {
+        return readRecords(store, RaftKeys.ofReplica(0), RaftKeys.ofReplica(Long.MAX_VALUE), ReplicaRecord.parser())
+                .stream()
+                .map(record -> load(store, record))
+                .toList();
+    }
+
+    static StoredReplica load(KeyValueStore store, ReplicaRecord record) {
+        long groupId = record.getGroupId();
+        List<SnapshotChunkRecord> snapshot = findCompleteSnapshot(readRecords(
+                store,
+                RaftKeys.ofSnapshotChunk(groupId, 0, 0),
+                RaftKeys.ofSnapshotChunk(groupId + 1, 0, 0),
+                SnapshotChunkRecord.parser()));
+        long snapshotIndex = snapshot.isEmpty() ? 0 : snapshot.getFirst().getIndex();
+        List<LogEntryRecord> entries = readRecords(
+                store,
+                RaftKeys.ofEntry(groupId, snapshotIndex),
+                RaftKeys.ofEntry(groupId + 1, 0),
+                LogEntryRecord.parser());
+        if (!entries.isEmpty() && entries.getFirst().getIndex() == snapshotIndex) {
+            // A crash can fall between receiving a snapshot and truncating the log that conflicts with it.
+            boolean conflicts =
+                    entries.removeFirst().getTerm() != snapshot.getFirst().getTerm();
+            if (conflicts) {
+                entries.clear();
+            }
+        }
+        return new StoredReplica(record, snapshot, entries);
+    }
+
+    private static List<SnapshotChunkRecord> findCompleteSnapshot(List<SnapshotChunkRecord> chunks) {
+        return chunks.stream().collect(Collectors.groupingBy(SnapshotChunkRecord::getIndex)).values().stream()
+                .filter(snapshot -> snapshot.size() == snapshot.getFirst().getChunkCount())
+                .max(Comparator.comparingLong(snapshot -> snapshot.getFirst().getIndex()))
+                .orElse(List.of());
+    }
+
+    private static <T> List<T> readRecords(
+            KeyValueStore store, byte[] start, byte[] end, com.google.protobuf.Parser<T> parser) {
+        List<T> records = new ArrayList<>();
+        store.scan(start, end, (_, value) -> records.add(StorageException.parseOrThrow(parser, value)));
+        return records;
+    }
+
+    long getSnapshotIndex() {
+        return snapshot.isEmpty() ? 0 : snapshot.getFirst().getIndex();
+    }
+
+    long getLastIndex() {
+        return getSnapshotIndex() + entries.size();
+    }
+
+    RestoredRaftState toRaftState() {
+        // A crash can fall between storing a snapshot and the promotion in it. MicroRaft cannot restore that state.
+        boolean voting = record.getVoting()
+                || (!snapshot.isEmpty()
+                        && snapshot.getFirst().getMembers().getVotersList().contains(record.getEndpoint()));
+        return new RestoredRaftState(
+                MODELS.createRaftEndpointPersistentStateBuilder()
+                        .setLocalEndpoint(Endpoint.of(record.getEndpoint()))
+                        .setVoting(voting)
+                        .build(),
+                LogCodec.decodeMembers(record.getInitialMembers()),
+                MODELS.createRaftTermPersistentStateBuilder()
+                        .setTerm(record.getTerm())
+                        .setVotedFor(record.hasVotedFor() ? Endpoint.of(record.getVotedFor()) : null)
+                        .build(),
+                snapshot.isEmpty() ? null : toSnapshotEntry(),
+                entries.stream().map(LogCodec::decodeEntry).toList());
+    }
+
+    private SnapshotEntry toSnapshotEntry() {
+        return MODELS.createSnapshotEntryBuilder()
+                .setIndex(getSnapshotIndex())
+                .setTerm(snapshot.getFirst().getTerm())
+                .setGroupMembersView(LogCodec.decodeMembers(snapshot.getFirst().getMembers()))
+                .setSnapshotChunks(snapshot.stream().map(LogCodec::decodeChunk).toList())
+                .build();
+    }
+
+    /** Returns this state, with its whole log taken as committed, as the only member of a new group. */
+    StoredReplica toSoleMember(ReplicaRecord newRecord) throws InvalidProtocolBufferException {
+        MetadataState state = MetadataState.restore(
+                getSnapshotIndex(),
+                snapshot.stream().map(SnapshotChunkRecord::getState).toList());
+        for (LogEntryRecord entry : entries) {
+            state.apply(entry.getIndex(), MetadataWrite.parseFrom(entry.getCommand()));
+        }
+        state.skipLostVersions();
+        List<ByteString> states = state.takeSnapshot();
+        List<SnapshotChunkRecord> chunks = IntStream.range(0, states.size())
+                .mapToObj(index -> SnapshotChunkRecord.newBuilder()
+                        .setIndex(getLastIndex() + 1)
+                        .setTerm(1)
+                        .setChunkIndex(index)
+                        .setChunkCount(states.size())
+                        .setMembers(newRecord.getInitialMembers())
+                        .setState(states.get(index))
+                        .build())
+                .toList();
+        return new StoredReplica(newRecord.toBuilder().setTerm(1).build(), chunks, List.of());
+    }
+}

@@ -1,0 +1,74 @@
+package dev.packtable.cluster.repair;
+
+import dev.packtable.cluster.content.ReplicaView;
+import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.rpc.RpcException;
+import dev.packtable.cluster.runtime.Batches;
+import dev.packtable.cluster.runtime.Done;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Completes the replicas that this node has just been given or has lost writes of, one tablet at a time. An
+ * acknowledged write may be on any two of three replicas, so it copies the union of two others.
+ */
+public final class CatchUp {
+    private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+
+    private final CellCopier copier;
+    private final Predicate<String> reachability;
+    private boolean running;
+
+    public CatchUp(CellCopier copier, Predicate<String> reachability) {
+        this.copier = copier;
+        this.reachability = reachability;
+    }
+
+    /** Tries each incomplete replica once, unless the last such pass is still running. */
+    public void startPass() {
+        ReplicaView view = copier.replicas.getView();
+        if (running || !view.registered()) {
+            return;
+        }
+        List<Tablet> incomplete = view.getContentTablets().stream()
+                .filter(tablet -> !view.isComplete(tablet.getId()))
+                .toList();
+        running = true;
+        copier.scheduler.onSuccess(
+                Batches.runSequentially(incomplete, copier.scheduler, this::completeReplica), _ -> running = false);
+    }
+
+    private CompletableFuture<Done> completeReplica(Tablet tablet) {
+        List<String> sourceIds = tablet.getReplicas().stream()
+                .filter(nodeId -> !nodeId.equals(copier.nodeId) && reachability.test(nodeId))
+                .toList();
+        return copyFromSources(tablet, sourceIds, tablet.getCatchUpSourceCount())
+                .thenComposeAsync(_ -> copier.replicas.markComplete(tablet), copier.scheduler)
+                .handle((_, failure) -> {
+                    if (failure == null) {
+                        LOG.info("caught up on {}", tablet);
+                    } else {
+                        LOG.debug("catch-up on {} will be retried", tablet, failure);
+                    }
+                    return Done.DONE;
+                });
+    }
+
+    private CompletableFuture<Done> copyFromSources(Tablet tablet, List<String> sourceIds, int requiredCount) {
+        if (requiredCount == 0) {
+            return Done.asFuture();
+        }
+        if (sourceIds.size() < requiredCount) {
+            return CompletableFuture.failedFuture(RpcException.ofRefusal("too few complete replicas answered"));
+        }
+        return copier.copyTablet(tablet, sourceIds.getFirst())
+                .handle((_, failure) -> failure == null ? requiredCount - 1 : requiredCount)
+                .thenComposeAsync(
+                        remainingCount ->
+                                copyFromSources(tablet, sourceIds.subList(1, sourceIds.size()), remainingCount),
+                        copier.scheduler);
+    }
+}

@@ -1,0 +1,206 @@
+package dev.packtable.cluster.repair;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.content.ContentReplicas;
+import dev.packtable.cluster.placement.ContentKeys;
+import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.proto.ContentCell;
+import dev.packtable.cluster.proto.FoundCells;
+import dev.packtable.cluster.proto.KeyList;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.ScanKeys;
+import dev.packtable.cluster.proto.WriteCells;
+import dev.packtable.cluster.rpc.NodeCaller;
+import dev.packtable.cluster.rpc.Reply;
+import dev.packtable.cluster.rpc.RpcException;
+import dev.packtable.cluster.runtime.Batches;
+import dev.packtable.cluster.runtime.Done;
+import dev.packtable.cluster.runtime.Scheduler;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The steps that all background repair shares: paging through keys, and copying cells from peers at a bounded rate. */
+public final class CellCopier {
+    private static final int PAGE_KEYS = 2048;
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+    private static final long MAX_BYTES_PER_SECOND = 100 << 20;
+
+    /** A cell that this node lacks, or has a corrupt copy of. */
+    private record NeededCell(ByteString key, int valueSize) {}
+
+    final String nodeId;
+    final ContentReplicas replicas;
+    final Scheduler scheduler;
+    private final Executor workers;
+    private final NodeCaller caller;
+    private final Counter copiedCells;
+
+    public CellCopier(
+            ContentReplicas replicas, Scheduler scheduler, Executor workers, NodeCaller caller, MeterRegistry meters) {
+        this.nodeId = replicas.getView().nodeId();
+        this.replicas = replicas;
+        this.scheduler = scheduler;
+        this.workers = workers;
+        this.caller = caller;
+        this.copiedCells = meters.counter("packtable.node.repaired.cells");
+    }
+
+    CompletableFuture<Reply> callPeer(String peerId, Request.Builder request) {
+        return caller.call(peerId, request.setBackground(true).build(), CALL_TIMEOUT);
+    }
+
+    CompletableFuture<KeyList> scanLocalKeys(ScanKeys scan) {
+        return CompletableFuture.supplyAsync(() -> replicas.getCells().scanKeys(scan), workers);
+    }
+
+    /** Passes each page of the tablet's keys from {@code startKey} on to {@code action}. */
+    CompletableFuture<Done> forEachPage(
+            Tablet tablet,
+            ByteString startKey,
+            Function<ScanKeys, CompletableFuture<KeyList>> scanner,
+            Function<KeyList, CompletableFuture<Done>> action) {
+        ScanKeys scan = ScanKeys.newBuilder()
+                .setStartKey(startKey)
+                .setEndKey(tablet.getEndKey())
+                .setLimit(PAGE_KEYS)
+                .build();
+        return scanner.apply(scan)
+                .thenComposeAsync(
+                        page -> {
+                            if (page.getKeysCount() < PAGE_KEYS) {
+                                return action.apply(page);
+                            }
+                            ByteString nextKey =
+                                    ContentKeys.getSuccessor(page.getKeysList().getLast());
+                            return action.apply(page)
+                                    .thenComposeAsync(_ -> forEachPage(tablet, nextKey, scanner, action), scheduler);
+                        },
+                        scheduler);
+    }
+
+    /** Copies every cell of {@code tablet} that the complete replica on {@code sourceId} has and this node lacks. */
+    CompletableFuture<Done> copyTablet(Tablet tablet, String sourceId) {
+        Function<ScanKeys, CompletableFuture<KeyList>> scanner =
+                scan -> callPeer(sourceId, tablet.newRequest().setScanKeys(scan))
+                        .thenApply(reply -> {
+                            if (!reply.getResponseOrThrow().getComplete()) {
+                                throw RpcException.ofRefusal("node " + sourceId + " has not caught up on " + tablet);
+                            }
+                            return reply.response().getKeys();
+                        });
+        return forEachPage(tablet, tablet.getStartKey(), scanner, page -> copyMissing(page, sourceId));
+    }
+
+    CompletableFuture<Done> copyMissing(KeyList keys, String sourceId) {
+        return copySelected(keys, key -> !replicas.getCells().contains(key), sourceId);
+    }
+
+    /**
+     * Copies those of {@code keys} that this node hosts and that {@code selector}, which may read the disk, accepts.
+     * Fails unless {@code sourceId}, if there is one, has answered for each cell that no replica supplied.
+     */
+    CompletableFuture<Done> copySelected(KeyList keys, Predicate<ByteString> selector, @Nullable String sourceId) {
+        long startNanos = scheduler.getNanoTime();
+        Supplier<Map<Tablet, List<NeededCell>>> select = () -> groupByHostedTablet(
+                IntStream.range(0, keys.getKeysCount())
+                        .filter(index -> selector.test(keys.getKeys(index)))
+                        .mapToObj(index -> new NeededCell(keys.getKeys(index), keys.getValueSizes(index)))
+                        .toList(),
+                NeededCell::key);
+        return CompletableFuture.supplyAsync(select, workers)
+                .thenComposeAsync(
+                        byTablet -> pause(startNanos, 0)
+                                .thenCompose(_ -> Batches.runSequentially(
+                                        byTablet.entrySet(),
+                                        scheduler,
+                                        entry -> copyCells(entry.getKey(), entry.getValue(), sourceId))),
+                        scheduler);
+    }
+
+    CompletableFuture<Done> deleteCells(List<ByteString> keys) {
+        return Batches.runSequentially(
+                groupByHostedTablet(keys, key -> key).entrySet(),
+                workers,
+                entry -> write(entry.getKey(), WriteCells.newBuilder().addAllDeletedKeys(entry.getValue())));
+    }
+
+    private <T> Map<Tablet, List<T>> groupByHostedTablet(List<T> items, Function<T, ByteString> keyFunction) {
+        Map<Tablet, List<T>> byTablet = replicas.getMap().groupByTablet(items, keyFunction);
+        byTablet.keySet().removeIf(tablet -> !tablet.getHosts().contains(nodeId));
+        return byTablet;
+    }
+
+    private CompletableFuture<Done> copyCells(Tablet tablet, List<NeededCell> cells, @Nullable String sourceId) {
+        List<String> peerIds = tablet.getHostsExcept(nodeId).stream()
+                .sorted(Comparator.comparing(peerId -> !peerId.equals(sourceId)))
+                .toList();
+        return Batches.runSequentially(Batches.split(cells, PAGE_KEYS, NeededCell::valueSize), scheduler, batch -> {
+            long startNanos = scheduler.getNanoTime();
+            Set<ByteString> remainingKeys =
+                    batch.stream().map(NeededCell::key).collect(Collectors.toCollection(LinkedHashSet::new));
+            return Batches.runSequentially(
+                            peerIds, scheduler, peerId -> fetch(tablet, remainingKeys, peerId, peerId.equals(sourceId)))
+                    .thenComposeAsync(
+                            _ -> pause(
+                                    startNanos,
+                                    batch.stream()
+                                            .mapToLong(NeededCell::valueSize)
+                                            .sum()),
+                            scheduler);
+        });
+    }
+
+    /** Stores the good copies that {@code peerId} has, and removes them from {@code remainingKeys}. */
+    private CompletableFuture<Done> fetch(
+            Tablet tablet, Set<ByteString> remainingKeys, String peerId, boolean mustAnswer) {
+        if (remainingKeys.isEmpty()) {
+            return Done.asFuture();
+        }
+        KeyList keys = KeyList.newBuilder().addAllKeys(remainingKeys).build();
+        return callPeer(peerId, tablet.newRequest().setReadCells(keys))
+                .thenComposeAsync(
+                        reply -> {
+                            if (mustAnswer && !reply.getResponseOrThrow().getCurrent()) {
+                                throw RpcException.ofRefusal("node " + peerId + " has another epoch of " + tablet);
+                            }
+                            FoundCells found = reply.response().getFoundCells();
+                            WriteCells.Builder write = WriteCells.newBuilder();
+                            for (int index = 0; index < found.getKeyIndexesCount(); index++) {
+                                ContentCell cell = ContentKeys.createCell(
+                                        keys.getKeys(found.getKeyIndexes(index)), reply.getReceivedBytes(index));
+                                if (cell.getChecksum() == found.getChecksums(index)) {
+                                    write.addCells(cell);
+                                    remainingKeys.remove(cell.getKey());
+                                }
+                            }
+                            copiedCells.increment(write.getCellsCount());
+                            return write.getCellsCount() == 0 ? Done.asFuture() : write(tablet, write);
+                        },
+                        workers);
+    }
+
+    private CompletableFuture<Done> write(Tablet tablet, WriteCells.Builder write) {
+        return replicas.write(tablet.getId(), tablet.getEpoch(), write.build());
+    }
+
+    /** Waits at least as long as the step took, so repair slows down by itself when either node is busy. */
+    private CompletableFuture<Done> pause(long stepStartNanos, long copiedBytes) {
+        long rateNanos = TimeUnit.SECONDS.toNanos(copiedBytes) / MAX_BYTES_PER_SECOND;
+        return scheduler.sleep(Duration.ofNanos(Math.max(rateNanos, scheduler.getNanoTime() - stepStartNanos)));
+    }
+}

@@ -1,0 +1,214 @@
+package dev.packtable.cluster.rpc;
+
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.Status;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One lane to one address. It connects on demand, and again after a failure. Its state is confined to its event loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure of a channel ends in its close listener.
+final class Connection {
+    private static final int MAX_UNSENT_BYTES = 16 << 20;
+    private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+    private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long TIMEOUT_CHECK_PERIOD_MILLIS = 250;
+    /** After this long with unanswered calls and no response, a new connection recovers sooner than TCP would. */
+    private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** {@code reply} is null for a request that has no response. */
+    record Call(Request request, @Nullable CompletableFuture<Reply> reply, long deadlineNanos) {
+        void fail(Status status, String error) {
+            if (reply != null) {
+                reply.complete(Reply.ofError(status, error));
+            }
+        }
+    }
+
+    private record SentCall(CompletableFuture<Reply> reply, long deadlineNanos) {}
+
+    private final InetSocketAddress address;
+    private final Lane lane;
+    private final EventLoop loop;
+    private final Credentials credentials;
+    private final Queue<Call> unsentCalls = new ArrayDeque<>();
+    private final Map<Long, SentCall> sentCalls = new HashMap<>();
+    private @Nullable Channel channel;
+    private boolean connecting;
+    private boolean timeoutCheckScheduled;
+    private long unsentBytes;
+    private long lastCallId;
+    private long lastResponseNanos;
+    private long nextConnectNanos = System.nanoTime();
+    private String lastError = "connection closed";
+
+    Connection(InetSocketAddress address, Lane lane, EventLoop loop, Credentials credentials) {
+        this.address = address;
+        this.lane = lane;
+        this.loop = loop;
+        this.credentials = credentials;
+    }
+
+    /** May be called on any thread. */
+    void submit(Call call) {
+        if (loop.isShuttingDown() || !EventLoops.runOn(loop, () -> start(call))) {
+            call.fail(Status.NOT_SENT, "the transport is closed");
+        }
+    }
+
+    private void start(Call call) {
+        if (channel != null) {
+            write(channel, call);
+        } else if (System.nanoTime() - nextConnectNanos < 0) {
+            call.fail(Status.NOT_SENT, lastError);
+        } else if (unsentBytes > MAX_UNSENT_BYTES) {
+            call.fail(Status.NOT_SENT, "the send queue is full");
+        } else {
+            unsentCalls.add(call);
+            unsentBytes += call.request().getSerializedSize();
+            connect();
+        }
+        scheduleTimeoutCheck();
+    }
+
+    private void write(Channel target, Call call) {
+        if (!target.isWritable()) {
+            call.fail(Status.NOT_SENT, "the send queue is full");
+        } else if (call.reply() == null) {
+            FrameCodec.write(target, Frame.ofRequest(0, call.request()));
+        } else {
+            sentCalls.put(++lastCallId, new SentCall(call.reply(), call.deadlineNanos()));
+            FrameCodec.write(target, Frame.ofRequest(lastCallId, call.request()));
+        }
+    }
+
+    private void connect() {
+        if (connecting) {
+            return;
+        }
+        connecting = true;
+        ChannelFuture connected = new Bootstrap()
+                .group(loop)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel created) {
+                        startHandshake(created);
+                    }
+                })
+                .connect(address);
+        connected.addListener(_ -> {
+            if (connected.isSuccess()) {
+                connected.channel().closeFuture().addListener(_ -> handleClose());
+            } else {
+                recordError(connected.cause());
+                handleClose();
+            }
+        });
+    }
+
+    private void startHandshake(Channel created) {
+        EventLoops.configure(created, MAX_UNSENT_BYTES);
+        if (credentials.clientTls != null) {
+            created.pipeline()
+                    .addLast(credentials.clientTls.newHandler(
+                            created.alloc(), address.getHostString(), address.getPort()));
+        }
+        created.pipeline().addLast(new Handshake.Client(credentials, lane, this::finishHandshake, this::recordError));
+    }
+
+    private void finishHandshake(Channel authenticated) {
+        FrameCodec.install(authenticated, new ResponseHandler());
+        channel = authenticated;
+        lastError = "connection closed";
+        lastResponseNanos = System.nanoTime();
+        takeUnsentCalls().forEach(this::start);
+    }
+
+    private List<Call> takeUnsentCalls() {
+        List<Call> calls = List.copyOf(unsentCalls);
+        unsentCalls.clear();
+        unsentBytes = 0;
+        return calls;
+    }
+
+    private void recordError(Throwable cause) {
+        lastError = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    }
+
+    private void handleClose() {
+        channel = null;
+        connecting = false;
+        nextConnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+        takeUnsentCalls().forEach(call -> call.fail(Status.NOT_SENT, lastError));
+        failSentCalls(_ -> true, lastError);
+    }
+
+    private boolean failSentCalls(Predicate<SentCall> filter, String error) {
+        List<SentCall> failed = sentCalls.values().stream().filter(filter).toList();
+        sentCalls.values().removeIf(filter);
+        failed.forEach(call -> call.reply().complete(Reply.ofError(Status.NO_RESPONSE, error)));
+        return !failed.isEmpty();
+    }
+
+    /** One periodic check costs less than a timer for each call, and an idle connection has none. */
+    private void scheduleTimeoutCheck() {
+        if (!timeoutCheckScheduled && !(sentCalls.isEmpty() && unsentCalls.isEmpty())) {
+            timeoutCheckScheduled = true;
+            loop.schedule(this::checkTimeouts, TIMEOUT_CHECK_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void checkTimeouts() {
+        long now = System.nanoTime();
+        for (Call call : takeUnsentCalls()) {
+            if (now - call.deadlineNanos() >= 0) {
+                call.fail(Status.NOT_SENT, "timed out while connecting");
+            } else {
+                start(call);
+            }
+        }
+        boolean timedOut = failSentCalls(call -> now - call.deadlineNanos() >= 0, "timed out");
+        if (timedOut && channel != null && now - lastResponseNanos > MAX_SILENCE_NANOS) {
+            lastError = "timed out";
+            channel.close();
+        }
+        timeoutCheckScheduled = false;
+        scheduleTimeoutCheck();
+    }
+
+    private final class ResponseHandler extends SimpleChannelInboundHandler<Frame> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+            lastResponseNanos = System.nanoTime();
+            SentCall call = sentCalls.remove(frame.header().getCallId());
+            if (call != null) {
+                call.reply().complete(new Reply(frame.header().getResponse(), frame.attachments()));
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            recordError(cause);
+            context.close();
+        }
+    }
+}

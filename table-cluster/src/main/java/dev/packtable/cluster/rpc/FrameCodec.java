@@ -1,0 +1,97 @@
+package dev.packtable.cluster.rpc;
+
+import dev.packtable.cluster.proto.FrameHeader;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes {@link Frame}s. Received bytes are copied once, from the socket buffer into the array that the
+ * caller keeps. Netty's own frame decoder would first accumulate them in a second buffer.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught through the void promise.
+final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final int MAX_PART_BYTES = 256 << 20;
+    private static final int MAX_FRAMES_PER_FLUSH = 64;
+
+    private final byte[] sizePrefix = new byte[Integer.BYTES];
+    private byte[] part = sizePrefix;
+    private int filledBytes;
+    private @Nullable FrameHeader header;
+    private final List<Attachment> attachments = new ArrayList<>();
+
+    private FrameCodec() {}
+
+    /** Makes an authenticated {@code channel} deliver frames to {@code frameHandler}. */
+    static void install(Channel channel, ChannelHandler frameHandler) {
+        channel.pipeline()
+                .addLast(new FlushConsolidationHandler(MAX_FRAMES_PER_FLUSH, true), new FrameCodec(), frameHandler);
+    }
+
+    /** Must be called on the channel's event loop, so that the parts of two frames do not interleave. */
+    static void write(Channel channel, Frame frame) {
+        channel.write(encodeHeader(channel, frame.header()), channel.voidPromise());
+        for (Attachment attachment : frame.attachments()) {
+            Object message = switch (attachment) {
+                case Attachment.Bytes bytes -> Unpooled.wrappedBuffer(bytes.array());
+            };
+            channel.write(message, channel.voidPromise());
+        }
+        channel.flush();
+    }
+
+    private static ByteBuf encodeHeader(Channel channel, FrameHeader header) {
+        int size = header.getSerializedSize();
+        ByteBuf buffer = channel.alloc().directBuffer(Integer.BYTES + size).writeInt(size);
+        return buffer.writeBytes(header.toByteArray());
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) throws IOException {
+        while (input.isReadable()) {
+            int count = Math.min(input.readableBytes(), part.length - filledBytes);
+            input.readBytes(part, filledBytes, count);
+            filledBytes += count;
+            while (filledBytes == part.length) {
+                part = finishPart(context);
+                filledBytes = 0;
+            }
+        }
+    }
+
+    /** Consumes the filled part and returns the array for the next one. */
+    private byte[] finishPart(ChannelHandlerContext context) throws IOException {
+        if (part == sizePrefix) {
+            return allocatePart(ByteBuffer.wrap(sizePrefix).getInt());
+        }
+        if (header == null) {
+            header = FrameHeader.parseFrom(part);
+        } else {
+            attachments.add(new Attachment.Bytes(part));
+        }
+        if (attachments.size() < header.getAttachmentSizesCount()) {
+            return allocatePart(header.getAttachmentSizes(attachments.size()));
+        }
+        Frame frame = new Frame(header, List.copyOf(attachments));
+        header = null;
+        attachments.clear();
+        context.fireChannelRead(frame);
+        return sizePrefix;
+    }
+
+    private static byte[] allocatePart(int size) throws IOException {
+        if (size < 0 || size > MAX_PART_BYTES) {
+            throw new IOException("frame part of " + size + " bytes exceeds the limit of " + MAX_PART_BYTES);
+        }
+        return new byte[size];
+    }
+}

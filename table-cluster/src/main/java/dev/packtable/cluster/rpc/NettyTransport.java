@@ -1,0 +1,50 @@
+package dev.packtable.cluster.rpc;
+
+import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.proto.Request;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A {@link Transport} over TCP, with one lazily opened connection for each node and lane. */
+public final class NettyTransport implements Transport {
+    private static final Duration SEND_TIMEOUT = Duration.ofSeconds(1);
+
+    private record Route(String nodeId, String host, int port, Lane lane) {}
+
+    private final EventLoops loops;
+    private final Credentials credentials;
+    private final Map<String, InetSocketAddress> dialOverrides;
+    private final Map<Route, Connection> connections = new ConcurrentHashMap<>();
+
+    public NettyTransport(EventLoops loops, Credentials credentials, Map<String, InetSocketAddress> dialOverrides) {
+        this.loops = loops;
+        this.credentials = credentials;
+        this.dialOverrides = dialOverrides;
+    }
+
+    @Override
+    public CompletableFuture<Reply> call(NodeRecord node, Request request, Duration timeout) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        submit(node, new Connection.Call(request, reply, System.nanoTime() + timeout.toNanos()));
+        return reply;
+    }
+
+    @Override
+    public void send(NodeRecord node, Request request) {
+        submit(node, new Connection.Call(request, null, System.nanoTime() + SEND_TIMEOUT.toNanos()));
+    }
+
+    private void submit(NodeRecord node, Connection.Call call) {
+        Route route = new Route(node.getId(), node.getHost(), node.getPort(), Lane.of(call.request()));
+        connections.computeIfAbsent(route, this::createConnection).submit(call);
+    }
+
+    private Connection createConnection(Route route) {
+        InetSocketAddress address = dialOverrides.getOrDefault(
+                route.nodeId(), InetSocketAddress.createUnresolved(route.host(), route.port()));
+        return new Connection(address, route.lane(), loops.selectLoop(route.lane()), credentials);
+    }
+}

@@ -1,0 +1,42 @@
+package dev.packtable.cluster.rpc;
+
+import dev.packtable.cluster.proto.Response;
+import dev.packtable.cluster.proto.Status;
+import java.util.List;
+
+/** A response and its attachments. */
+public record Reply(Response response, List<Attachment> attachments) {
+    public static final Reply OK = of(Response.newBuilder());
+
+    public static Reply of(Response.Builder response) {
+        return new Reply(response.build(), List.of());
+    }
+
+    public static Reply ofError(Status status, String error) {
+        return of(Response.newBuilder().setStatus(status).setError(error));
+    }
+
+    public Status getStatus() {
+        return response.getStatus();
+    }
+
+    public boolean isOk() {
+        return getStatus() == Status.OK;
+    }
+
+    /** Returns whether the node sent this reply, as opposed to the caller's own transport. */
+    public boolean isFromNode() {
+        return getStatus() != Status.NOT_SENT && getStatus() != Status.NO_RESPONSE;
+    }
+
+    public Response getResponseOrThrow() {
+        if (!isOk()) {
+            throw new RpcException(getStatus(), response.getError());
+        }
+        return response;
+    }
+
+    public byte[] getReceivedBytes(int attachmentIndex) {
+        return ((Attachment.Bytes) attachments.get(attachmentIndex)).array();
+    }
+}

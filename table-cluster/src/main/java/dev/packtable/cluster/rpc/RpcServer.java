@@ -1,0 +1,117 @@
+package dev.packtable.cluster.rpc;
+
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.runtime.Futures;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts connections, authenticates them, and passes their requests to a handler on the event loop of their lane. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel, and the caller retries.
+public final class RpcServer extends ChannelInitializer<Channel> {
+    private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
+    private static final int MAX_UNSENT_BYTES = 1 << 20;
+
+    private final EventLoops loops;
+    private final Credentials credentials;
+    private final RequestHandler handler;
+
+    private RpcServer(EventLoops loops, Credentials credentials, RequestHandler handler) {
+        this.loops = loops;
+        this.credentials = credentials;
+        this.handler = handler;
+    }
+
+    /** Listens on {@code address} until {@code loops} is closed. */
+    public static void listen(
+            InetSocketAddress address, EventLoops loops, Credentials credentials, RequestHandler handler)
+            throws IOException {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loops.selectLoop(Lane.CONTROL))
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new RpcServer(loops, credentials, handler))
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+        }
+    }
+
+    @Override
+    protected void initChannel(Channel channel) {
+        EventLoops.configure(channel, MAX_UNSENT_BYTES);
+        if (credentials.serverTls != null) {
+            channel.pipeline().addLast(credentials.serverTls.newHandler(channel.alloc()));
+        }
+        channel.pipeline()
+                .addLast(new Handshake.Server(
+                        credentials,
+                        (lane, proof) -> moveToLane(channel, lane, proof),
+                        cause -> LOG.warn(
+                                "refused a connection from {}: {}", channel.remoteAddress(), cause.getMessage())));
+    }
+
+    /** The client sends nothing until it has {@code proof}, so no request is in flight while the thread changes. */
+    private void moveToLane(Channel channel, Lane lane, ByteBuf proof) {
+        Runnable serve = () -> {
+            FrameCodec.install(channel, new FrameHandler(lane));
+            channel.writeAndFlush(proof);
+        };
+        if (lane == Lane.CONTROL) {
+            serve.run();
+        } else {
+            channel.deregister()
+                    .addListener(_ -> loops.selectLoop(lane).register(channel).addListener(_ -> serve.run()));
+        }
+    }
+
+    private final class FrameHandler extends SimpleChannelInboundHandler<Frame> {
+        private final Lane lane;
+
+        FrameHandler(Lane lane) {
+            this.lane = lane;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, Frame frame) throws IOException {
+            Request request = frame.header().getRequest();
+            if (Lane.of(request) != lane) {
+                throw new IOException("request " + request.getBodyCase() + " does not belong on lane " + lane);
+            }
+            long callId = frame.header().getCallId();
+            Channel channel = context.channel();
+            CompletableFuture<Reply> result = handler.handle(request);
+            if (callId != 0) {
+                Futures.onSuccess(
+                        result,
+                        reply -> EventLoops.runOn(
+                                channel.eventLoop(), () -> FrameCodec.write(channel, Frame.ofReply(callId, reply))));
+            }
+        }
+
+        /** Stops reading the requests of a caller that does not read its responses. */
+        @Override
+        public void channelWritabilityChanged(ChannelHandlerContext context) {
+            context.channel().config().setAutoRead(context.channel().isWritable());
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (!(cause instanceof IOException)) {
+                LOG.warn("closing the connection from {}", context.channel().remoteAddress(), cause);
+            }
+            context.close();
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package dev.packtable.cluster.storage;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.runtime.Done;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A sorted local store. Thread-safe. Reads block, see only durable writes, and throw {@link StorageException}. */
+public interface KeyValueStore {
+    /** Receives the entries that match one of several prefixes. */
+    interface PrefixVisitor {
+        void visit(int prefixIndex, byte[] key, byte[] value);
+    }
+
+    byte @Nullable [] get(byte[] key);
+
+    /** Visits the entries from {@code start} to {@code end}, exclusive, until {@code visitor} returns false. */
+    void scan(byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor);
+
+    /** Visits the entries that start with each of {@code prefixes} in turn. */
+    void scanPrefixes(List<ByteString> prefixes, PrefixVisitor visitor);
+
+    /** Batches become durable in the order of the calls. Once one has failed, all later ones fail. */
+    CompletableFuture<Done> write(Batch batch);
+
+    long estimateBytes(byte[] start, byte[] end);
+}

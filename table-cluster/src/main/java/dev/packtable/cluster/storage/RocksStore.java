@@ -1,0 +1,182 @@
+package dev.packtable.cluster.storage;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.runtime.Done;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.RocksObject;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** A {@link KeyValueStore} on RocksDB. No thread may use it during or after {@link #close}. */
+public final class RocksStore implements KeyValueStore, AutoCloseable {
+    /** Bloom filters cover this many leading key bytes, so they also answer scans of prefixes at least as long. */
+    private static final int FILTER_PREFIX_BYTES = 24;
+
+    private final Deque<RocksObject> resources = new ArrayDeque<>();
+    private final ReadOptions orderedRead = own(new ReadOptions().setTotalOrderSeek(true));
+    private final ReadOptions filteredRead = own(new ReadOptions().setPrefixSameAsStart(true));
+    private final WriteOptions syncedWrite = own(new WriteOptions().setSync(true));
+    private final Path directory;
+    private final Consumer<StorageException> failureListener;
+    private final RocksDB database;
+    private final GroupCommitter<Batch> committer;
+
+    /** {@code failureListener} is told of each exception before it is thrown, including one from this constructor. */
+    public RocksStore(Path directory, long memoryBytes, Consumer<StorageException> failureListener) {
+        this.directory = directory;
+        this.failureListener = failureListener;
+        try {
+            database = own(RocksDB.open(createOptions(memoryBytes), directory.toString()));
+        } catch (RocksDBException e) {
+            resources.forEach(RocksObject::close);
+            throw reportFailure(e);
+        }
+        committer = new GroupCommitter<>("table-commit-" + directory.getFileName(), this::commit);
+    }
+
+    private <T extends RocksObject> T own(T resource) {
+        resources.push(resource);
+        return resource;
+    }
+
+    private Options createOptions(long memoryBytes) {
+        BlockBasedTableConfig tableConfig = new BlockBasedTableConfig()
+                .setBlockCache(own(new LRUCache(memoryBytes / 2, 2)))
+                .setFilterPolicy(own(new BloomFilter(10)))
+                .setWholeKeyFiltering(false)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true)
+                .setPinL0FilterAndIndexBlocksInCache(true);
+        return own(new Options())
+                .setCreateIfMissing(true)
+                .setTableFormatConfig(tableConfig)
+                .useCappedPrefixExtractor(FILTER_PREFIX_BYTES)
+                .setMemtablePrefixBloomSizeRatio(0.02)
+                .setWriteBufferSize(Math.min(memoryBytes / 4, 64 << 20))
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setEnableBlobFiles(true)
+                .setMinBlobSize(8 << 10)
+                .setEnableBlobGarbageCollection(true)
+                .setAllowFAllocate(false)
+                .setMaxFileOpeningThreads(1)
+                .setStatsDumpPeriodSec(0)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setKeepLogFileNum(2);
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        try {
+            return database.get(key);
+        } catch (RocksDBException e) {
+            throw reportFailure(e);
+        }
+    }
+
+    @Override
+    public void scan(byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
+        try (Slice upperBound = new Slice(end);
+                ReadOptions options = new ReadOptions(orderedRead).setIterateUpperBound(upperBound);
+                RocksIterator iterator = database.newIterator(options)) {
+            iterator.seek(start);
+            while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
+                iterator.next();
+            }
+            iterator.status();
+        } catch (RocksDBException e) {
+            throw reportFailure(e);
+        }
+    }
+
+    @Override
+    public void scanPrefixes(List<ByteString> prefixes, PrefixVisitor visitor) {
+        boolean filtered = prefixes.stream().allMatch(prefix -> prefix.size() >= FILTER_PREFIX_BYTES);
+        try (RocksIterator iterator = database.newIterator(filtered ? filteredRead : orderedRead)) {
+            for (int index = 0; index < prefixes.size(); index++) {
+                byte[] prefix = prefixes.get(index).toByteArray();
+                for (iterator.seek(prefix); iterator.isValid(); iterator.next()) {
+                    byte[] key = iterator.key();
+                    if (!Arrays.equals(key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length)) {
+                        break;
+                    }
+                    visitor.visit(index, key, iterator.value());
+                }
+                iterator.status();
+            }
+        } catch (RocksDBException e) {
+            throw reportFailure(e);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Done> write(Batch batch) {
+        return committer.submit(batch);
+    }
+
+    private void commit(List<Batch> batches) {
+        try (WriteBatch combined = new WriteBatch()) {
+            for (Batch batch : batches) {
+                for (Batch.Change change : batch.getChanges()) {
+                    switch (change) {
+                        case Batch.Put(byte[] key, byte[] value) -> combined.put(key, value);
+                        case Batch.Delete(byte[] key) -> combined.delete(key);
+                        case Batch.DeleteRange(byte[] start, byte[] end) -> combined.deleteRange(start, end);
+                    }
+                }
+            }
+            database.write(syncedWrite, combined);
+        } catch (RocksDBException e) {
+            throw reportFailure(e);
+        }
+    }
+
+    @Override
+    public long estimateBytes(byte[] start, byte[] end) {
+        try (Slice startSlice = new Slice(start);
+                Slice endSlice = new Slice(end)) {
+            List<Range> ranges = List.of(new Range(startSlice, endSlice));
+            return database.getApproximateSizes(
+                            ranges, SizeApproximationFlag.INCLUDE_FILES, SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+        }
+    }
+
+    private StorageException reportFailure(RocksDBException cause) {
+        String message = String.valueOf(cause.getMessage());
+        // RocksDB reports a file that its manifest names but that is missing as an I/O error.
+        boolean corruption = (cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption)
+                || message.contains("No such file or directory");
+        StorageException failure = new StorageException("RocksDB in " + directory + ": " + message, corruption, cause);
+        failureListener.accept(failure);
+        return failure;
+    }
+
+    @Override
+    public void close() {
+        committer.close();
+        resources.forEach(RocksObject::close);
+    }
+}

@@ -1,0 +1,142 @@
+package dev.packtable.cluster.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.runtime.Done;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the writes of a store and raises a {@link Watermark} before it acknowledges each. A store that is behind its
+ * watermark has lost acknowledged writes: it was emptied, rolled back or truncated.
+ *
+ * <p>The key {@code 00 00} holds the format version, the sequence number and the node's ID.
+ */
+public final class SequencedStore implements KeyValueStore {
+    /** What a store was found to be when it was opened. */
+    public enum Origin {
+        /** Never written, as far as this machine knows. */
+        NEW,
+        INTACT,
+        /** The owner's first write must invalidate whatever relied on the lost writes, since it clears this state. */
+        LOST_WRITES
+    }
+
+    private static final int FORMAT_VERSION = 1;
+    private static final byte[] SEQUENCE_KEY = {0, 0};
+    /** A store that lost writes skips this many numbers, to pass any that a peer remembers. */
+    private static final long SEQUENCE_GAP = 1L << 40;
+
+    private final KeyValueStore store;
+    private final Watermark watermark;
+    private final byte[] nodeId;
+    private final Origin origin;
+    private final long bootSequence;
+    private final AtomicLong durableSequence = new AtomicLong();
+    private long lastSequence;
+
+    public SequencedStore(KeyValueStore store, Watermark watermark, String nodeId) {
+        this.nodeId = nodeId.getBytes(UTF_8);
+        this.store = store;
+        this.watermark = watermark;
+        long storedSequence = readSequence(store, nodeId);
+        if (storedSequence < watermark.get()) {
+            origin = Origin.LOST_WRITES;
+            bootSequence = watermark.get() + SEQUENCE_GAP;
+        } else {
+            origin = storedSequence == 0 ? Origin.NEW : Origin.INTACT;
+            bootSequence = storedSequence;
+            markDurable(storedSequence);
+        }
+        lastSequence = bootSequence;
+    }
+
+    private static long readSequence(KeyValueStore store, String nodeId) {
+        byte[] value = store.get(SEQUENCE_KEY);
+        if (value == null) {
+            return 0;
+        }
+        ByteBuffer fields = ByteBuffer.wrap(value);
+        int version = fields.getInt();
+        if (version != FORMAT_VERSION) {
+            throw new StorageException(
+                    "the store has format version " + version + ", expected " + FORMAT_VERSION, false, null);
+        }
+        long sequence = fields.getLong();
+        String ownerId = UTF_8.decode(fields).toString();
+        if (!ownerId.equals(nodeId)) {
+            throw new StorageException(
+                    "the store belongs to node '" + ownerId + "', not '" + nodeId + "'", false, null);
+        }
+        return sequence;
+    }
+
+    public Origin getOrigin() {
+        return origin;
+    }
+
+    public long getBootSequence() {
+        return bootSequence;
+    }
+
+    public long getDurableSequence() {
+        return durableSequence.get();
+    }
+
+    /** If this store booted behind what a peer had seen before, makes the next boot find {@link Origin#LOST_WRITES}. */
+    public synchronized void recordPeerWatermark(long rememberedSequence) {
+        if (rememberedSequence > bootSequence) {
+            watermark.raise(Math.max(rememberedSequence, lastSequence) + SEQUENCE_GAP);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Done> write(Batch batch) {
+        return writeNumbered(_ -> batch);
+    }
+
+    /** Writes the batch that {@code batchFactory} returns for the write's sequence number. */
+    public synchronized CompletableFuture<Done> writeNumbered(java.util.function.LongFunction<Batch> batchFactory) {
+        long sequence = ++lastSequence;
+        byte[] value = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + nodeId.length)
+                .putInt(FORMAT_VERSION)
+                .putLong(sequence)
+                .put(nodeId)
+                .array();
+        return store.write(batchFactory.apply(sequence).put(SEQUENCE_KEY, value))
+                .thenApply(done -> {
+                    markDurable(sequence);
+                    return done;
+                });
+    }
+
+    private void markDurable(long sequence) {
+        watermark.raise(sequence);
+        durableSequence.accumulateAndGet(sequence, Math::max);
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return store.get(key);
+    }
+
+    @Override
+    public void scan(byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
+        store.scan(start, end, visitor);
+    }
+
+    @Override
+    public void scanPrefixes(List<ByteString> prefixes, PrefixVisitor visitor) {
+        store.scanPrefixes(prefixes, visitor);
+    }
+
+    @Override
+    public long estimateBytes(byte[] start, byte[] end) {
+        return store.estimateBytes(start, end);
+    }
+}

@@ -1,0 +1,117 @@
+package dev.packtable.cluster;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
+
+/** Storage nodes in this process, on real loopback sockets and real directories. */
+final class LocalCluster implements AutoCloseable {
+    static final NetworkConfig PLAIN_NETWORK = new NetworkConfig("secret of the test cluster", null, Map.of());
+
+    /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped node. */
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(11_000, 12_800));
+
+    final MeterRegistry meters = new SimpleMeterRegistry();
+    private final Path directory;
+    private final NetworkConfig network;
+    private final List<Member> founders;
+    private final Map<Integer, Member> members = new HashMap<>();
+    private final Map<Integer, StorageNode> nodes = new ConcurrentHashMap<>();
+    private final List<TableClient> clients = new ArrayList<>();
+
+    LocalCluster(Path directory, int nodeCount) throws IOException {
+        this(directory, nodeCount, PLAIN_NETWORK);
+    }
+
+    LocalCluster(Path directory, int nodeCount, NetworkConfig network) throws IOException {
+        this.directory = directory;
+        this.network = network;
+        this.founders = IntStream.range(0, nodeCount).mapToObj(this::getMember).toList();
+        for (int index = 0; index < nodeCount; index++) {
+            startNode(index);
+        }
+        waitUntilReady();
+    }
+
+    Member getMember(int index) {
+        return members.computeIfAbsent(
+                index, _ -> new Member("node-" + index, "zone-" + index % 3, new Address("127.0.0.1", findFreePort())));
+    }
+
+    private static int findFreePort() {
+        try (ServerSocket socket = new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        } catch (IOException _) {
+            return findFreePort();
+        }
+    }
+
+    Path getDataDirectory(int index) {
+        return directory.resolve("data-" + index);
+    }
+
+    void startNode(int index) throws IOException {
+        startNode(index, 0);
+    }
+
+    void startNode(int index, long minFreeDiskBytes) throws IOException {
+        Member self = getMember(index);
+        nodes.put(
+                index,
+                StorageNode.start(
+                        new StorageNodeConfig(
+                                self,
+                                self.address(),
+                                founders,
+                                getDataDirectory(index),
+                                directory.resolve("state-" + index),
+                                64 << 20,
+                                StorageNodeConfig.DEFAULT_DEAD_NODE_TIMEOUT,
+                                minFreeDiskBytes,
+                                network),
+                        meters));
+    }
+
+    void stopNode(int index) {
+        nodes.remove(index).close();
+    }
+
+    void waitUntilReady() {
+        waitUntil(() -> nodes.values().stream().allMatch(StorageNode::isReady));
+    }
+
+    static void waitUntil(Callable<Boolean> condition) {
+        Awaitility.await().atMost(Duration.ofSeconds(120)).until(condition);
+    }
+
+    TableClient connect() {
+        return connect(Duration.ofSeconds(60), network);
+    }
+
+    TableClient connect(Duration deadline, NetworkConfig clientNetwork) {
+        TableClient client = TableClient.connect(new TableClientConfig(founders, deadline, clientNetwork), meters);
+        clients.add(client);
+        return client;
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(TableClient::close);
+        nodes.values().forEach(StorageNode::close);
+    }
+}
