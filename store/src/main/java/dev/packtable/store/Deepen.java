@@ -2,6 +2,7 @@ package dev.packtable.store;
 
 import java.util.List;
 import org.eclipse.jgit.lib.ObjectId;
+
 /** How a fetch moves the client's shallow boundary. */
 public sealed interface Deepen {
     /** The boundary stays where it is. */

@@ -2,6 +2,7 @@ package dev.packtable.store;
 
 import java.io.IOException;
 import java.io.OutputStream;
+
 /** A planned answer to a fetch. Not thread-safe. Holds no resources until it is written. */
 public interface PackResponse {
     ShallowUpdate getShallowUpdate();

@@ -2,6 +2,7 @@ package dev.packtable.store;
 
 import java.util.List;
 import java.util.Map;
+
 /** The caller's veto over a push. It runs once, after the store's own checks and before anything is published. */
 @FunctionalInterface
 public interface PushPolicy {

@@ -1,6 +1,7 @@
 package dev.packtable.store;
 
 import java.util.List;
+
 /**
  * What a client asks of receive-pack. The store checks ref names, old IDs, connectivity, fast-forwards and deletion of
  * the default branch. A shallow client needs no special handling: its history is either complete here or refused.

@@ -1,7 +1,8 @@
 package dev.packtable.store;
 
-import org.jspecify.annotations.Nullable;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A ref and its target.
  *

@@ -2,6 +2,7 @@ package dev.packtable.store;
 
 import java.time.Instant;
 import java.util.List;
+
 /**
  * The ref updates of one push.
  *

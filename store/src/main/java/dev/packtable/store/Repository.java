@@ -1,13 +1,15 @@
 package dev.packtable.store;
 
-import java.util.Collection;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Collection;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.eclipse.jgit.lib.ObjectId;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A repository at one instant. Immutable and thread-safe, and meant to serve one request.
  *
@@ -58,7 +60,15 @@ public interface Repository {
     /** Updates refs like a push, to objects that {@code source}, a member of the same pool, reaches. Copies no bytes. */
     List<RefResult> pushFrom(Repository source, PushRequest request);
 
-    Optional<GitObject> findObject(ObjectId id);
+    /** Returns those of {@code ids} that this repository reaches, with one batched lookup. */
+    Map<ObjectId, GitObject> findObjects(Collection<ObjectId> ids);
+
+    default Optional<GitObject> findObject(ObjectId id) {
+        return Optional.ofNullable(findObjects(List.of(id)).get(id));
+    }
+
+    /** Returns a page of a commit and its ancestors in the order of {@code git log}; empty for any other object. */
+    List<ObjectId> listAncestors(ObjectId commitId, int skipCount, int limit);
 
     /** Returns, in order, the first {@code limit} entries of the ref log that follow {@code afterSequence}. */
     List<RefLogEntry> readRefLog(long afterSequence, int limit);

@@ -1,7 +1,9 @@
 package dev.packtable.store;
 
-import java.util.List;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
+
+import java.util.List;
+
 /**
  * What an owner can change about a repository.
  *

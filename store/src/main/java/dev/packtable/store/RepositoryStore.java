@@ -3,6 +3,7 @@ package dev.packtable.store;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+
 /** All repositories of a cluster. Thread-safe. Each change is visible to every instance once its method returns. */
 public interface RepositoryStore extends AutoCloseable {
     /**

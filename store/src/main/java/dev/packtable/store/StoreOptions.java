@@ -1,7 +1,8 @@
 package dev.packtable.store;
 
-import java.time.Duration;
 import java.nio.file.Path;
+import java.time.Duration;
+
 /**
  * The settings of one {@link RepositoryStore} instance.
  *

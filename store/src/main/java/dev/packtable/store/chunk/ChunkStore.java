@@ -1,0 +1,104 @@
+package dev.packtable.store.chunk;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.CellKey;
+import dev.packtable.table.ContentTable;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+
+/** Reads chunks, and verifies each against its ID before any byte is used or cached. Thread-safe. */
+public final class ChunkStore {
+    public static final int MAX_CHUNK_BYTES = 256 << 10;
+
+    private final ContentTable table;
+    private final SharedCache cache;
+    private final Counter readBytes;
+    private final Counter writtenBytes;
+
+    public ChunkStore(ContentTable table, SharedCache cache, MeterRegistry metrics) {
+        this.table = table;
+        this.cache = cache;
+        readBytes = metrics.counter("packtable.chunk.read.bytes");
+        writtenBytes = metrics.counter("packtable.chunk.written.bytes");
+    }
+
+    static ByteString computeId(byte[] chunk) {
+        return UnsafeByteOperations.unsafeWrap(Codecs.createDigest("SHA-256").digest(chunk));
+    }
+
+    public ChunkWriter createWriter(OwnerId owner) {
+        return new ChunkWriter(table, owner, writtenBytes);
+    }
+
+    public byte[] read(ChunkAddress address) {
+        return switch (address) {
+            case ChunkAddress.Inline inline -> inline.content();
+            case ChunkAddress.Stored stored ->
+                cache.get(stored, () -> readCells(List.of(stored)).getFirst());
+        };
+    }
+
+    /** Reads chunks, with one batch for those that are not cached. */
+    public List<byte[]> readAll(List<ChunkAddress> addresses) {
+        return resolveAll(addresses, stored -> cache.getAll(stored, this::readCells));
+    }
+
+    /** Reads chunks that will not be needed again, past the cache. */
+    public List<byte[]> readOnce(List<ChunkAddress> addresses) {
+        return resolveAll(addresses, this::readCells);
+    }
+
+    /** Reads a value past the cache, for a caller that caches its parsed form. */
+    public ByteString readValue(StoredValue value) {
+        return readValues(List.of(value)).getFirst();
+    }
+
+    public List<ByteString> readValues(List<StoredValue> values) {
+        List<ChunkAddress> addresses = values.stream()
+                .flatMap(value -> ChunkAddress.listParts(value).stream())
+                .toList();
+        Iterator<byte[]> parts = readOnce(addresses).iterator();
+        List<ByteString> contents = new ArrayList<>();
+        for (StoredValue value : values) {
+            ByteString content = ByteString.EMPTY;
+            for (int i = 0; i < value.getPartsCount(); i++) {
+                content = content.concat(UnsafeByteOperations.unsafeWrap(parts.next()));
+            }
+            contents.add(content);
+        }
+        return contents;
+    }
+
+    private static List<byte[]> resolveAll(
+            List<ChunkAddress> addresses, Function<List<ChunkAddress.Stored>, List<byte[]>> reader) {
+        List<ChunkAddress.Stored> stored = new ArrayList<>();
+        for (ChunkAddress address : addresses) {
+            if (address instanceof ChunkAddress.Stored cell) {
+                stored.add(cell);
+            }
+        }
+        Iterator<byte[]> values = stored.isEmpty()
+                ? Collections.emptyIterator()
+                : reader.apply(stored).iterator();
+        List<byte[]> contents = new ArrayList<>(addresses.size());
+        for (ChunkAddress address : addresses) {
+            contents.add(address instanceof ChunkAddress.Inline inline ? inline.content() : values.next());
+        }
+        return contents;
+    }
+
+    private List<byte[]> readCells(List<ChunkAddress.Stored> addresses) {
+        readBytes.increment(addresses.stream().mapToDouble(ChunkAddress::size).sum());
+        List<CellKey> keys = addresses.stream().map(ChunkAddress.Stored::key).toList();
+        return table.read(keys, (key, value) -> computeId(value).equals(key.row()));
+    }
+}

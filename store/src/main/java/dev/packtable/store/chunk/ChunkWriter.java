@@ -1,0 +1,99 @@
+package dev.packtable.store.chunk;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.proto.ChunkPointer;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.support.Parallel;
+import dev.packtable.table.Cell;
+import dev.packtable.table.CellKey;
+import dev.packtable.table.ContentTable;
+import io.micrometer.core.instrument.Counter;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Stores the chunks of one owner, in parallel batches. Not thread-safe. They are durable after {@link #flush}. */
+public final class ChunkWriter {
+    private static final int BATCH_BYTES = 1 << 20;
+    private static final int MAX_RUNNING_BATCH_COUNT = 8;
+
+    private final ContentTable table;
+    private final ByteString owner;
+    private final Counter writtenBytesCounter;
+    private final Queue<Future<?>> runningBatches = new ArrayDeque<>();
+    private List<Cell> batch = new ArrayList<>();
+    private int batchBytes;
+    private int chunkCount;
+    private long writtenBytes;
+
+    ChunkWriter(ContentTable table, OwnerId owner, Counter writtenBytesCounter) {
+        this.table = table;
+        this.owner = owner.toBytes();
+        this.writtenBytesCounter = writtenBytesCounter;
+    }
+
+    public ChunkPointer write(byte[] chunk) {
+        ByteString id = ChunkStore.computeId(chunk);
+        batch.add(new Cell(new CellKey(id, owner), chunk));
+        batchBytes += chunk.length;
+        chunkCount++;
+        writtenBytes += chunk.length;
+        writtenBytesCounter.increment(chunk.length);
+        if (batchBytes >= BATCH_BYTES) {
+            awaitBatches(MAX_RUNNING_BATCH_COUNT - 1);
+            List<Cell> cells = takeBatch();
+            runningBatches.add(Parallel.start(Executors.callable(() -> table.write(cells))));
+        }
+        return ChunkPointer.newBuilder().setId(id).setSize(chunk.length).build();
+    }
+
+    /** Splits {@code content} into chunks. */
+    public List<ChunkPointer> writeParts(ByteBuffer content) {
+        List<ChunkPointer> parts = new ArrayList<>();
+        for (ByteBuffer input = content.duplicate(); input.hasRemaining(); ) {
+            byte[] part = new byte[Math.min(input.remaining(), ChunkStore.MAX_CHUNK_BYTES)];
+            input.get(part);
+            parts.add(write(part));
+        }
+        return parts;
+    }
+
+    public StoredValue writeValue(ByteString content) {
+        return StoredValue.newBuilder()
+                .setOwner(owner)
+                .addAllParts(writeParts(content.asReadOnlyByteBuffer()))
+                .build();
+    }
+
+    public void flush() {
+        if (!batch.isEmpty()) {
+            table.write(takeBatch());
+        }
+        awaitBatches(0);
+    }
+
+    public int getChunkCount() {
+        return chunkCount;
+    }
+
+    public long getWrittenBytes() {
+        return writtenBytes;
+    }
+
+    private List<Cell> takeBatch() {
+        List<Cell> cells = batch;
+        batch = new ArrayList<>();
+        batchBytes = 0;
+        return cells;
+    }
+
+    private void awaitBatches(int maxRunningCount) {
+        while (runningBatches.size() > maxRunningCount) {
+            Parallel.getResult(runningBatches.remove());
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package dev.packtable.store.chunk;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.support.Codecs;
+import java.nio.ByteBuffer;
+
+/**
+ * Identifies the content cells that one writer stores and then publishes together: a segment, a ref snapshot or a ref
+ * log page. It is part of each cell's key, so keys are never reused and the sweep can find a cell's pool.
+ *
+ * @param startVersion a version of the pool's metadata that the writer read before it stored anything
+ */
+public record OwnerId(PoolId pool, long startVersion, long nonce) {
+    public static OwnerId createRandom(PoolId pool, long startVersion) {
+        return new OwnerId(pool, startVersion, PoolId.createNonce());
+    }
+
+    public static OwnerId parse(ByteString bytes) {
+        ByteBuffer input = bytes.asReadOnlyByteBuffer();
+        return new OwnerId(new PoolId(input.getLong()), input.getLong(), input.getLong());
+    }
+
+    public ByteString toBytes() {
+        return Codecs.encodeLongs(pool.value(), startVersion, nonce);
+    }
+}

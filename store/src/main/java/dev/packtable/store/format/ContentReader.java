@@ -1,0 +1,69 @@
+package dev.packtable.store.format;
+
+import dev.packtable.store.support.Parallel;
+import dev.packtable.store.support.ScratchSpace;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves delta chains, and keeps recent results as bases for later reads. Not thread-safe. */
+public final class ContentReader {
+    private static final long MAX_CACHED_BYTES =
+            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8 / Parallel.CPU_WORKER_COUNT);
+    private static final int ENTRY_OVERHEAD_BYTES = 100;
+
+    private final DeltaSource source;
+    private final ScratchSpace scratch;
+    private final Int2ObjectLinkedOpenHashMap<ByteBuffer> recentContents = new Int2ObjectLinkedOpenHashMap<>();
+    private long cachedBytes;
+
+    public ContentReader(DeltaSource source, ScratchSpace scratch) {
+        this.source = source;
+        this.scratch = scratch;
+    }
+
+    public ByteBuffer read(int key) {
+        IntArrayList chainKeys = new IntArrayList();
+        List<Payload> chainDeltas = new ArrayList<>();
+        int nextKey = key;
+        ByteBuffer content = findContent(nextKey);
+        while (content == null) {
+            DeltaSource.Entry entry = source.getEntry(nextKey);
+            if (entry.baseKey() == DeltaSource.NO_BASE) {
+                content = entry.payload().inflate(scratch);
+                cacheContent(nextKey, content);
+            } else {
+                chainKeys.add(nextKey);
+                chainDeltas.add(entry.payload());
+                nextKey = entry.baseKey();
+                content = findContent(nextKey);
+            }
+        }
+        for (int i = chainKeys.size() - 1; i >= 0; i--) {
+            content = Deltas.apply(content, chainDeltas.get(i).inflate(scratch), scratch);
+            cacheContent(chainKeys.getInt(i), content);
+        }
+        return content;
+    }
+
+    /** Reads an object that is known to fit the heap. */
+    public byte[] readBytes(int key) {
+        return ScratchSpace.toArray(read(key));
+    }
+
+    private @Nullable ByteBuffer findContent(int key) {
+        ByteBuffer content = recentContents.getAndMoveToLast(key);
+        return content != null ? content : source.findContent(key);
+    }
+
+    private void cacheContent(int key, ByteBuffer content) {
+        recentContents.put(key, content);
+        cachedBytes += content.limit() + ENTRY_OVERHEAD_BYTES;
+        while (cachedBytes > MAX_CACHED_BYTES && recentContents.size() > 2) {
+            cachedBytes -= recentContents.removeFirst().limit() + ENTRY_OVERHEAD_BYTES;
+        }
+    }
+}

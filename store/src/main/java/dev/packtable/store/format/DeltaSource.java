@@ -1,0 +1,19 @@
+package dev.packtable.store.format;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Pack entries under integer keys. Thread-safe. */
+public interface DeltaSource {
+    /** The base key of an entry that is not a delta. */
+    int NO_BASE = -1;
+
+    Entry getEntry(int key);
+
+    /** Returns the object's content if that needs no walk of this source's delta chain, or else null. */
+    @Nullable
+    ByteBuffer findContent(int key);
+
+    /** An object's content, or a delta against {@code baseKey}. */
+    record Entry(int baseKey, Payload payload) {}
+}

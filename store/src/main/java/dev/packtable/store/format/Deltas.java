@@ -1,0 +1,102 @@
+package dev.packtable.store.format;
+
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.support.ScratchSpace;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import org.eclipse.jgit.internal.storage.pack.DeltaIndex;
+import org.jspecify.annotations.Nullable;
+
+/** Git's delta encoding. JGit applies deltas only to heap arrays, and an object can be larger than the heap. */
+public final class Deltas {
+    private static final int COPY_BIT = 0x80;
+    private static final int DEFAULT_COPY_LENGTH = 0x10000;
+
+    /** Stock git refuses a shorter delta, so storing one would break clones. */
+    private static final int MIN_DELTA_BYTES = 4;
+
+    private Deltas() {}
+
+    /** Returns the size of the object that a delta produces, from the delta's first bytes. */
+    public static int getResultSize(ByteBuffer deltaPrefix) {
+        ByteBuffer input = deltaPrefix.duplicate();
+        readSize(input);
+        return readSize(input);
+    }
+
+    public static ByteBuffer apply(ByteBuffer base, ByteBuffer delta, ScratchSpace scratch) {
+        ByteBuffer input = delta.duplicate();
+        checkDelta(input.remaining() >= MIN_DELTA_BYTES, "it is truncated");
+        int baseSize = readSize(input);
+        checkDelta(baseSize == base.remaining(), "its base has another size");
+        ByteBuffer result = scratch.allocate(readSize(input));
+        int resultOffset = 0;
+        while (input.hasRemaining()) {
+            int command = readByte(input);
+            int length;
+            if ((command & COPY_BIT) != 0) {
+                int offset = readSparseInt(input, command & 15);
+                length = readSparseInt(input, (command >> 4) & 7);
+                length = length == 0 ? DEFAULT_COPY_LENGTH : length;
+                checkDelta(offset >= 0 && length <= baseSize - offset, "it copies from outside its base");
+                checkDelta(length <= result.limit() - resultOffset, "its result is too long");
+                result.put(resultOffset, base, base.position() + offset, length);
+            } else {
+                length = command;
+                checkDelta(length != 0 && length <= input.remaining(), "it has an empty or truncated insertion");
+                checkDelta(length <= result.limit() - resultOffset, "its result is too long");
+                result.put(resultOffset, input, input.position(), length);
+                input.position(input.position() + length);
+            }
+            resultOffset += length;
+        }
+        checkDelta(resultOffset == result.limit(), "its result is too short");
+        return result;
+    }
+
+    /** Returns a checked delta from {@code base} to {@code result}, or null if it saves little or they are too large. */
+    public static @Nullable ByteBuffer create(ByteBuffer base, ByteBuffer result, ScratchSpace scratch) {
+        if (Math.max(base.remaining(), result.remaining()) > ScratchSpace.MAX_HEAP_BUFFER_BYTES) {
+            return null;
+        }
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try {
+            if (!new DeltaIndex(ScratchSpace.toArray(base))
+                    .encode(output, ScratchSpace.toArray(result), result.remaining() / 2 + 1)) {
+                return null;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        ByteBuffer delta = ByteBuffer.wrap(output.toByteArray());
+        return apply(base, delta, scratch).equals(result) ? delta : null;
+    }
+
+    /** Reads the little-endian integer of which only the bytes in {@code byteMask} are present. */
+    private static int readSparseInt(ByteBuffer input, int byteMask) {
+        int value = 0;
+        for (int i = 0; i < Integer.BYTES; i++) {
+            if ((byteMask & (1 << i)) != 0) {
+                value |= readByte(input) << (8 * i);
+            }
+        }
+        return value;
+    }
+
+    private static int readSize(ByteBuffer input) {
+        return Limits.checkObjectSize(EntryHeader.readVarint(() -> readByte(input)), Limits.MAX_BLOB_BYTES);
+    }
+
+    private static int readByte(ByteBuffer input) {
+        checkDelta(input.hasRemaining(), "it is truncated");
+        return input.get() & 0xff;
+    }
+
+    private static void checkDelta(boolean isValid, String defect) {
+        if (!isValid) {
+            throw new InvalidRequestException("a delta is invalid: " + defect);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package dev.packtable.store.format;
+
+import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
+import static org.eclipse.jgit.lib.Constants.OBJ_REF_DELTA;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+
+import dev.packtable.store.InvalidRequestException;
+import java.nio.ByteBuffer;
+import java.util.function.IntSupplier;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The header of a pack entry.
+ *
+ * @param typeCode an object type, {@code OBJ_OFS_DELTA} or {@code OBJ_REF_DELTA}
+ * @param inflatedSize the size of the payload after inflation
+ * @param baseDistance for an offset delta, how far before this entry its base starts
+ * @param baseId for a ref delta, its base
+ */
+public record EntryHeader(
+        int typeCode,
+        int inflatedSize,
+        long baseDistance,
+        @Nullable ObjectId baseId) {
+    public static final int MAX_BYTES = 32;
+
+    private static final int CONTINUATION_BIT = 0x80;
+    private static final int VALUE_MASK = 0x7f;
+
+    public static EntryHeader ofWholeObject(int type, int size) {
+        return new EntryHeader(type, size, 0, null);
+    }
+
+    public static EntryHeader ofOffsetDelta(int inflatedSize, long baseDistance) {
+        return new EntryHeader(OBJ_OFS_DELTA, inflatedSize, baseDistance, null);
+    }
+
+    public static EntryHeader ofRefDelta(int inflatedSize, ObjectId baseId) {
+        return new EntryHeader(OBJ_REF_DELTA, inflatedSize, 0, baseId);
+    }
+
+    /** Parses the header whose bytes {@code input} supplies. Only the low 8 bits of each value count. */
+    public static EntryHeader parse(IntSupplier input) {
+        int first = input.getAsInt();
+        int typeCode = (first >> 4) & 7;
+        long size = (first & 15) | ((first & CONTINUATION_BIT) == 0 ? 0 : readVarint(input) << 4);
+        int inflatedSize = Limits.checkObjectSize(size, Limits.MAX_BLOB_BYTES);
+        return switch (typeCode) {
+            case OBJ_COMMIT, OBJ_TREE, OBJ_BLOB, OBJ_TAG -> ofWholeObject(typeCode, inflatedSize);
+            case OBJ_OFS_DELTA -> ofOffsetDelta(inflatedSize, readDistance(input));
+            case OBJ_REF_DELTA -> {
+                byte[] id = new byte[OBJECT_ID_LENGTH];
+                for (int i = 0; i < id.length; i++) {
+                    id[i] = (byte) input.getAsInt();
+                }
+                yield ofRefDelta(inflatedSize, ObjectId.fromRaw(id));
+            }
+            default -> throw new InvalidRequestException("a pack entry has the unknown type " + typeCode);
+        };
+    }
+
+    static long readVarint(IntSupplier input) {
+        long value = 0;
+        for (int shift = 0; shift < 56; shift += 7) {
+            int next = input.getAsInt();
+            value |= (long) (next & VALUE_MASK) << shift;
+            if ((next & CONTINUATION_BIT) == 0) {
+                return value;
+            }
+        }
+        throw new InvalidRequestException("a size in the pack is longer than 8 bytes");
+    }
+
+    private static long readDistance(IntSupplier input) {
+        long distance = -1;
+        for (int i = 0; i < 8; i++) {
+            int next = input.getAsInt();
+            distance = ((distance + 1) << 7) | (next & VALUE_MASK);
+            if ((next & CONTINUATION_BIT) == 0) {
+                return distance;
+            }
+        }
+        throw new InvalidRequestException("a delta base offset is longer than 8 bytes");
+    }
+
+    public boolean isDelta() {
+        return typeCode == OBJ_OFS_DELTA || typeCode == OBJ_REF_DELTA;
+    }
+
+    public ByteBuffer encode() {
+        ByteBuffer output = ByteBuffer.allocate(MAX_BYTES);
+        int next = (typeCode << 4) | (inflatedSize & 15);
+        for (int rest = inflatedSize >>> 4; rest != 0; rest >>>= 7) {
+            output.put((byte) (next | CONTINUATION_BIT));
+            next = rest & VALUE_MASK;
+        }
+        output.put((byte) next);
+        if (baseId != null) {
+            baseId.copyRawTo(output);
+        } else if (typeCode == OBJ_OFS_DELTA) {
+            writeDistance(output, baseDistance, 0);
+        }
+        return output.flip();
+    }
+
+    private static void writeDistance(ByteBuffer output, long distance, int flag) {
+        if (distance > VALUE_MASK) {
+            writeDistance(output, (distance >>> 7) - 1, CONTINUATION_BIT);
+        }
+        output.put((byte) ((distance & VALUE_MASK) | flag));
+    }
+}

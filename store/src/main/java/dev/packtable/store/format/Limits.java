@@ -1,0 +1,30 @@
+package dev.packtable.store.format;
+
+import dev.packtable.store.InvalidRequestException;
+
+/** The bounds on what a push may contain. */
+public final class Limits {
+    public static final int MAX_BLOB_BYTES = 2000 << 20;
+    public static final int MAX_NON_BLOB_BYTES = 16 << 20;
+
+    /** Git's default {@code core.maxTreeDepth}. */
+    public static final int MAX_TREE_DEPTH = 2048;
+
+    private static final long BASE_EXPANSION_BYTES = 8L << 30;
+    private static final int MAX_EXPANSION_RATIO = 1000;
+
+    private Limits() {}
+
+    /** Returns the most object bytes that a pack of {@code packBytes} may expand to. */
+    public static long getMaxExpandedBytes(long packBytes) {
+        return BASE_EXPANSION_BYTES + MAX_EXPANSION_RATIO * packBytes;
+    }
+
+    public static int checkObjectSize(long size, int limit) {
+        if (size > limit) {
+            throw new InvalidRequestException(
+                    "an object of " + size + " bytes exceeds the limit of " + limit + " bytes");
+        }
+        return (int) size;
+    }
+}

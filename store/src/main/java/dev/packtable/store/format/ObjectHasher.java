@@ -1,0 +1,50 @@
+package dev.packtable.store.format;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.ScratchSpace;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.util.sha1.SHA1;
+import org.eclipse.jgit.util.sha1.Sha1CollisionException;
+
+/** Computes object IDs. Thread-safe. */
+@FunctionalInterface
+public interface ObjectHasher {
+    /** For pushed objects: refuses content that shows a SHA-1 collision attack. */
+    ObjectHasher COLLISION_DETECTING = ObjectHasher::hashDetectingCollisions;
+
+    /** For stored objects, which have passed that check. Uses the processor's SHA-1 instructions. */
+    ObjectHasher PLAIN = ObjectHasher::hashPlain;
+
+    ObjectId computeId(int type, ByteBuffer content);
+
+    private static ObjectId hashPlain(int type, ByteBuffer content) {
+        MessageDigest digest = Codecs.createDigest("SHA-1");
+        digest.update(encodeHeader(type, content));
+        digest.update(content.duplicate());
+        return ObjectId.fromRaw(digest.digest());
+    }
+
+    private static ObjectId hashDetectingCollisions(int type, ByteBuffer content) {
+        SHA1 digest = SHA1.newInstance();
+        digest.update(encodeHeader(type, content));
+        for (int offset = content.position(); offset < content.limit(); offset += ScratchSpace.MAX_HEAP_BUFFER_BYTES) {
+            int length = Math.min(ScratchSpace.MAX_HEAP_BUFFER_BYTES, content.limit() - offset);
+            digest.update(ScratchSpace.toArray(content.slice(offset, length)));
+        }
+        try {
+            return digest.toObjectId();
+        } catch (Sha1CollisionException e) {
+            throw new InvalidRequestException("an object is part of a SHA-1 collision attack", e);
+        }
+    }
+
+    private static byte[] encodeHeader(int type, ByteBuffer content) {
+        return (Constants.typeString(type) + ' ' + content.remaining() + '\0').getBytes(US_ASCII);
+    }
+}

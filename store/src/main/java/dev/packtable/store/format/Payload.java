@@ -1,0 +1,49 @@
+package dev.packtable.store.format;
+
+import dev.packtable.store.support.ScratchSpace;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.zip.DataFormatException;
+import java.util.zip.Deflater;
+import java.util.zip.Inflater;
+
+/** The zlib stream of a pack entry, which holds an object's content or a delta. */
+public record Payload(ByteBuffer deflated, int inflatedSize) {
+    private static final Queue<Inflater> IDLE_INFLATERS = new ConcurrentLinkedQueue<>();
+
+    public static Payload deflate(ByteBuffer content, ScratchSpace scratch) {
+        int size = content.remaining();
+        // More than zlib's compressBound.
+        ByteBuffer output = scratch.allocate(size + (size >> 10) + 64);
+        try (Deflater deflater = new Deflater()) {
+            deflater.setInput(content.duplicate());
+            deflater.finish();
+            while (!deflater.finished()) {
+                deflater.deflate(output);
+            }
+        }
+        return new Payload(output.flip(), size);
+    }
+
+    /** Inflates a stream that was validated when it was pushed. */
+    public ByteBuffer inflate(ScratchSpace scratch) {
+        ByteBuffer output = scratch.allocate(inflatedSize);
+        Inflater inflater = Objects.requireNonNullElseGet(IDLE_INFLATERS.poll(), Inflater::new);
+        try {
+            inflater.setInput(deflated.duplicate());
+            while (output.hasRemaining()) {
+                if (inflater.inflate(output) == 0) {
+                    throw new DataFormatException("the stream ends after " + output.position() + " bytes");
+                }
+            }
+            return output.flip();
+        } catch (DataFormatException e) {
+            throw new IllegalStateException("cannot inflate a payload of " + inflatedSize + " bytes", e);
+        } finally {
+            inflater.reset();
+            IDLE_INFLATERS.add(inflater);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package dev.packtable.store.format;
+
+import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
+
+import java.util.Arrays;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.util.Paths;
+
+/** Iterates over the entries of a tree that has passed the fsck rules. Not thread-safe. Allocates nothing per entry. */
+public final class TreeCursor {
+    private static final int TYPE_MASK = 0170000;
+    private static final int TYPE_TREE = 0040000;
+    private static final int TYPE_GITLINK = 0160000;
+
+    private final byte[] tree;
+    private int start;
+    private int nameStart;
+    private int nameEnd;
+    private int end;
+    private int mode;
+
+    /** Starts at the first entry. */
+    public TreeCursor(byte[] tree) {
+        this.tree = tree;
+        advance();
+    }
+
+    public boolean hasEntry() {
+        return start < tree.length;
+    }
+
+    public void advance() {
+        start = end;
+        if (!hasEntry()) {
+            return;
+        }
+        int offset = start;
+        mode = 0;
+        while (tree[offset] != ' ') {
+            mode = (mode << 3) + (tree[offset++] - '0');
+        }
+        nameStart = offset + 1;
+        while (tree[offset] != 0) {
+            offset++;
+        }
+        nameEnd = offset;
+        end = nameEnd + 1 + OBJECT_ID_LENGTH;
+    }
+
+    public boolean isTree() {
+        return (mode & TYPE_MASK) == TYPE_TREE;
+    }
+
+    /** Returns whether the entry is a submodule's commit, which the repository does not hold. */
+    public boolean isGitlink() {
+        return (mode & TYPE_MASK) == TYPE_GITLINK;
+    }
+
+    public byte[] getName() {
+        return Arrays.copyOfRange(tree, nameStart, nameEnd);
+    }
+
+    public ObjectId getId() {
+        return ObjectId.fromRaw(tree, nameEnd + 1);
+    }
+
+    /** Returns whether this cursor's entry has the mode, name and ID of the entry of {@code other}. */
+    public boolean hasSameEntry(TreeCursor other) {
+        return hasEntry() && Arrays.equals(tree, start, end, other.tree, other.start, other.end);
+    }
+
+    /** Skips the entries that sort before the entry of {@code other}, and returns whether one sorts equal to it. */
+    public boolean seekTo(TreeCursor other) {
+        for (; hasEntry(); advance()) {
+            int order = Paths.compare(
+                    tree, nameStart, nameEnd, mode, other.tree, other.nameStart, other.nameEnd, other.mode);
+            if (order >= 0) {
+                return order == 0;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,40 @@
+package dev.packtable.store.index;
+
+import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.packtable.store.chunk.OwnerId;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.table.CellKey;
+import java.nio.ByteBuffer;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** A writer's claim that an object has a number. It counts only if the pool's manifest holds that number. */
+public record IndexCell(OwnerId owner, NumberedObject object) {
+    private static final int COLUMN_BYTES = 2 * Long.BYTES + Integer.BYTES + 1;
+
+    /** Parses a cell from its key, which holds all of it, so that the sweep needs no values. */
+    public static IndexCell parse(PoolId pool, CellKey key) {
+        ByteBuffer column = key.column().asReadOnlyByteBuffer();
+        return new IndexCell(
+                new OwnerId(pool, column.getLong(), column.getLong()),
+                new NumberedObject(column.getInt(), column.get()));
+    }
+
+    static ByteString toRow(PoolId pool, ObjectId id) {
+        byte[] row = new byte[Long.BYTES + OBJECT_ID_LENGTH];
+        id.copyRawTo(ByteBuffer.wrap(row).putLong(pool.value()));
+        return UnsafeByteOperations.unsafeWrap(row);
+    }
+
+    public CellKey toKey(ObjectId id) {
+        byte[] column = new byte[COLUMN_BYTES];
+        ByteBuffer.wrap(column)
+                .putLong(owner.startVersion())
+                .putLong(owner.nonce())
+                .putInt(object.number())
+                .put((byte) object.type());
+        return new CellKey(toRow(owner.pool(), id), UnsafeByteOperations.unsafeWrap(column));
+    }
+}

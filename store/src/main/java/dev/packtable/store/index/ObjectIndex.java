@@ -1,0 +1,100 @@
+package dev.packtable.store.index;
+
+import dev.packtable.store.chunk.OwnerId;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.support.Parallel;
+import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.Cell;
+import dev.packtable.table.ContentTable;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** Batched and cached access to the object-index table. Thread-safe. Absence is never cached. */
+public final class ObjectIndex {
+    /** The number of IDs that callers should pass at once. */
+    public static final int BATCH_SIZE = 2048;
+
+    private static final byte[] EMPTY_VALUE = {};
+
+    private final ContentTable table;
+    private final SharedCache cache;
+    private final Counter keysRead;
+
+    public ObjectIndex(ContentTable table, SharedCache cache, MeterRegistry metrics) {
+        this.table = table;
+        this.cache = cache;
+        keysRead = metrics.counter("packtable.object.index.keys.read");
+    }
+
+    /**
+     * Returns the objects among {@code ids} that have a number for which {@code isValid} holds. A cached number is
+     * subject to the same test, so it cannot be stale.
+     */
+    public Map<ObjectId, NumberedObject> find(PoolId pool, Collection<ObjectId> ids, IntPredicate isValid) {
+        Map<ObjectId, NumberedObject> found = new ConcurrentHashMap<>();
+        Set<ObjectId> uncached = new HashSet<>();
+        for (ObjectId id : ids) {
+            NumberedObject cached = cache.getIfPresent(new Key(pool, id));
+            if (cached != null && isValid.test(cached.number())) {
+                found.put(id, cached);
+            } else {
+                uncached.add(id);
+            }
+        }
+        List<ObjectId> sortedIds = uncached.stream().sorted().toList();
+        Parallel.forEachBatch(sortedIds.size(), BATCH_SIZE, (start, end) -> {
+            List<ObjectId> batch = sortedIds.subList(start, end);
+            readCells(pool, batch, (cell, i) -> {
+                if (isValid.test(cell.object().number())) {
+                    found.put(batch.get(i), cell.object());
+                    addToCache(pool, batch.get(i), cell.object());
+                }
+            });
+        });
+        return found;
+    }
+
+    /** Passes every cell of {@code ids}, read from a quorum, to {@code visitor} with the index of its ID. */
+    public void readCells(PoolId pool, List<ObjectId> ids, ObjIntConsumer<IndexCell> visitor) {
+        keysRead.increment(ids.size());
+        List<List<Cell>> rows =
+                table.readRows(ids.stream().map(id -> IndexCell.toRow(pool, id)).toList());
+        for (int i = 0; i < rows.size(); i++) {
+            for (Cell cell : rows.get(i)) {
+                visitor.accept(IndexCell.parse(pool, cell.key()), i);
+            }
+        }
+    }
+
+    /** Writes one cell for each of {@code ids}. {@code objects} maps the index of an ID to its object. */
+    public void writeCells(OwnerId owner, List<ObjectId> ids, IntFunction<NumberedObject> objects) {
+        List<Cell> cells = new ArrayList<>(ids.size());
+        for (int i = 0; i < ids.size(); i++) {
+            cells.add(new Cell(new IndexCell(owner, objects.apply(i)).toKey(ids.get(i)), EMPTY_VALUE));
+        }
+        table.write(cells);
+    }
+
+    /** Records a number that the caller learned elsewhere, which saves a later lookup. */
+    public void addToCache(PoolId pool, ObjectId id, NumberedObject object) {
+        cache.put(new Key(pool, id), object);
+    }
+
+    private record Key(PoolId pool, ObjectId id) implements SharedCache.Key<NumberedObject> {
+        @Override
+        public int getSizeBytes(NumberedObject value) {
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package dev.packtable.store.pool;
+
+import dev.packtable.store.proto.EpochRecord;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.VersionedCell;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/** A pool's epoch and live segments at one version of its metadata. Immutable. */
+public final class Manifest {
+    public static final int FORMAT_VERSION = 1;
+
+    static final Manifest EMPTY =
+            new Manifest(0, 0, EpochRecord.getDefaultInstance(), new Segments(List.of(), List.of(), List.of()));
+
+    private final long version;
+    private final long epochVersion;
+    private final EpochRecord epoch;
+    private final Segments segments;
+
+    private Manifest(long version, long epochVersion, EpochRecord epoch, Segments segments) {
+        this.version = version;
+        this.epochVersion = epochVersion;
+        this.epoch = epoch;
+        this.segments = segments;
+    }
+
+    /** Returns the manifest at {@code newVersion}, given the segment cells that were put since this one. */
+    Manifest advance(long newVersion, VersionedCell epochCell, List<VersionedCell> newSegmentCells) {
+        EpochRecord newEpoch = epochCell.version() == epochVersion
+                ? epoch
+                : Codecs.parseRecord(EpochRecord.parser(), epochCell.value());
+        if (newEpoch.getFormatVersion() != FORMAT_VERSION) {
+            throw new IllegalStateException("the pool has format version " + newEpoch.getFormatVersion()
+                    + ", and this release reads version " + FORMAT_VERSION);
+        }
+        return new Manifest(
+                newVersion,
+                epochCell.version(),
+                newEpoch,
+                newSegmentCells.isEmpty() ? segments : segments.add(newSegmentCells));
+    }
+
+    public long getVersion() {
+        return version;
+    }
+
+    public long getEpochVersion() {
+        return epochVersion;
+    }
+
+    public EpochRecord getEpoch() {
+        return epoch;
+    }
+
+    /** Returns the live segments by ascending rank. */
+    public List<SegmentEntry> getSegments() {
+        return segments.byRank();
+    }
+
+    /** Returns the segments that are not dense, by descending rank. They take precedence over dense ones. */
+    List<SegmentEntry> getSparseSegments() {
+        return segments.sparse();
+    }
+
+    /** Returns the dense segments by ascending numbers. */
+    List<SegmentEntry> getDenseSegments() {
+        return segments.dense();
+    }
+
+    private record Segments(List<SegmentEntry> byRank, List<SegmentEntry> sparse, List<SegmentEntry> dense) {
+        /** A compacted segment names the ranks that it replaces, so deleted cells need not be read. */
+        Segments add(List<VersionedCell> cells) {
+            List<SegmentEntry> candidates = new ArrayList<>(byRank);
+            cells.forEach(cell -> candidates.add(SegmentEntry.parse(cell)));
+            candidates.sort(
+                    Comparator.comparingLong(SegmentEntry::getMinRank).thenComparingLong(entry -> -entry.version()));
+            List<SegmentEntry> live = new ArrayList<>();
+            List<SegmentEntry> newSparse = new ArrayList<>();
+            List<SegmentEntry> newDense = new ArrayList<>();
+            for (SegmentEntry entry : candidates) {
+                if (live.isEmpty() || entry.getMinRank() > live.getLast().getMaxRank()) {
+                    live.add(entry);
+                    (entry.isDense() ? newDense : newSparse).add(entry);
+                }
+            }
+            Collections.reverse(newSparse);
+            newDense.sort(Comparator.comparingInt(entry -> entry.record().getMinNumber()));
+            return new Segments(live, newSparse, newDense);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package dev.packtable.store.pool;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.support.Backoff;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.Condition;
+import dev.packtable.table.MetadataTable;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.UnknownOutcomeException;
+import dev.packtable.table.VersionedCell;
+import java.util.List;
+
+/**
+ * Hands out object numbers, each at most once per pool. Thread-safe. It reserves them in growing blocks, so few pushes
+ * pay for a metadata write.
+ */
+public final class NumberAllocator {
+    private static final int MIN_BLOCK_SIZE = 256;
+    private static final int MAX_BLOCK_SIZE = 16_384;
+    private static final int MAX_NUMBER = 2_000_000_000;
+    private static final int MAX_POOL_COUNT = 20_000;
+
+    private final MetadataTable metadata;
+    private final Cache<PoolId, Block> blocks = Caffeine.newBuilder()
+            .maximumSize(MAX_POOL_COUNT)
+            .executor(Runnable::run)
+            .build();
+
+    NumberAllocator(MetadataTable metadata) {
+        this.metadata = metadata;
+    }
+
+    /** Returns the first of {@code count} consecutive numbers. */
+    public int allocate(PoolId pool, int count) {
+        Block block = blocks.get(pool, _ -> new Block());
+        synchronized (block) {
+            if (block.end - block.next < count) {
+                int size = count + block.nextSize;
+                block.next = reserveBlock(pool, size);
+                block.end = block.next + size;
+                block.nextSize = Math.min(MAX_BLOCK_SIZE, 2 * block.nextSize);
+            }
+            block.next += count;
+            return block.next - count;
+        }
+    }
+
+    private int reserveBlock(PoolId pool, int size) {
+        ByteString key = PoolCell.NEXT_NUMBER.getKey();
+        for (Backoff backoff = new Backoff("allocating object numbers"); ; backoff.awaitRetry()) {
+            VersionedCell cell = metadata.readCell(pool.toBytes(), key)
+                    .orElseThrow(() -> new UnavailableException("pool " + pool + " was deleted"));
+            long start = cell.value().asReadOnlyByteBuffer().getLong();
+            if (start + size > MAX_NUMBER) {
+                throw new InvalidRequestException(
+                        "pool " + pool + " has used its " + MAX_NUMBER + " object numbers; detach the repository");
+            }
+            Mutation update = new Mutation.Put(key, Codecs.encodeLongs(start + size));
+            try {
+                if (metadata.write(pool.toBytes(), List.of(Condition.requireUnchanged(cell)), List.of(update))
+                        .isApplied()) {
+                    return (int) start;
+                }
+            } catch (UnknownOutcomeException e) {
+                // At worst the block is wasted. The push itself has certainly not been applied.
+                throw new UnavailableException("cannot allocate object numbers", e);
+            }
+        }
+    }
+
+    private static final class Block {
+        int next;
+        int end;
+        int nextSize = MIN_BLOCK_SIZE;
+    }
+}

@@ -1,0 +1,241 @@
+package dev.packtable.store.pool;
+
+import static java.util.Objects.requireNonNull;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.chunk.ChunkWriter;
+import dev.packtable.store.chunk.OwnerId;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.proto.EpochRecord;
+import dev.packtable.store.proto.SegmentHeader;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.segment.ChunkSelection;
+import dev.packtable.store.segment.ObjectLocation;
+import dev.packtable.store.segment.Segment;
+import dev.packtable.store.support.BitmapCacheKey;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.Search;
+import dev.packtable.table.Mutation;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Finds the objects of a pool by number, as of one manifest. Thread-safe. It serves every member's objects: the caller
+ * decides what a repository may see.
+ */
+public final class Pool {
+    private final StoreContext context;
+    private final PoolId id;
+    private final Manifest manifest;
+    private final Map<SegmentEntry, Segment> loadedSegments = new ConcurrentHashMap<>();
+    private volatile @Nullable RoaringBitmap dead;
+
+    Pool(StoreContext context, PoolId id, Manifest manifest) {
+        this.context = context;
+        this.id = id;
+        this.manifest = manifest;
+    }
+
+    /** Returns the cells of a new, empty pool. */
+    public static List<Mutation> listInitialCells() {
+        EpochRecord epoch = EpochRecord.newBuilder()
+                .setFormatVersion(Manifest.FORMAT_VERSION)
+                .build();
+        return List.of(
+                new Mutation.Put(PoolCell.EPOCH.getKey(), epoch.toByteString()),
+                new Mutation.Put(PoolCell.NEXT_NUMBER.getKey(), Codecs.encodeLongs(0)));
+    }
+
+    public StoreContext getContext() {
+        return context;
+    }
+
+    public PoolId getId() {
+        return id;
+    }
+
+    public Manifest getManifest() {
+        return manifest;
+    }
+
+    /** Reads the current state of this pool. */
+    public Pool refresh() {
+        return PoolRead.executeOrThrow(context, id).pool();
+    }
+
+    /** Returns a new owner, whose cells can be published until the owner floor passes this manifest's version. */
+    public OwnerId createOwner() {
+        return OwnerId.createRandom(id, manifest.getVersion());
+    }
+
+    public ChunkWriter createChunkWriter() {
+        return context.chunks().createWriter(createOwner());
+    }
+
+    /** Stores {@code content} durably under a new owner. */
+    public StoredValue writeValue(ByteString content) {
+        ChunkWriter writer = createChunkWriter();
+        StoredValue value = writer.writeValue(content);
+        writer.flush();
+        return value;
+    }
+
+    /** Returns the objects that GC has removed. Some are still stored. The caller must not modify the bitmap. */
+    public RoaringBitmap getDead() {
+        RoaringBitmap result = dead;
+        if (result == null) {
+            result = readBitmap(manifest.getEpoch().getDead());
+            dead = result;
+        }
+        return result;
+    }
+
+    public boolean isLive(int number) {
+        return findSegment(number) != null && !getDead().contains(number);
+    }
+
+    /** Reads a stored bitmap, which the caller must not modify. */
+    public RoaringBitmap readBitmap(StoredValue value) {
+        return value.getPartsCount() == 0
+                ? new RoaringBitmap()
+                : context.derivedCache()
+                        .get(
+                                new BitmapKey(value),
+                                () -> Codecs.decodeBitmap(context.chunks().readValue(value)));
+    }
+
+    public ObjectLocation locate(int number) {
+        return getSegment(getSegmentOrThrow(number)).locate(number);
+    }
+
+    /** Returns the entries of {@code numbers}, the newest segment first. */
+    public List<ChunkSelection> selectEntries(RoaringBitmap numbers) {
+        List<ChunkSelection> selections = new ArrayList<>();
+        forEachPart(numbers, (segment, part) -> selections.addAll(segment.selectEntries(part)));
+        return selections;
+    }
+
+    public RoaringBitmap filterByType(RoaringBitmap numbers, IntPredicate isSelected) {
+        RoaringBitmap selected = new RoaringBitmap();
+        forEachPart(numbers, (segment, part) -> selected.or(segment.filterByType(part, isSelected)));
+        return selected;
+    }
+
+    /** Returns the commits and tags among {@code numbers}, which are the objects that have graph nodes. */
+    public RoaringBitmap filterGraphObjects(RoaringBitmap numbers) {
+        return filterByType(numbers, type -> type == OBJ_COMMIT || type == OBJ_TAG);
+    }
+
+    /** Returns the numbers of all objects that {@code entries} store, dead ones included. */
+    public RoaringBitmap listNumbers(List<SegmentEntry> entries) {
+        RoaringBitmap numbers = new RoaringBitmap();
+        entries.forEach(entry -> numbers.or(getNumbers(entry)));
+        return numbers;
+    }
+
+    /** Splits {@code numbers} by the segment that serves them, the newest segment first. */
+    public Map<SegmentEntry, RoaringBitmap> partition(RoaringBitmap numbers) {
+        Map<SegmentEntry, RoaringBitmap> parts = new TreeMap<>(Comparator.comparingLong(entry -> -entry.getMinRank()));
+        RoaringBitmap remaining = numbers.clone();
+        Predicate<SegmentEntry> mayOverlap = entry -> remaining.intersects(
+                entry.record().getMinNumber(), entry.record().getMaxNumber() + 1L);
+        loadSegments(manifest.getSparseSegments().stream().filter(mayOverlap).toList());
+        for (List<SegmentEntry> entries : List.of(manifest.getSparseSegments(), manifest.getDenseSegments())) {
+            for (SegmentEntry entry : entries) {
+                if (mayOverlap.test(entry)) {
+                    RoaringBitmap part = RoaringBitmap.and(remaining, getNumbers(entry));
+                    if (!part.isEmpty()) {
+                        parts.put(entry, part);
+                        remaining.andNot(part);
+                    }
+                }
+            }
+        }
+        if (!remaining.isEmpty()) {
+            throw createMissingNumberError(remaining.first());
+        }
+        return parts;
+    }
+
+    public Segment getSegment(SegmentEntry entry) {
+        if (!loadedSegments.containsKey(entry)) {
+            loadSegments(List.of(entry));
+        }
+        return requireNonNull(loadedSegments.get(entry));
+    }
+
+    /** Reads the headers of {@code entries} in one batch, so that {@link #getSegment} does not wait for each. */
+    public void loadSegments(Collection<SegmentEntry> entries) {
+        List<SegmentEntry> missing = entries.stream()
+                .filter(entry -> !loadedSegments.containsKey(entry))
+                .toList();
+        if (missing.isEmpty()) {
+            return;
+        }
+        List<Segment> segments = context.derivedCache().getAll(missing, this::readSegments);
+        for (int i = 0; i < missing.size(); i++) {
+            loadedSegments.put(missing.get(i), segments.get(i));
+        }
+    }
+
+    public SegmentEntry getSegmentOrThrow(int number) {
+        SegmentEntry entry = findSegment(number);
+        if (entry == null) {
+            throw createMissingNumberError(number);
+        }
+        return entry;
+    }
+
+    private @Nullable SegmentEntry findSegment(int number) {
+        for (SegmentEntry entry : manifest.getSparseSegments()) {
+            if (entry.isInRange(number) && getSegment(entry).getNumbers().contains(number)) {
+                return entry;
+            }
+        }
+        List<SegmentEntry> dense = manifest.getDenseSegments();
+        int index = Search.findFirst(dense.size(), i -> dense.get(i).record().getMaxNumber() >= number);
+        return index < dense.size() && dense.get(index).isInRange(number) ? dense.get(index) : null;
+    }
+
+    private RoaringBitmap getNumbers(SegmentEntry entry) {
+        return entry.isDense()
+                ? RoaringBitmap.bitmapOfRange(
+                        entry.record().getMinNumber(), entry.record().getMaxNumber() + 1L)
+                : getSegment(entry).getNumbers();
+    }
+
+    private void forEachPart(RoaringBitmap numbers, BiConsumer<Segment, RoaringBitmap> action) {
+        Map<SegmentEntry, RoaringBitmap> parts = partition(numbers);
+        loadSegments(parts.keySet());
+        parts.forEach((entry, part) -> action.accept(getSegment(entry), part));
+    }
+
+    private List<Segment> readSegments(List<SegmentEntry> entries) {
+        List<StoredValue> pointers =
+                entries.stream().map(entry -> entry.record().getHeader()).toList();
+        List<ByteString> headers = context.chunks().readValues(pointers);
+        return IntStream.range(0, entries.size())
+                .mapToObj(i -> new Segment(
+                        context.chunks(), pointers.get(i), Codecs.parseRecord(SegmentHeader.parser(), headers.get(i))))
+                .toList();
+    }
+
+    private IllegalStateException createMissingNumberError(int number) {
+        return new IllegalStateException("no segment of pool " + id + " holds object number " + number);
+    }
+
+    private record BitmapKey(StoredValue value) implements BitmapCacheKey {}
+}

@@ -1,0 +1,59 @@
+package dev.packtable.store.pool;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.segment.Segment;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.VersionedCell;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A live segment in a manifest. Ranks order segments by publication, and a delta's base is never in a segment of higher
+ * rank unless that segment supersedes a lost copy.
+ *
+ * @param key the key of the segment's metadata cell
+ * @param version the version of that cell
+ */
+public record SegmentEntry(ByteString key, long version, SegmentRecord record) implements SharedCache.Key<Segment> {
+    static SegmentEntry parse(VersionedCell cell) {
+        return new SegmentEntry(cell.key(), cell.version(), Codecs.parseRecord(SegmentRecord.parser(), cell.value()));
+    }
+
+    public long getMinRank() {
+        return record.getMinRank() == 0 ? version : record.getMinRank();
+    }
+
+    public long getMaxRank() {
+        return record.getMaxRank() == 0 ? version : record.getMaxRank();
+    }
+
+    public ByteString getOwner() {
+        return record.getHeader().getOwner();
+    }
+
+    /** Returns whether the segment holds exactly its range of numbers, so that membership needs no header. */
+    boolean isDense() {
+        return !record.getIsSuperseding()
+                && record.getObjectCount() == record.getMaxNumber() - record.getMinNumber() + 1;
+    }
+
+    boolean isInRange(int number) {
+        return record.getMinNumber() <= number && number <= record.getMaxNumber();
+    }
+
+    @Override
+    public int getSizeBytes(Segment value) {
+        return value.getHeapBytes();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof SegmentEntry entry && getOwner().equals(entry.getOwner());
+    }
+
+    @Override
+    public int hashCode() {
+        return getOwner().hashCode();
+    }
+}

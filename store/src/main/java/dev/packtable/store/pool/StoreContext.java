@@ -1,0 +1,81 @@
+package dev.packtable.store.pool;
+
+import dev.packtable.store.StoreOptions;
+import dev.packtable.store.Tables;
+import dev.packtable.store.chunk.ChunkStore;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.index.ObjectIndex;
+import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.store.support.ScratchSpace;
+import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.Condition;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
+import dev.packtable.table.WriteResult;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+
+/**
+ * The services that all requests of one store instance share.
+ *
+ * @param bulkCache holds chunks and re-encoded entries
+ * @param derivedCache holds small parsed and computed values, where a large clone cannot evict them
+ * @param hasher computes the IDs of pushed objects
+ */
+public record StoreContext(
+        Tables tables,
+        StoreOptions options,
+        SharedCache bulkCache,
+        SharedCache derivedCache,
+        ChunkStore chunks,
+        ObjectIndex index,
+        NumberAllocator numbers,
+        ScratchSpace scratch,
+        MemoryBudget memory,
+        ObjectHasher hasher,
+        MeterRegistry metrics) {
+    public static StoreContext create(Tables tables, StoreOptions options, MeterRegistry metrics, ObjectHasher hasher) {
+        long derivedBytes = Math.min(options.cacheBytes() / 3, (32 << 20) + options.cacheBytes() / 10);
+        SharedCache bulkCache = new SharedCache(options.cacheBytes() - derivedBytes);
+        SharedCache derivedCache = new SharedCache(derivedBytes);
+        return new StoreContext(
+                tables,
+                options,
+                bulkCache,
+                derivedCache,
+                new ChunkStore(tables.chunks(), bulkCache, metrics),
+                new ObjectIndex(tables.objectIndex(), derivedCache, metrics),
+                new NumberAllocator(tables.metadata()),
+                new ScratchSpace(options.scratchDirectory()),
+                new MemoryBudget((Runtime.getRuntime().maxMemory() - options.cacheBytes()) * 2 / 3),
+                hasher,
+                metrics);
+    }
+
+    /** Returns a context on the same tables, with small caches of its own. */
+    public StoreContext withEmptyCaches() {
+        SharedCache cache = new SharedCache(options.cacheBytes() / 4);
+        return new StoreContext(
+                tables,
+                options,
+                cache,
+                cache,
+                new ChunkStore(tables.chunks(), cache, metrics),
+                new ObjectIndex(tables.objectIndex(), cache, metrics),
+                numbers,
+                scratch,
+                memory,
+                hasher,
+                metrics);
+    }
+
+    public ReadResult readMetadata(PoolId pool, RangeQuery... queries) {
+        return tables.metadata().read(pool.toBytes(), List.of(queries));
+    }
+
+    public WriteResult writeMetadata(PoolId pool, List<Condition> conditions, List<Mutation> mutations) {
+        return tables.metadata().write(pool.toBytes(), conditions, mutations);
+    }
+}

@@ -1,0 +1,36 @@
+package dev.packtable.store.segment;
+
+import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.chunk.ChunkStore;
+import dev.packtable.store.format.Payload;
+import dev.packtable.store.support.ScratchSpace;
+import dev.packtable.table.CellKey;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The chunks that hold one run of pack entries.
+ *
+ * @param data a {@link DataChunk}
+ * @param index its local index of {@link ObjectInfo} rows
+ * @param continuations the payload of the only entry, if that exceeds a chunk
+ */
+public record ChunkFiles(ChunkAddress data, ChunkAddress index, List<ChunkAddress> continuations) {
+    public List<CellKey> listKeys() {
+        return ChunkAddress.listKeys(
+                Stream.concat(Stream.of(data, index), continuations.stream()).toList());
+    }
+
+    /** Returns the payload of {@code entry} of {@code chunk}, which must be the content of {@link #data}. */
+    public Payload readPayload(DataChunk chunk, int entry, ChunkStore chunks, ScratchSpace scratch) {
+        Payload payload = chunk.getPayload(entry);
+        if (continuations.isEmpty()) {
+            return payload;
+        }
+        ByteBuffer deflated = scratch.allocate(
+                continuations.stream().mapToInt(ChunkAddress::size).sum());
+        continuations.forEach(part -> deflated.put(chunks.read(part)));
+        return new Payload(deflated.flip(), payload.inflatedSize());
+    }
+}

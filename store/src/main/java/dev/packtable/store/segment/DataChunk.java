@@ -1,0 +1,62 @@
+package dev.packtable.store.segment;
+
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.format.EntryHeader;
+import dev.packtable.store.format.Payload;
+import dev.packtable.store.support.RecordPage;
+import java.nio.ByteBuffer;
+
+/**
+ * Pack entries that can be copied into any pack unchanged: a delta uses an offset for a base in this chunk and an
+ * object ID otherwise. Immutable.
+ */
+public final class DataChunk {
+    private static final int NUMBER_COLUMN = 1;
+    private static final int BASE_COLUMN = 2;
+
+    private final RecordPage page;
+
+    public DataChunk(byte[] bytes) {
+        page = new RecordPage(bytes);
+    }
+
+    /** Converts between an entry index and its form in the base column, which is below {@code NO_BASE}. */
+    static int flipLocalBase(int value) {
+        return -2 - value;
+    }
+
+    public byte[] getBytes() {
+        return page.getBytes();
+    }
+
+    public int getEntryCount() {
+        return page.getRowCount();
+    }
+
+    /** Returns where an entry starts. The entry count gives the end of the last one. */
+    public int getOffset(int entry) {
+        return page.getOffset(entry);
+    }
+
+    public int getNumber(int entry) {
+        return page.getInt(entry, NUMBER_COLUMN);
+    }
+
+    /** Returns the index of the base of an offset delta, or a negative value for any other entry. */
+    public int getLocalBase(int entry) {
+        return flipLocalBase(page.getInt(entry, BASE_COLUMN));
+    }
+
+    /** Returns the number of the entry's delta base, or {@link DeltaSource#NO_BASE}. */
+    public int getBaseNumber(int entry) {
+        int base = page.getInt(entry, BASE_COLUMN);
+        return base >= DeltaSource.NO_BASE ? base : getNumber(flipLocalBase(base));
+    }
+
+    /** Returns the payload. It is empty if continuation chunks hold it. */
+    public Payload getPayload(int entry) {
+        ByteBuffer input = ByteBuffer.wrap(getBytes(), getOffset(entry), getOffset(entry + 1) - getOffset(entry));
+        int inflatedSize = EntryHeader.parse(input::get).inflatedSize();
+        return new Payload(input, inflatedSize);
+    }
+}

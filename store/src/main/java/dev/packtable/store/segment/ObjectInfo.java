@@ -1,0 +1,43 @@
+package dev.packtable.store.segment;
+
+import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
+
+import java.nio.ByteBuffer;
+import org.eclipse.jgit.lib.ObjectId;
+
+/**
+ * One row of a chunk's local index. A full clone needs none of this, so it is stored apart from the data.
+ *
+ * @param size the size of the object's content
+ * @param baseHint for an object stored whole, a similar object's number, or {@link DeltaSource#NO_BASE}
+ * @param group identifies the repository that the object is laid out for
+ * @param deltaDepth the length of the object's delta chain when it was written
+ */
+public record ObjectInfo(ObjectId id, int number, int size, int baseHint, int group, int deltaDepth, int type) {
+    static final int BYTES = OBJECT_ID_LENGTH + 4 * Integer.BYTES + 2;
+
+    public static ObjectInfo parse(byte[] localIndex, int entry) {
+        ByteBuffer input = ByteBuffer.wrap(localIndex).position(entry * BYTES + OBJECT_ID_LENGTH);
+        return new ObjectInfo(
+                ObjectId.fromRaw(localIndex, entry * BYTES),
+                input.getInt(),
+                input.getInt(),
+                input.getInt(),
+                input.getInt(),
+                input.get(),
+                input.get());
+    }
+
+    byte[] encode() {
+        byte[] bytes = new byte[BYTES];
+        ByteBuffer output = ByteBuffer.wrap(bytes);
+        id.copyRawTo(output);
+        output.putInt(number)
+                .putInt(size)
+                .putInt(baseHint)
+                .putInt(group)
+                .put((byte) deltaDepth)
+                .put((byte) type);
+        return bytes;
+    }
+}

@@ -1,0 +1,166 @@
+package dev.packtable.store.segment;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.chunk.ChunkStore;
+import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.proto.SegmentHeader;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.RecordPage;
+import dev.packtable.table.CellKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.roaringbitmap.PeekableIntIterator;
+import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RoaringBitmapWriter;
+
+/** The parsed header of a segment, through which its pages are read on demand. Immutable and thread-safe. */
+public final class Segment {
+    private static final int PAGE_BATCH_SIZE = 32;
+
+    private final ChunkStore chunks;
+    private final List<ChunkAddress> headerParts;
+    private final RoaringBitmap numbers;
+    private final ByteString externalBases;
+    private final List<ChunkFiles> dataChunks;
+    private final PageDirectory locator;
+    private final PageDirectory graph;
+
+    public Segment(ChunkStore chunks, StoredValue pointer, SegmentHeader header) {
+        ByteString owner = pointer.getOwner();
+        this.chunks = chunks;
+        headerParts = ChunkAddress.listParts(pointer);
+        numbers = Codecs.decodeBitmap(header.getNumbers());
+        externalBases = header.getExternalBases();
+        dataChunks = header.getDataChunksList().stream()
+                .map(chunk -> new ChunkFiles(
+                        ChunkAddress.of(owner, chunk.getData()),
+                        ChunkAddress.of(owner, chunk.getIndex()),
+                        chunk.getContinuationsList().stream()
+                                .map(part -> ChunkAddress.of(owner, part))
+                                .toList()))
+                .toList();
+        locator = new PageDirectory(owner, header.getLocatorPagesList());
+        graph = new PageDirectory(owner, header.getGraphPagesList());
+    }
+
+    /** Returns the numbers of the stored objects. The caller must not modify the bitmap. */
+    public RoaringBitmap getNumbers() {
+        return numbers;
+    }
+
+    /** Returns the numbers of the delta bases that other segments hold. */
+    public RoaringBitmap getExternalBases() {
+        return Codecs.decodeBitmap(externalBases);
+    }
+
+    public int getHeapBytes() {
+        int addressCount =
+                2 * dataChunks.size() + locator.pages().size() + graph.pages().size();
+        return 600
+                + 130 * addressCount
+                + headerParts.stream().mapToInt(ChunkAddress::size).sum();
+    }
+
+    /** Returns the cells of the header, the locator and the graph data. */
+    public List<CellKey> listMetadataKeys() {
+        return ChunkAddress.listKeys(Stream.of(headerParts, locator.pages(), graph.pages())
+                .flatMap(List::stream)
+                .toList());
+    }
+
+    public List<CellKey> listAllKeys() {
+        List<CellKey> keys = new ArrayList<>(listMetadataKeys());
+        dataChunks.forEach(chunk -> keys.addAll(chunk.listKeys()));
+        return keys;
+    }
+
+    public ObjectLocation locate(int number) {
+        int pageIndex = locator.findPage(number);
+        LocatorPage page =
+                new LocatorPage(chunks.read(locator.pages().get(pageIndex)), locator.firstNumbers()[pageIndex]);
+        int location = page.getLocation(page.findRow(number, 0));
+        return new ObjectLocation(
+                dataChunks.get(LocatorPage.getChunkIndex(location)),
+                LocatorPage.getEntry(location),
+                LocatorPage.getType(location));
+    }
+
+    /** Returns the entries of {@code subset}, a subset of this segment's numbers, in stored order. */
+    public List<ChunkSelection> selectEntries(RoaringBitmap subset) {
+        long[][] words = new long[dataChunks.size()][];
+        visitLocations(subset, (_, location) -> {
+            int chunkIndex = LocatorPage.getChunkIndex(location);
+            int entry = LocatorPage.getEntry(location);
+            if (words[chunkIndex] == null) {
+                words[chunkIndex] = new long[LocatorPage.MAX_ENTRIES_PER_CHUNK / Long.SIZE];
+            }
+            words[chunkIndex][entry / Long.SIZE] |= 1L << entry;
+        });
+        List<ChunkSelection> selections = new ArrayList<>();
+        for (int i = 0; i < words.length; i++) {
+            if (words[i] != null) {
+                selections.add(new ChunkSelection(dataChunks.get(i), BitSet.valueOf(words[i])));
+            }
+        }
+        return selections;
+    }
+
+    /** Returns the objects of {@code subset} whose type passes {@code isSelected}. */
+    public RoaringBitmap filterByType(RoaringBitmap subset, IntPredicate isSelected) {
+        var selected =
+                RoaringBitmapWriter.writer().constantMemory().runCompress(false).get();
+        visitLocations(subset, (number, location) -> {
+            if (isSelected.test(LocatorPage.getType(location))) {
+                selected.add(number);
+            }
+        });
+        return selected.get();
+    }
+
+    /** Returns the page that {@link #parseNode} needs for the commit or tag {@code number}. */
+    public ChunkAddress getGraphPage(int number) {
+        return graph.pages().get(graph.findPage(number));
+    }
+
+    public static GraphNode parseNode(byte[] graphPage, int number) {
+        RecordPage page = new RecordPage(graphPage);
+        int row = page.findFirstRow(i -> page.getInt(i, 1) >= number);
+        if (row == page.getRowCount() || page.getInt(row, 1) != number) {
+            throw new IllegalStateException("object number " + number + " has no graph node");
+        }
+        return Codecs.parseRecord(GraphNode.parser(), page.getRecord(row));
+    }
+
+    private void visitLocations(RoaringBitmap subset, LocationVisitor visitor) {
+        int[] pageIndexes = locator.findPages(subset);
+        PeekableIntIterator remaining = subset.getIntIterator();
+        for (int start = 0; start < pageIndexes.length; start += PAGE_BATCH_SIZE) {
+            int[] batch = Arrays.copyOfRange(pageIndexes, start, Math.min(pageIndexes.length, start + PAGE_BATCH_SIZE));
+            List<byte[]> pages = chunks.readAll(
+                    Arrays.stream(batch).mapToObj(locator.pages()::get).toList());
+            for (int i = 0; i < batch.length; i++) {
+                visitPage(new LocatorPage(pages.get(i), locator.firstNumbers()[batch[i]]), remaining, visitor);
+            }
+        }
+    }
+
+    private static void visitPage(LocatorPage page, PeekableIntIterator remaining, LocationVisitor visitor) {
+        int lastNumber = page.getLastNumber();
+        int row = -1;
+        while (remaining.hasNext() && remaining.peekNext() <= lastNumber) {
+            int number = remaining.next();
+            row = page.findRow(number, row + 1);
+            visitor.visit(number, page.getLocation(row));
+        }
+    }
+
+    private interface LocationVisitor {
+        void visit(int number, int location);
+    }
+}

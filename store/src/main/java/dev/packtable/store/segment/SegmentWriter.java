@@ -1,0 +1,164 @@
+package dev.packtable.store.segment;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.chunk.ChunkStore;
+import dev.packtable.store.chunk.ChunkWriter;
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.format.EntryHeader;
+import dev.packtable.store.proto.ChunkPointer;
+import dev.packtable.store.proto.DataChunkRecord;
+import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.proto.PageRecord;
+import dev.packtable.store.proto.SegmentHeader;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.RecordPage;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Writes one segment as a stream. Not thread-safe. Small chunks are embedded in the header, so a small push is a single
+ * cell.
+ */
+public final class SegmentWriter {
+    private static final int MAX_INLINE_BYTES = 64 << 10;
+    private static final int MIN_GROUP_CHUNK_BYTES = 32 << 10;
+    private static final int GRAPH_PAGE_BYTES = 16 << 10;
+    private static final int MAX_ENTRY_OVERHEAD_BYTES = EntryHeader.MAX_BYTES + 5 * Integer.BYTES;
+
+    private final ChunkWriter chunks;
+    private final SegmentHeader.Builder header = SegmentHeader.newBuilder();
+    private final RecordPage.Builder dataChunk = new RecordPage.Builder();
+    private final ByteArrayOutputStream localIndex = new ByteArrayOutputStream();
+    private final Int2IntOpenHashMap entriesByNumber = new Int2IntOpenHashMap();
+    private final IntArrayList entryOffsets = new IntArrayList();
+    private final RoaringBitmap refDeltaBases = new RoaringBitmap();
+    private final long[] locatorRows;
+    private int objectCount;
+    private int inlineBytes;
+
+    public SegmentWriter(ChunkWriter chunks, int expectedObjectCount) {
+        this.chunks = chunks;
+        locatorRows = new long[expectedObjectCount];
+    }
+
+    /** Appends an object. {@code baseId} is asked only for a delta whose base is in another chunk. */
+    public void addObject(ObjectInfo info, DeltaSource.Entry entry, Supplier<ObjectId> baseId) {
+        int number = info.number();
+        int type = info.type();
+        ByteBuffer payload = entry.payload().deflated();
+        long entryBytes = (long) payload.remaining() + MAX_ENTRY_OVERHEAD_BYTES;
+        if (dataChunk.getSizeBytes() + entryBytes > ChunkStore.MAX_CHUNK_BYTES
+                || dataChunk.getRowCount() == LocatorPage.MAX_ENTRIES_PER_CHUNK) {
+            finishChunk(List.of());
+        }
+        locatorRows[objectCount++] =
+                LocatorPage.createRow(number, header.getDataChunksCount(), dataChunk.getRowCount(), type);
+        localIndex.writeBytes(info.encode());
+        addEntryHeader(number, type, entry, baseId);
+        if (entryBytes > ChunkStore.MAX_CHUNK_BYTES) {
+            finishChunk(chunks.writeParts(payload));
+        } else {
+            dataChunk.append(payload);
+        }
+    }
+
+    /** Tells that the next objects have other readers than the previous ones, so they should not share a chunk. */
+    public void finishGroup() {
+        if (dataChunk.getSizeBytes() >= MIN_GROUP_CHUNK_BYTES) {
+            finishChunk(List.of());
+        }
+    }
+
+    /** Writes the rest, and returns the header, which the caller stores. {@code nodes} must be sorted by number. */
+    public SegmentHeader finish(List<GraphNode> nodes) {
+        finishChunk(List.of());
+        writeGraphPages(nodes);
+        Arrays.parallelSort(locatorRows, 0, objectCount);
+        for (int start = 0; start < objectCount; start += LocatorPage.MAX_ROW_COUNT) {
+            byte[] page =
+                    LocatorPage.encode(locatorRows, start, Math.min(objectCount, start + LocatorPage.MAX_ROW_COUNT));
+            header.addLocatorPages(storePage(LocatorPage.getRowNumber(locatorRows[start]), page));
+        }
+        RoaringBitmap numbers = RoaringBitmap.bitmapOf(Arrays.stream(locatorRows, 0, objectCount)
+                .mapToInt(LocatorPage::getRowNumber)
+                .toArray());
+        return header.setNumbers(Codecs.encodeBitmap(numbers))
+                .setExternalBases(Codecs.encodeBitmap(RoaringBitmap.andNot(refDeltaBases, numbers)))
+                .build();
+    }
+
+    private void addEntryHeader(int number, int type, DeltaSource.Entry entry, Supplier<ObjectId> baseId) {
+        int offset = dataChunk.getOffset();
+        int inflatedSize = entry.payload().inflatedSize();
+        int base = entry.baseKey();
+        EntryHeader entryHeader;
+        if (base == DeltaSource.NO_BASE) {
+            entryHeader = EntryHeader.ofWholeObject(type, inflatedSize);
+        } else if (entriesByNumber.containsKey(base)) {
+            int baseEntry = entriesByNumber.get(base);
+            entryHeader = EntryHeader.ofOffsetDelta(inflatedSize, offset - entryOffsets.getInt(baseEntry));
+            base = DataChunk.flipLocalBase(baseEntry);
+        } else {
+            entryHeader = EntryHeader.ofRefDelta(inflatedSize, baseId.get());
+            refDeltaBases.add(base);
+        }
+        entriesByNumber.put(number, dataChunk.getRowCount());
+        entryOffsets.add(offset);
+        dataChunk.addRow(offset, number, base);
+        dataChunk.append(entryHeader.encode());
+    }
+
+    private void finishChunk(List<ChunkPointer> continuations) {
+        if (dataChunk.getRowCount() == 0) {
+            return;
+        }
+        if (header.getDataChunksCount() == LocatorPage.MAX_CHUNK_COUNT) {
+            throw new InvalidRequestException(
+                    "a segment exceeds the limit of " + LocatorPage.MAX_CHUNK_COUNT + " data chunks");
+        }
+        header.addDataChunks(DataChunkRecord.newBuilder()
+                .setData(storeChunk(dataChunk.build()))
+                .setIndex(storeChunk(localIndex.toByteArray()))
+                .addAllContinuations(continuations));
+        localIndex.reset();
+        entriesByNumber.clear();
+        entryOffsets.clear();
+    }
+
+    private void writeGraphPages(List<GraphNode> nodes) {
+        RecordPage.Builder page = new RecordPage.Builder();
+        for (int i = 0; i < nodes.size(); i++) {
+            page.addRow(page.getOffset(), nodes.get(i).getNumber());
+            page.append(ByteBuffer.wrap(nodes.get(i).toByteArray()));
+            if (page.getSizeBytes() >= GRAPH_PAGE_BYTES || i == nodes.size() - 1) {
+                int firstNumber = nodes.get(i + 1 - page.getRowCount()).getNumber();
+                header.addGraphPages(storePage(firstNumber, page.build()));
+            }
+        }
+    }
+
+    private PageRecord storePage(int firstNumber, byte[] page) {
+        return PageRecord.newBuilder()
+                .setFirstNumber(firstNumber)
+                .setPage(storeChunk(page))
+                .build();
+    }
+
+    private ChunkPointer storeChunk(byte[] chunk) {
+        if (inlineBytes + chunk.length > MAX_INLINE_BYTES) {
+            return chunks.write(chunk);
+        }
+        inlineBytes += chunk.length;
+        return ChunkPointer.newBuilder()
+                .setInlineContent(UnsafeByteOperations.unsafeWrap(chunk))
+                .build();
+    }
+}

@@ -1,0 +1,83 @@
+package dev.packtable.store.support;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.eclipse.jgit.lib.AnyObjectId;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Conversions between values and the bytes of stored records. */
+public final class Codecs {
+    private Codecs() {}
+
+    public static <T> T parseRecord(Parser<T> parser, ByteString bytes) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a stored record of " + bytes.size() + " bytes is malformed", e);
+        }
+    }
+
+    /** Serializes a copy of {@code bitmap} in its smallest form. */
+    public static ByteString encodeBitmap(RoaringBitmap bitmap) {
+        RoaringBitmap optimized = bitmap.clone();
+        optimized.runOptimize();
+        byte[] bytes = new byte[optimized.serializedSizeInBytes()];
+        optimized.serialize(ByteBuffer.wrap(bytes));
+        return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    /** Deserializes a bitmap. No bytes mean the empty bitmap. */
+    public static RoaringBitmap decodeBitmap(ByteString bytes) {
+        RoaringBitmap bitmap = new RoaringBitmap();
+        if (!bytes.isEmpty()) {
+            try {
+                bitmap.deserialize(bytes.asReadOnlyByteBuffer());
+            } catch (IOException e) {
+                throw new IllegalStateException("a stored bitmap of " + bytes.size() + " bytes is malformed", e);
+            }
+        }
+        return bitmap;
+    }
+
+    public static ByteString encodeId(AnyObjectId id) {
+        byte[] bytes = new byte[OBJECT_ID_LENGTH];
+        id.copyRawTo(bytes, 0);
+        return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    public static ObjectId decodeId(ByteString bytes) {
+        return ObjectId.fromRaw(bytes.toByteArray());
+    }
+
+    public static ByteString encodeRefName(String name) {
+        return ByteString.copyFrom(name, ISO_8859_1);
+    }
+
+    public static String decodeRefName(ByteString bytes) {
+        return bytes.toString(ISO_8859_1);
+    }
+
+    public static ByteString encodeLongs(long... values) {
+        byte[] bytes = new byte[values.length * Long.BYTES];
+        ByteBuffer.wrap(bytes).asLongBuffer().put(values);
+        return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    public static MessageDigest createDigest(String algorithm) {
+        try {
+            return MessageDigest.getInstance(algorithm);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the JDK lacks " + algorithm, e);
+        }
+    }
+}

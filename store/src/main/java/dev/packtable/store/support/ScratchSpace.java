@@ -1,0 +1,75 @@
+package dev.packtable.store.support;
+
+import dev.packtable.table.UnavailableException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Buffers of any size in bounded heap: a large one is a mapping of an unlinked file. Thread-safe. */
+public final class ScratchSpace {
+    /** The largest buffer that is allocated on the heap. */
+    public static final int MAX_HEAP_BUFFER_BYTES = 2 << 20;
+
+    private static final long COLLECTION_INTERVAL_BYTES = 2L << 30;
+
+    private final Path directory;
+    private final AtomicLong mappedBytes = new AtomicLong();
+
+    public ScratchSpace(Path directory) {
+        try {
+            this.directory = Files.createDirectories(directory);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot create the scratch directory " + directory, e);
+        }
+    }
+
+    public ByteBuffer allocate(int size) {
+        if (size <= MAX_HEAP_BUFFER_BYTES) {
+            return ByteBuffer.allocate(size);
+        }
+        if (mappedBytes.addAndGet(size) > COLLECTION_INTERVAL_BYTES) {
+            // Only the garbage collector unmaps buffers, and their disk space puts no pressure on the heap.
+            mappedBytes.set(0);
+            System.gc();
+        }
+        try (FileChannel file = createFile()) {
+            if (directory.toFile().getUsableSpace() < size) {
+                throw new IOException("no space for " + size + " bytes");
+            }
+            return file.map(FileChannel.MapMode.READ_WRITE, 0, size);
+        } catch (IOException e) {
+            throw wrapFailure(e);
+        }
+    }
+
+    /** Opens an empty file that disappears when it is closed and unmapped, or when the process dies. */
+    public FileChannel createFile() throws IOException {
+        return FileChannel.open(
+                directory.resolve(UUID.randomUUID().toString()),
+                StandardOpenOption.CREATE_NEW,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+    }
+
+    public static UnavailableException wrapFailure(IOException cause) {
+        return new UnavailableException("the server cannot write to its scratch directory", cause);
+    }
+
+    /** Returns the content of {@code buffer}, without a copy if it covers a whole heap array. */
+    @SuppressWarnings("ByteBufferBackingArray") // the length check implies a zero array offset
+    public static byte[] toArray(ByteBuffer buffer) {
+        if (buffer.hasArray() && buffer.array().length == buffer.remaining()) {
+            return buffer.array();
+        }
+        byte[] bytes = new byte[buffer.remaining()];
+        buffer.get(buffer.position(), bytes);
+        return bytes;
+    }
+}
