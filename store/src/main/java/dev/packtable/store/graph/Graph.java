@@ -1,0 +1,194 @@
+package dev.packtable.store.graph;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.segment.Segment;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.SharedCache;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The history of a pool. Thread-safe, unless a {@link GraphBuilder} is adding to it.
+ *
+ * <p>A commit's first-parent ancestry is split into spans as in a Fenwick tree. What the commit reaches is the union of
+ * its own span and those of its skip chain: O(log n) nodes, known in advance and read in one batch.
+ */
+public final class Graph {
+    private static final int PREFETCH_BATCH_SIZE = 64;
+    private static final int SCAN_BATCH_SIZE = 1024;
+
+    private final Pool pool;
+    private final Int2ObjectMap<GraphNode> unpublishedNodes;
+
+    public Graph(Pool pool) {
+        this(pool, Int2ObjectMaps.emptyMap());
+    }
+
+    Graph(Pool pool, Int2ObjectMap<GraphNode> unpublishedNodes) {
+        this.pool = pool;
+        this.unpublishedNodes = unpublishedNodes;
+    }
+
+    static RoaringBitmap getSpan(GraphNode node) {
+        return Codecs.decodeBitmap(node.getSpan().isEmpty() ? node.getIntroduced() : node.getSpan());
+    }
+
+    public GraphNode getNode(int number) {
+        GraphNode node = findLoadedNode(number);
+        return node != null ? node : getNodes(IntList.of(number)).getFirst();
+    }
+
+    /** Returns the nodes of commits and tags in order, with one batch for those that are not cached. */
+    public List<GraphNode> getNodes(IntList numbers) {
+        List<@Nullable GraphNode> loaded = new ArrayList<>(numbers.size());
+        IntList missing = new IntArrayList();
+        for (int i = 0; i < numbers.size(); i++) {
+            loaded.add(findLoadedNode(numbers.getInt(i)));
+            if (loaded.get(i) == null) {
+                missing.add(numbers.getInt(i));
+            }
+        }
+        List<GraphNode> read = missing.isEmpty() ? List.of() : readNodes(missing);
+        read.forEach(node -> pool.getContext().derivedCache().put(new NodeKey(pool.getId(), node.getNumber()), node));
+        Iterator<GraphNode> readNodes = read.iterator();
+        List<GraphNode> nodes = new ArrayList<>(numbers.size());
+        loaded.forEach(node -> nodes.add(node != null ? node : readNodes.next()));
+        return nodes;
+    }
+
+    private List<GraphNode> readNodes(IntList numbers) {
+        List<SegmentEntry> entries =
+                numbers.intStream().mapToObj(pool::getSegmentOrThrow).toList();
+        pool.loadSegments(entries);
+        List<byte[]> pages = pool.getContext()
+                .chunks()
+                .readAll(IntStream.range(0, numbers.size())
+                        .mapToObj(i -> pool.getSegment(entries.get(i)).getGraphPage(numbers.getInt(i)))
+                        .toList());
+        return IntStream.range(0, numbers.size())
+                .mapToObj(i -> Segment.parseNode(pages.get(i), numbers.getInt(i)))
+                .toList();
+    }
+
+    public RoaringBitmap computeReachable(Collection<NumberedObject> tips) {
+        RoaringBitmap reachable = new RoaringBitmap();
+        addReachable(reachable, tips);
+        return reachable;
+    }
+
+    /** Adds what {@code tips} reach to {@code closure}, which must hold everything that its members reach. */
+    public void addReachable(RoaringBitmap closure, Collection<NumberedObject> tips) {
+        // A newer object has a higher number and often reaches the older tips, which then cost nothing.
+        List<NumberedObject> sorted = new ArrayList<>(tips);
+        sorted.sort(Comparator.comparingInt(tip -> -tip.number()));
+        for (int start = 0, end = 1; start < sorted.size(); start = end, end += PREFETCH_BATCH_SIZE) {
+            IntList nodeNumbers = new IntArrayList();
+            for (NumberedObject tip : sorted.subList(start, Math.min(end, sorted.size()))) {
+                if (closure.contains(tip.number())) {
+                    continue;
+                }
+                if (tip.type() == OBJ_BLOB) {
+                    closure.add(tip.number());
+                } else if (tip.type() == OBJ_TREE && !unpublishedNodes.containsKey(tip.number())) {
+                    closure.or(new TreeWalker(pool).getClosure(tip.number()));
+                } else {
+                    nodeNumbers.add(tip.number());
+                }
+            }
+            getNodes(nodeNumbers).forEach(node -> addReachable(closure, node));
+        }
+    }
+
+    /** Adds what {@code node} reaches to {@code closure}, which must hold everything that its members reach. */
+    public void addReachable(RoaringBitmap closure, GraphNode node) {
+        GraphNode next = node;
+        while (!closure.contains(next.getNumber())) {
+            IntList missingChain = new IntArrayList();
+            for (int i = 0; i < next.getSkipChainCount() && !closure.contains(next.getSkipChain(i)); i++) {
+                missingChain.add(next.getSkipChain(i));
+            }
+            getNodes(missingChain).reversed().forEach(ancestor -> closure.or(getSpan(ancestor)));
+            closure.or(getSpan(next));
+            if (next.getType() == OBJ_TAG && next.getParentsCount() > 0) {
+                next = getNode(next.getParents(0));
+            }
+        }
+    }
+
+    /** Follows tags from {@code object}, passing the number of each to {@code tagVisitor}, and returns the first non-tag. */
+    public NumberedObject peel(NumberedObject object, IntConsumer tagVisitor) {
+        NumberedObject next = object;
+        while (next.type() == OBJ_TAG) {
+            tagVisitor.accept(next.number());
+            GraphNode tag = getNode(next.number());
+            next = new NumberedObject(tag.getRoot(), tag.getRootType());
+        }
+        return next;
+    }
+
+    public boolean isReachableFrom(NumberedObject tip, int number) {
+        boolean isParent = tip.type() == OBJ_COMMIT
+                && getNode(tip.number()).getParentsList().contains(number);
+        return isParent || computeReachable(List.of(tip)).contains(number);
+    }
+
+    /** Visits commits breadth first, each once, and continues to the parents of those for which {@code visitor} holds. */
+    public void walkCommits(RoaringBitmap tips, Predicate<GraphNode> visitor) {
+        RoaringBitmap visited = tips.clone();
+        for (IntList level = IntList.of(tips.toArray()); !level.isEmpty(); ) {
+            IntList parents = new IntArrayList();
+            for (GraphNode node : getNodes(level)) {
+                if (visitor.test(node)) {
+                    node.getParentsList().stream()
+                            .mapToInt(Integer::intValue)
+                            .filter(visited::checkedAdd)
+                            .forEach(parents::add);
+                }
+            }
+            level = parents;
+        }
+    }
+
+    /** Visits many stored nodes in order of their numbers, without caching them. */
+    public void forEachNode(RoaringBitmap numbers, Consumer<GraphNode> visitor) {
+        IntList all = IntList.of(numbers.toArray());
+        for (int start = 0; start < all.size(); start += SCAN_BATCH_SIZE) {
+            readNodes(all.subList(start, Math.min(all.size(), start + SCAN_BATCH_SIZE)))
+                    .forEach(visitor);
+        }
+    }
+
+    private @Nullable GraphNode findLoadedNode(int number) {
+        GraphNode node = unpublishedNodes.get(number);
+        return node != null ? node : pool.getContext().derivedCache().getIfPresent(new NodeKey(pool.getId(), number));
+    }
+
+    private record NodeKey(PoolId pool, int number) implements SharedCache.Key<GraphNode> {
+        @Override
+        public int getSizeBytes(GraphNode value) {
+            return 300 + value.getSerializedSize();
+        }
+    }
+}

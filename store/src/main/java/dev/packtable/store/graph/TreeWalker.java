@@ -1,0 +1,123 @@
+package dev.packtable.store.graph;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.format.TreeCursor;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.support.BitmapCacheKey;
+import dev.packtable.store.support.Parallel;
+import dev.packtable.store.support.ScratchSpace;
+import dev.packtable.store.support.SharedCache;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Walks stored trees level by level, with one batched index lookup per level. Thread-safe. Each tree's children are
+ * cached as numbers, so the walk of a new commit reads only the trees that changed.
+ */
+public final class TreeWalker {
+    private static final int TREE_BATCH_SIZE = 1024;
+
+    private final Pool pool;
+    private final SharedCache cache;
+
+    public TreeWalker(Pool pool) {
+        this.pool = pool;
+        cache = pool.getContext().derivedCache();
+    }
+
+    /** Returns a tree and everything below it. The caller must not modify the bitmap. */
+    public RoaringBitmap getClosure(int treeNumber) {
+        return cache.get(
+                new ClosureKey(pool.getId(), treeNumber),
+                () -> walk(RoaringBitmap.bitmapOf(treeNumber), Integer.MAX_VALUE));
+    }
+
+    /** Returns the trees and blobs in the first {@code levelCount} levels below and including {@code rootTrees}. */
+    public RoaringBitmap walk(RoaringBitmap rootTrees, int levelCount) {
+        RoaringBitmap visitedTrees = rootTrees.clone();
+        RoaringBitmap blobs = new RoaringBitmap();
+        IntList level = IntList.of(rootTrees.toArray());
+        for (int depth = 1; depth < levelCount && !level.isEmpty(); depth++) {
+            IntList nextLevel = new IntArrayList();
+            for (int start = 0; start < level.size(); start += TREE_BATCH_SIZE) {
+                IntArrayList batchBlobs = new IntArrayList();
+                for (Children children :
+                        getChildren(level.subList(start, Math.min(level.size(), start + TREE_BATCH_SIZE)))) {
+                    batchBlobs.addElements(batchBlobs.size(), children.blobs());
+                    for (int tree : children.trees()) {
+                        if (visitedTrees.checkedAdd(tree)) {
+                            nextLevel.add(tree);
+                        }
+                    }
+                }
+                int[] sortedBlobs = batchBlobs.toIntArray();
+                Arrays.sort(sortedBlobs);
+                blobs.or(RoaringBitmap.bitmapOf(sortedBlobs));
+            }
+            level = nextLevel;
+        }
+        return RoaringBitmap.or(visitedTrees, blobs);
+    }
+
+    private List<Children> getChildren(IntList trees) {
+        return cache.getAll(
+                trees.intStream()
+                        .mapToObj(tree -> new ChildrenKey(pool.getId(), tree))
+                        .toList(),
+                this::readChildren);
+    }
+
+    private List<Children> readChildren(List<ChildrenKey> keys) {
+        List<List<ObjectId>> childIds = Parallel.map(keys, key -> readChildIds(key.treeNumber()));
+        Map<ObjectId, NumberedObject> objects = pool.getContext()
+                .index()
+                .find(pool.getId(), childIds.stream().flatMap(List::stream).toList(), pool::isLive);
+        return childIds.stream().map(ids -> toChildren(ids, objects)).toList();
+    }
+
+    private List<ObjectId> readChildIds(int treeNumber) {
+        List<ObjectId> ids = new ArrayList<>();
+        byte[] tree = ScratchSpace.toArray(new PoolObjects(pool).readContent(treeNumber));
+        for (TreeCursor cursor = new TreeCursor(tree); cursor.hasEntry(); cursor.advance()) {
+            if (!cursor.isGitlink()) {
+                ids.add(cursor.getId());
+            }
+        }
+        return ids;
+    }
+
+    private Children toChildren(List<ObjectId> ids, Map<ObjectId, NumberedObject> objects) {
+        IntList trees = new IntArrayList();
+        IntList blobs = new IntArrayList();
+        for (ObjectId id : ids) {
+            NumberedObject child = objects.get(id);
+            if (child == null) {
+                throw new IllegalStateException(
+                        "the object index of pool " + pool.getId() + " lacks " + id.name() + "; run verify");
+            }
+            (child.type() == OBJ_TREE ? trees : blobs).add(child.number());
+        }
+        return new Children(trees.toIntArray(), blobs.toIntArray());
+    }
+
+    private record Children(int[] trees, int[] blobs) {}
+
+    private record ChildrenKey(PoolId pool, int treeNumber) implements SharedCache.Key<Children> {
+        @Override
+        public int getSizeBytes(Children value) {
+            return 48 + Integer.BYTES * (value.trees().length + value.blobs().length);
+        }
+    }
+
+    private record ClosureKey(PoolId pool, int treeNumber) implements BitmapCacheKey {}
+}

@@ -1,0 +1,147 @@
+package dev.packtable.store.pack;
+
+import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.format.EntryHeader;
+import dev.packtable.store.format.Payload;
+import dev.packtable.store.segment.ChunkSelection;
+import dev.packtable.store.segment.DataChunk;
+import dev.packtable.store.segment.ObjectInfo;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the selected entries of one data chunk into pack bytes. Not thread-safe.
+ *
+ * <p>It copies runs of entries, rewrites only the header of a delta whose distance to its base changed, and re-encodes
+ * only a delta whose base the client will not have.
+ */
+final class ChunkSlicer {
+    private static final int MAX_EAGER_REENCODED_BYTES = 1 << 20;
+
+    private final PackPlan plan;
+    private final ChunkSelection selection;
+    private final DataChunk chunk;
+    private final WholeObjectEncoder encoder;
+    private final List<PackPart> parts;
+    private final long[] outputOffsets;
+    private long outputOffset;
+    private int runStart;
+    private int runEnd;
+    private int reencodedBytes;
+
+    /** Distances to earlier entries are unknown, because a deferred part of unknown size follows them. */
+    private int firstMeasuredEntry;
+
+    private byte @Nullable [] localIndex;
+
+    ChunkSlicer(
+            PackPlan plan,
+            ChunkSelection selection,
+            DataChunk chunk,
+            WholeObjectEncoder encoder,
+            List<PackPart> parts) {
+        this.plan = plan;
+        this.selection = selection;
+        this.chunk = chunk;
+        this.encoder = encoder;
+        this.parts = parts;
+        outputOffsets = new long[selection.entries().length()];
+    }
+
+    void appendParts() {
+        BitSet entries = selection.entries();
+        for (int entry = entries.nextSetBit(0); entry >= 0; entry = entries.nextSetBit(entry + 1)) {
+            outputOffsets[entry] = outputOffset;
+            appendEntry(entry);
+        }
+        flushRun();
+        if (reencodedBytes == 0) {
+            for (ChunkAddress continuation : selection.chunk().continuations()) {
+                parts.add(new PackPart.Deferred(() -> List.of(ByteBuffer.wrap(readChunk(continuation)))));
+            }
+        }
+    }
+
+    private void appendEntry(int entry) {
+        int localBase = chunk.getLocalBase(entry);
+        if (localBase >= firstMeasuredEntry
+                && plan.useOffsetDeltas()
+                && selection.entries().get(localBase)) {
+            long distance = outputOffset - outputOffsets[localBase];
+            if (distance == chunk.getOffset(entry) - chunk.getOffset(localBase)) {
+                copyEntry(entry, chunk.getOffset(entry));
+            } else {
+                replaceHeader(entry, size -> EntryHeader.ofOffsetDelta(size, distance));
+            }
+            return;
+        }
+        int baseNumber = chunk.getBaseNumber(entry);
+        if (baseNumber != DeltaSource.NO_BASE && !plan.isUsableBase(baseNumber)) {
+            appendWholeObject(entry);
+        } else if (localBase >= 0) {
+            replaceHeader(entry, size -> EntryHeader.ofRefDelta(size, readId(localBase)));
+        } else {
+            copyEntry(entry, chunk.getOffset(entry));
+        }
+    }
+
+    private void replaceHeader(int entry, IntFunction<EntryHeader> headerForSize) {
+        Payload payload = chunk.getPayload(entry);
+        appendBytes(headerForSize.apply(payload.inflatedSize()).encode());
+        copyEntry(entry, payload.deflated().position());
+    }
+
+    private void appendWholeObject(int entry) {
+        int number = chunk.getNumber(entry);
+
+        if (reencodedBytes < MAX_EAGER_REENCODED_BYTES) {
+            for (ByteBuffer bytes : encoder.encode(number)) {
+                reencodedBytes += Math.min(bytes.remaining(), MAX_EAGER_REENCODED_BYTES);
+                appendBytes(bytes);
+            }
+        } else {
+            flushRun();
+            parts.add(new PackPart.Deferred(() -> encoder.encode(number)));
+            firstMeasuredEntry = entry + 1;
+        }
+    }
+
+    /** Copies the bytes of {@code entry} from {@code start} on. */
+    private void copyEntry(int entry, int start) {
+        if (start != runEnd) {
+            flushRun();
+            runStart = start;
+        }
+        runEnd = chunk.getOffset(entry + 1);
+        outputOffset += runEnd - start;
+    }
+
+    private void appendBytes(ByteBuffer bytes) {
+        flushRun();
+        parts.add(new PackPart.Loaded(bytes));
+        outputOffset += bytes.remaining();
+    }
+
+    private void flushRun() {
+        if (runEnd > runStart) {
+            parts.add(new PackPart.Loaded(ByteBuffer.wrap(chunk.getBytes(), runStart, runEnd - runStart)));
+            runStart = runEnd;
+        }
+    }
+
+    private ObjectId readId(int entry) {
+        if (localIndex == null) {
+            localIndex = readChunk(selection.chunk().index());
+        }
+        return ObjectInfo.parse(localIndex, entry).id();
+    }
+
+    private byte[] readChunk(ChunkAddress address) {
+        return plan.pool().getContext().chunks().read(address);
+    }
+}

@@ -1,0 +1,146 @@
+package dev.packtable.store.pack;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+
+import dev.packtable.store.Deepen;
+import dev.packtable.store.FetchRequest;
+import dev.packtable.store.ObjectFilter;
+import dev.packtable.store.PackResponse;
+import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.ShallowUpdate;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.refs.RefEntry;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Codecs;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Plans one fetch response. Not thread-safe. Only shallow requests and {@code tree:N} filters walk trees. */
+public final class FetchPlanner {
+    private final RepositoryState state;
+    private final FetchRequest request;
+    private final Pool pool;
+    private final Graph graph;
+    private final RequestedObjects objects;
+    private final List<NumberedObject> wants;
+    private final RoaringBitmap clientShallows;
+    private final ShallowBoundary cut;
+
+    public FetchPlanner(RepositoryState state, FetchRequest request) {
+        this.state = state;
+        this.request = request;
+        pool = state.getPool();
+        graph = new Graph(pool);
+        List<ObjectId> otherIds = new ArrayList<>(request.haves());
+        otherIds.addAll(request.shallowIds());
+        if (request.deepen() instanceof Deepen.ByRevisions revisions) {
+            otherIds.addAll(revisions.excludedIds());
+        }
+        objects = new RequestedObjects(state, request.wants(), otherIds);
+        wants = request.wants().stream().map(objects::getOrThrow).distinct().toList();
+        clientShallows = objects.findCommits(request.shallowIds());
+        cut = computeBoundary();
+    }
+
+    public ShallowUpdate getShallowUpdate() {
+        return new ShallowUpdate(
+                listCommitIds(RoaringBitmap.andNot(cut.boundary(), clientShallows)), listCommitIds(getUnshallowed()));
+    }
+
+    public PackResponse planPack() {
+        List<NumberedObject> tips = new ArrayList<>(wants);
+        List<NumberedObject> haves = new ArrayList<>(objects.findAll(request.haves()));
+        for (GraphNode commit : graph.getNodes(IntList.of(getUnshallowed().toArray()))) {
+            haves.add(new NumberedObject(commit.getNumber(), OBJ_COMMIT));
+            commit.getParentsList().forEach(parent -> tips.add(new NumberedObject(parent, OBJ_COMMIT)));
+        }
+        ShallowClosure closure = new ShallowClosure(pool);
+        RoaringBitmap common = closure.compute(haves, clientShallows);
+        RoaringBitmap selected = closure.compute(tips, RoaringBitmap.or(clientShallows, cut.boundary()));
+        selected.andNot(common);
+        boolean isFiltered = !request.filter().equals(ObjectFilter.NONE);
+        if (isFiltered) {
+            selected = applyFilter(selected);
+        }
+        // A partial clone can lack a tree or blob that its commits reach.
+        wants.stream()
+                .filter(FetchPlanner::isTreeOrBlob)
+                .mapToInt(NumberedObject::number)
+                .forEach(selected::add);
+        if (request.includeTags()) {
+            addFollowedTags(selected);
+        }
+        RoaringBitmap clientBases = request.isThin() && !isFiltered ? common : new RoaringBitmap();
+        return new PackStreamer(
+                new PackPlan(pool, selected, clientBases, request.useOffsetDeltas()), getShallowUpdate());
+    }
+
+    private ShallowBoundary computeBoundary() {
+        return switch (request.deepen()) {
+            case Deepen.None _ -> ShallowBoundary.createUnchanged();
+            case Deepen.ByDepth byDepth
+            when byDepth.depth() == Integer.MAX_VALUE -> new ShallowBoundary(new RoaringBitmap(), clientShallows);
+            case Deepen.ByDepth byDepth
+            when byDepth.isRelative() -> ShallowBoundary.computeByDepth(graph, clientShallows, byDepth.depth() + 1);
+            case Deepen.ByDepth byDepth -> ShallowBoundary.computeByDepth(graph, findWantedCommits(), byDepth.depth());
+            case Deepen.ByRevisions revisions -> {
+                RoaringBitmap excluded = graph.computeReachable(objects.findAll(revisions.excludedIds()));
+                yield ShallowBoundary.computeByPredicate(
+                        graph,
+                        findWantedCommits(),
+                        node -> node.getCommitTime() >= revisions.sinceEpochSeconds()
+                                && !excluded.contains(node.getNumber()));
+            }
+        };
+    }
+
+    private RoaringBitmap findWantedCommits() {
+        return RequestedObjects.filterCommits(peelWants());
+    }
+
+    private List<NumberedObject> peelWants() {
+        graph.getNodes(IntArrayList.toList(
+                wants.stream().filter(want -> want.type() == OBJ_TAG).mapToInt(NumberedObject::number)));
+        return wants.stream().map(want -> graph.peel(want, _ -> {})).toList();
+    }
+
+    private RoaringBitmap getUnshallowed() {
+        return RoaringBitmap.and(clientShallows, cut.interior());
+    }
+
+    private RoaringBitmap applyFilter(RoaringBitmap selected) {
+        RoaringBitmap exempt = new RoaringBitmap();
+        peelWants().stream().filter(FetchPlanner::isTreeOrBlob).forEach(want -> exempt.add(want.number()));
+        RoaringBitmap wantedTrees = pool.filterByType(exempt, type -> type == OBJ_TREE);
+        return RoaringBitmap.or(exempt, new PartialCloneFilter(pool, request.filter()).apply(selected, wantedTrees));
+    }
+
+    private void addFollowedTags(RoaringBitmap selected) {
+        RepositorySettings settings = state.getSettings();
+        for (RefEntry tag : state.getRefs().findTags(selected).toList()) {
+            if (!selected.contains(tag.record().getNumber()) && !settings.isHidden(tag.name())) {
+                graph.peel(tag.getTarget(), selected::add);
+            }
+        }
+    }
+
+    private List<ObjectId> listCommitIds(RoaringBitmap commits) {
+        return graph.getNodes(IntList.of(commits.toArray())).stream()
+                .map(node -> Codecs.decodeId(node.getId()))
+                .toList();
+    }
+
+    private static boolean isTreeOrBlob(NumberedObject object) {
+        return object.type() == OBJ_TREE || object.type() == OBJ_BLOB;
+    }
+}

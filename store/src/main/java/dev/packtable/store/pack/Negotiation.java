@@ -1,0 +1,33 @@
+package dev.packtable.store.pack;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.refs.RepositoryState;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Collection;
+import java.util.List;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Decides when a client has sent enough haves. */
+public final class Negotiation {
+    private Negotiation() {}
+
+    /** Returns whether the client has each wanted commit, or the commit reaches a have or the parent of one. */
+    public static boolean hasCommonBase(RepositoryState state, Collection<ObjectId> wants, Collection<ObjectId> haves) {
+        RequestedObjects objects = new RequestedObjects(state, wants, haves);
+        Graph graph = new Graph(state.getPool());
+        RoaringBitmap bases = objects.findCommits(haves);
+        if (bases.isEmpty()) {
+            return false;
+        }
+        graph.getNodes(IntList.of(bases.toArray()))
+                .forEach(node -> node.getParentsList().forEach(bases::add));
+        RoaringBitmap common = graph.computeReachable(objects.findAll(haves));
+        return objects.findAll(wants).stream()
+                .map(want -> graph.peel(want, _ -> {}))
+                .filter(want -> want.type() == OBJ_COMMIT && !common.contains(want.number()))
+                .allMatch(want -> RoaringBitmap.intersects(bases, graph.computeReachable(List.of(want))));
+    }
+}

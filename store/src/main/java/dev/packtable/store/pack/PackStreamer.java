@@ -1,0 +1,153 @@
+package dev.packtable.store.pack;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.PackResponse;
+import dev.packtable.store.ShallowUpdate;
+import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.segment.ChunkSelection;
+import dev.packtable.store.segment.DataChunk;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.Parallel;
+import dev.packtable.store.support.SharedCache;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import org.eclipse.jgit.lib.Constants;
+
+/** Streams a planned pack with a bounded parallel prefetch. Not thread-safe. Reads O(chunks) cells. */
+final class PackStreamer implements PackResponse {
+    private static final int PACK_VERSION = 2;
+    private static final int HEADER_BYTES = 12;
+    private static final int BATCH_BYTES = 512 << 10;
+    private static final int MAX_PREFETCHED_BATCH_COUNT = 6;
+    private static final int MIN_OBJECT_COUNT_TO_CACHE_TRAILER = 1000;
+
+    private final PackPlan plan;
+    private final StoreContext context;
+    private final ShallowUpdate shallowUpdate;
+
+    PackStreamer(PackPlan plan, ShallowUpdate shallowUpdate) {
+        this.plan = plan;
+        this.shallowUpdate = shallowUpdate;
+        context = plan.pool().getContext();
+    }
+
+    @Override
+    public ShallowUpdate getShallowUpdate() {
+        return shallowUpdate;
+    }
+
+    @Override
+    public int getObjectCount() {
+        return plan.selected().getCardinality();
+    }
+
+    @Override
+    public void writeTo(OutputStream output) throws IOException {
+        // The trailer's SHA-1 is most of the cost of a warm clone, and a repeated clone has the same one.
+        TrailerKey key =
+                getObjectCount() < MIN_OBJECT_COUNT_TO_CACHE_TRAILER ? null : new TrailerKey(plan.computeFingerprint());
+        byte[] trailer = key == null ? null : context.derivedCache().getIfPresent(key);
+        if (trailer != null) {
+            writeContent(output);
+        } else {
+            MessageDigest digest = Codecs.createDigest("SHA-1");
+            writeContent(new DigestOutputStream(output, digest));
+            trailer = digest.digest();
+            if (key != null) {
+                context.derivedCache().put(key, trailer);
+            }
+        }
+        output.write(trailer);
+    }
+
+    private void writeContent(OutputStream output) throws IOException {
+        // The newest segments go first: compaction drops them soonest, and a slow client can outlast the grace period.
+        List<List<ChunkSelection>> batches = splitIntoBatches(plan.pool().selectEntries(plan.selected()));
+        byte[] header = new byte[HEADER_BYTES];
+        ByteBuffer.wrap(header)
+                .put(Constants.PACK_SIGNATURE)
+                .putInt(PACK_VERSION)
+                .putInt(getObjectCount());
+        output.write(header);
+        if (batches.size() == 1) {
+            writeParts(loadParts(batches.getFirst()), output);
+            return;
+        }
+        Queue<Future<List<PackPart>>> prefetched = new ArrayDeque<>();
+        for (List<ChunkSelection> batch : batches) {
+            prefetched.add(Parallel.start(() -> loadParts(batch)));
+            if (prefetched.size() == MAX_PREFETCHED_BATCH_COUNT) {
+                writeParts(Parallel.getResult(prefetched.remove()), output);
+                Thread.yield();
+            }
+        }
+        while (!prefetched.isEmpty()) {
+            writeParts(Parallel.getResult(prefetched.remove()), output);
+        }
+    }
+
+    private static List<List<ChunkSelection>> splitIntoBatches(List<ChunkSelection> selections) {
+        List<List<ChunkSelection>> batches = new ArrayList<>();
+        int start = 0;
+        int batchBytes = 0;
+        for (int i = 0; i < selections.size(); i++) {
+            batchBytes += selections.get(i).chunk().data().size();
+            if (batchBytes >= BATCH_BYTES || i == selections.size() - 1) {
+                batches.add(selections.subList(start, i + 1));
+                start = i + 1;
+                batchBytes = 0;
+            }
+        }
+        return batches;
+    }
+
+    private List<PackPart> loadParts(List<ChunkSelection> batch) {
+        List<byte[]> chunks = context.chunks()
+                .readAll(batch.stream()
+                        .map(selection -> selection.chunk().data())
+                        .toList());
+        List<PackPart> parts = new ArrayList<>();
+        WholeObjectEncoder encoder = new WholeObjectEncoder(plan.pool());
+        for (int i = 0; i < batch.size(); i++) {
+            new ChunkSlicer(plan, batch.get(i), new DataChunk(chunks.get(i)), encoder, parts).appendParts();
+        }
+        return parts;
+    }
+
+    private static void writeParts(List<PackPart> parts, OutputStream output) throws IOException {
+        for (PackPart part : parts) {
+            switch (part) {
+                case PackPart.Loaded loaded -> writeBuffer(loaded.bytes(), output);
+                case PackPart.Deferred deferred -> {
+                    for (ByteBuffer bytes : deferred.loader().get()) {
+                        writeBuffer(bytes, output);
+                    }
+                }
+            }
+        }
+    }
+
+    private static void writeBuffer(ByteBuffer bytes, OutputStream output) throws IOException {
+        if (bytes.hasArray()) {
+            output.write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
+        } else {
+            Channels.newChannel(output).write(bytes.duplicate());
+        }
+    }
+
+    private record TrailerKey(ByteString fingerprint) implements SharedCache.Key<byte[]> {
+        @Override
+        public int getSizeBytes(byte[] value) {
+            return value.length + fingerprint.size();
+        }
+    }
+}

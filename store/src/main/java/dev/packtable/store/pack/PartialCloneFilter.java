@@ -1,0 +1,71 @@
+package dev.packtable.store.pack;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+
+import dev.packtable.store.ObjectFilter;
+import dev.packtable.store.chunk.ChunkStore;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.graph.TreeWalker;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.segment.ChunkSelection;
+import dev.packtable.store.segment.ObjectInfo;
+import dev.packtable.store.support.Parallel;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntLists;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Removes from a selection what an {@link ObjectFilter} omits. */
+record PartialCloneFilter(Pool pool, ObjectFilter filter) {
+    private static final int INDEX_BATCH_SIZE = 16;
+
+    /** As in stock git, the children of {@code wantedTrees} count as depth 0. */
+    RoaringBitmap apply(RoaringBitmap selected, RoaringBitmap wantedTrees) {
+        RoaringBitmap result = selected;
+        if (filter.treeDepthLimit() != Integer.MAX_VALUE) {
+            result = applyTreeDepthLimit(result, wantedTrees);
+        }
+        if (filter.blobSizeLimit() != Long.MAX_VALUE) {
+            RoaringBitmap nonBlobs = pool.filterByType(result, type -> type != OBJ_BLOB);
+            if (filter.blobSizeLimit() > 0) {
+                nonBlobs.or(findSmallBlobs(RoaringBitmap.andNot(result, nonBlobs)));
+            }
+            result = nonBlobs;
+        }
+        return result;
+    }
+
+    private RoaringBitmap applyTreeDepthLimit(RoaringBitmap selected, RoaringBitmap wantedTrees) {
+        RoaringBitmap result = pool.filterGraphObjects(selected);
+        if (filter.treeDepthLimit() > 0) {
+            RoaringBitmap rootTrees = new RoaringBitmap();
+            new Graph(pool)
+                    .forEachNode(
+                            pool.filterByType(result, type -> type == OBJ_COMMIT),
+                            node -> rootTrees.add(node.getRoot()));
+            TreeWalker trees = new TreeWalker(pool);
+            result.or(trees.walk(rootTrees, filter.treeDepthLimit()));
+            result.or(trees.walk(wantedTrees, filter.treeDepthLimit() + 1));
+            result.and(selected);
+        }
+        return result;
+    }
+
+    private RoaringBitmap findSmallBlobs(RoaringBitmap blobs) {
+        ChunkStore chunks = pool.getContext().chunks();
+        List<ChunkSelection> selections = pool.selectEntries(blobs);
+        IntList numbers = IntLists.synchronize(new IntArrayList());
+        Parallel.forEachBatch(selections.size(), INDEX_BATCH_SIZE, (start, end) -> {
+            for (ChunkSelection selection : selections.subList(start, end)) {
+                byte[] localIndex = chunks.read(selection.chunk().index());
+                numbers.addAll(IntArrayList.toList(selection.entries().stream()
+                        .mapToObj(entry -> ObjectInfo.parse(localIndex, entry))
+                        .filter(info -> info.size() < filter.blobSizeLimit())
+                        .mapToInt(ObjectInfo::number)));
+            }
+        });
+        return RoaringBitmap.bitmapOfUnordered(numbers.toIntArray());
+    }
+}

@@ -1,0 +1,65 @@
+package dev.packtable.store.pack;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.graph.TreeWalker;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.support.Codecs;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Computes reachability in a history in which some commits have no parents. */
+final class ShallowClosure {
+    /** Up to this many trees, each one's cached closure is cheaper than a joint walk. */
+    private static final int MAX_CACHED_TREE_COUNT = 4;
+
+    private final Pool pool;
+    private final Graph graph;
+
+    ShallowClosure(Pool pool) {
+        this.pool = pool;
+        graph = new Graph(pool);
+    }
+
+    /** Returns what {@code tips} reach without passing from a commit of {@code cutCommits} to its parents. */
+    RoaringBitmap compute(List<NumberedObject> tips, RoaringBitmap cutCommits) {
+        if (cutCommits.isEmpty() || tips.isEmpty()) {
+            return graph.computeReachable(tips);
+        }
+        RoaringBitmap partial = new RoaringBitmap();
+        List<NumberedObject> peeled =
+                tips.stream().map(tip -> graph.peel(tip, partial::add)).toList();
+        RoaringBitmap complete = graph.computeReachable(
+                peeled.stream().filter(tip -> tip.type() != OBJ_COMMIT).toList());
+        RoaringBitmap wholeTrees = new RoaringBitmap();
+        int minCutGeneration = graph.getNodes(IntList.of(cutCommits.toArray())).stream()
+                .mapToInt(GraphNode::getGeneration)
+                .min()
+                .orElseThrow();
+        graph.walkCommits(RequestedObjects.filterCommits(peeled), node -> {
+            if (cutCommits.contains(node.getNumber())) {
+                partial.add(node.getNumber());
+                wholeTrees.add(node.getRoot());
+                return false;
+            }
+            if (node.getGeneration() <= minCutGeneration) {
+                graph.addReachable(complete, node);
+                return false;
+            }
+            partial.or(Codecs.decodeBitmap(node.getIntroduced()));
+            return true;
+        });
+        TreeWalker trees = new TreeWalker(pool);
+        if (wholeTrees.getCardinality() <= MAX_CACHED_TREE_COUNT) {
+            wholeTrees.stream().forEach(tree -> partial.or(trees.getClosure(tree)));
+        } else {
+            partial.or(trees.walk(wholeTrees, Integer.MAX_VALUE));
+        }
+        partial.or(complete);
+        return partial;
+    }
+}

@@ -1,0 +1,28 @@
+package dev.packtable.store.refs;
+
+import static org.eclipse.jgit.lib.Constants.R_HEADS;
+import static org.eclipse.jgit.lib.Constants.R_TAGS;
+
+import dev.packtable.store.chunk.ChunkWriter;
+import dev.packtable.store.proto.RefSnapshot;
+import java.util.List;
+
+/** The visible branches and tags of a repository, in the form in which a new fork stores them. */
+public record InheritedRefs(RefSnapshot snapshot, List<RefEntry> overlay) {
+    /** Shares the parent's snapshot. Stores a layer only to omit hidden refs, or if the overlay is unusually large. */
+    public static InheritedRefs create(RepositoryState parent) {
+        List<RefEntry> hiddenRefs = parent.getSettings().hiddenRefPrefixes().stream()
+                .filter(prefix -> RefNames.isShared(prefix) || R_HEADS.startsWith(prefix) || R_TAGS.startsWith(prefix))
+                .flatMap(prefix -> parent.getRefs().list(prefix, ""))
+                .map(entry -> RefEntry.ofDeletion(entry.name()))
+                .toList();
+        RefNamespace shared = parent.getNamespace(true, hiddenRefs);
+        if (hiddenRefs.isEmpty() && shared.changes().size() <= 2 * RefFold.MAX_OVERLAY_SIZE) {
+            return new InheritedRefs(shared.snapshot(), shared.changes());
+        }
+        ChunkWriter writer = parent.getPool().createChunkWriter();
+        RefSnapshot snapshot = shared.writeSnapshot(writer);
+        writer.flush();
+        return new InheritedRefs(snapshot, List.of());
+    }
+}

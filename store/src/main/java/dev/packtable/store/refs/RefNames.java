@@ -1,0 +1,38 @@
+package dev.packtable.store.refs;
+
+import static org.eclipse.jgit.lib.Constants.R_HEADS;
+import static org.eclipse.jgit.lib.Constants.R_TAGS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Git's rules for ref names, as in {@code git check-ref-format}. JGit's check differs from them. */
+public final class RefNames {
+    public static final int MAX_BYTES = 4096;
+
+    private static final Pattern FORBIDDEN =
+            Pattern.compile("[\\x00-\\x20\\x7f~^:?*\\[\\\\]|\\.\\.|@\\{|//|/\\.|\\.lock(/|\\z)|[./]\\z");
+
+    private RefNames() {}
+
+    public static boolean isValid(String name) {
+        return name.length() <= MAX_BYTES
+                && name.startsWith("refs/")
+                && !FORBIDDEN.matcher(name).find();
+    }
+
+    /** Returns the names that cannot exist beside {@code name}: {@code refs/a} for {@code refs/a/b}. */
+    public static List<String> listAncestors(String name) {
+        List<String> ancestors = new ArrayList<>();
+        for (int end = name.indexOf('/', "refs/".length()); end >= 0; end = name.indexOf('/', end + 1)) {
+            ancestors.add(name.substring(0, end));
+        }
+        return ancestors;
+    }
+
+    /** Returns whether forks inherit the ref. */
+    static boolean isShared(String name) {
+        return name.startsWith(R_HEADS) || name.startsWith(R_TAGS);
+    }
+}

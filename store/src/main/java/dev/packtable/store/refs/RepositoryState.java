@@ -1,0 +1,232 @@
+package dev.packtable.store.refs;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositoryNotFoundException;
+import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.RepositoryVersion;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolRead;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.RepositoryId;
+import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.proto.RefRecord;
+import dev.packtable.store.proto.RefSnapshot;
+import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.support.BitmapCacheKey;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.Condition;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.VersionedCell;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** A repository's record and refs, and its pool, as one read returned them. Immutable and thread-safe. */
+public final class RepositoryState {
+    private final Pool pool;
+    private final RepositoryId id;
+    private final VersionedCell cell;
+    private final RepositoryRecord record;
+    private final List<VersionedCell> overlayCells;
+    private volatile @Nullable RefSet refs;
+    private volatile @Nullable RoaringBitmap reachable;
+
+    public RepositoryState(Pool pool, VersionedCell cell, List<VersionedCell> overlayCells) {
+        this.pool = pool;
+        this.cell = cell;
+        this.overlayCells = overlayCells;
+        id = new RepositoryId(pool.getId(), PoolCell.parseMember(cell.key()));
+        record = Codecs.parseRecord(RepositoryRecord.parser(), cell.value());
+    }
+
+    /** Reads a repository with one linearizable read. */
+    public static Optional<RepositoryState> read(StoreContext context, RepositoryId id) {
+        return readAll(context, id.pool(), List.of(id.member())).stream().findFirst();
+    }
+
+    /** Reads those of {@code members} that exist, at one instant. */
+    public static List<RepositoryState> readAll(StoreContext context, PoolId poolId, List<Long> members) {
+        RangeQuery[] queries = new RangeQuery[2 * members.size()];
+        for (int i = 0; i < members.size(); i++) {
+            queries[2 * i] = RangeQuery.ofKey(PoolCell.REPOSITORY.getKey(members.get(i)));
+            queries[2 * i + 1] = PoolCell.REF.createQuery(members.get(i));
+        }
+        List<RepositoryState> states = new ArrayList<>();
+        PoolRead.execute(context, poolId, queries).ifPresent(read -> {
+            for (int i = 0; i < queries.length; i += 2) {
+                for (VersionedCell repositoryCell : read.cells().get(i)) {
+                    states.add(new RepositoryState(
+                            read.pool(), repositoryCell, read.cells().get(i + 1)));
+                }
+            }
+        });
+        return states;
+    }
+
+    /** Returns the layers and bitmaps of the ref snapshots of {@code record}. */
+    public static Stream<StoredValue> listStoredValues(RepositoryRecord record) {
+        return Stream.of(record.getSharedRefs(), record.getPrivateRefs())
+                .filter(RefSnapshot::hasReachable)
+                .flatMap(snapshot ->
+                        Stream.concat(snapshot.getLayersList().stream(), Stream.of(snapshot.getReachable())));
+    }
+
+    public static ByteString getRefKey(RepositoryId id, String refName) {
+        return PoolCell.REF.getKey(id.member()).concat(Codecs.encodeRefName(refName));
+    }
+
+    /** Reads the current state of this repository. */
+    public RepositoryState refresh() {
+        RepositoryState current = read(pool.getContext(), id)
+                .orElseThrow(() -> new RepositoryNotFoundException(getSettings().name()));
+        if (current.hasMoved()) {
+            throw new UnavailableException("repository " + record.getName() + " has just moved to another pool");
+        }
+        return current;
+    }
+
+    public Pool getPool() {
+        return pool;
+    }
+
+    public RepositoryId getId() {
+        return id;
+    }
+
+    public RepositoryRecord getRecord() {
+        return record;
+    }
+
+    public long getRecordVersion() {
+        return cell.version();
+    }
+
+    public boolean hasMoved() {
+        return !record.getMovedTo().isEmpty();
+    }
+
+    public RepositorySettings getSettings() {
+        return new RepositorySettings(
+                new RepositoryName(record.getName()),
+                Codecs.decodeRefName(record.getDefaultBranch()),
+                record.getIsPublic(),
+                record.getAllowForcePush(),
+                record.getHiddenRefPrefixesList().stream()
+                        .map(Codecs::decodeRefName)
+                        .toList(),
+                record.getProtectedRefPrefixesList().stream()
+                        .map(Codecs::decodeRefName)
+                        .toList());
+    }
+
+    public RepositoryVersion getVersion() {
+        long version = overlayCells.stream().mapToLong(VersionedCell::version).reduce(cell.version(), Math::max);
+        return new RepositoryVersion(id.pool().value(), id.member(), version);
+    }
+
+    /** Returns the overlay's entries that were put after {@code version}, in name order. */
+    public List<RefEntry> listOverlay(long version) {
+        int prefixLength = getRefKey(id, "").size();
+        return overlayCells.stream()
+                .filter(overlayCell -> overlayCell.version() > version)
+                .map(overlayCell -> new RefEntry(
+                        Codecs.decodeRefName(overlayCell.key().substring(prefixLength)),
+                        Codecs.parseRecord(RefRecord.parser(), overlayCell.value())))
+                .toList();
+    }
+
+    public boolean hasSnapshots() {
+        return record.getSharedRefs().hasReachable() || record.getPrivateRefs().hasReachable();
+    }
+
+    public int getOverlaySize() {
+        return overlayCells.size();
+    }
+
+    public RefSet getRefs() {
+        RefSet result = refs;
+        if (result == null) {
+            List<RefLayer> layers = getNamespace(true, List.of()).readLayers();
+            layers.addAll(getNamespace(false, List.of()).readLayers());
+            result = new RefSet(layers);
+            refs = result;
+        }
+        return result;
+    }
+
+    /** Returns exactly the objects that the refs reach. The caller must not modify the bitmap. */
+    public RoaringBitmap getReachable() {
+        RoaringBitmap result = reachable;
+        if (result == null) {
+            result = pool.getContext().derivedCache().get(new ReachableKey(getVersion()), this::computeReachable);
+            reachable = result;
+        }
+        return result;
+    }
+
+    /** Returns the objects among {@code ids} that the refs reach. */
+    public Map<ObjectId, NumberedObject> findReachable(Collection<ObjectId> ids) {
+        return ids.isEmpty() ? Map.of() : pool.getContext().index().find(id.pool(), ids, getReachable()::contains);
+    }
+
+    /** Starts a write that applies only if the epoch and this repository's record are unchanged. */
+    public PoolWrite startWrite() {
+        return new PoolWrite(pool).require(Condition.requireUnchanged(cell));
+    }
+
+    /** Starts a write that deletes all cells of this repository. */
+    public PoolWrite startRemoval() {
+        PoolWrite write = startWrite().put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY);
+        for (PoolCell kind : List.of(
+                PoolCell.REPOSITORY,
+                PoolCell.REF,
+                PoolCell.REF_LOG,
+                PoolCell.LARGE_REF_LOG,
+                PoolCell.REF_LOG_ARCHIVE)) {
+            write.add(Mutation.deleteRange(kind.getRange(id.member())));
+        }
+        return write;
+    }
+
+    /** Returns the mutation that replaces this repository's record. */
+    public Mutation replaceRecord(RepositoryRecord newRecord) {
+        return new Mutation.Put(cell.key(), newRecord.toByteString());
+    }
+
+    /** Returns one namespace as it would be after {@code updates}. */
+    RefNamespace getNamespace(boolean isShared, List<RefEntry> updates) {
+        SortedMap<String, RefEntry> changes = new TreeMap<>();
+        for (List<RefEntry> entries : List.of(listOverlay(0), updates)) {
+            for (RefEntry entry : entries) {
+                if (RefNames.isShared(entry.name()) == isShared) {
+                    changes.put(entry.name(), entry);
+                }
+            }
+        }
+        return new RefNamespace(
+                pool, isShared ? record.getSharedRefs() : record.getPrivateRefs(), List.copyOf(changes.values()));
+    }
+
+    private RoaringBitmap computeReachable() {
+        RoaringBitmap result = getNamespace(true, List.of()).computeReachable();
+        result.or(getNamespace(false, List.of()).computeReachable());
+        return result;
+    }
+
+    private record ReachableKey(RepositoryVersion version) implements BitmapCacheKey {}
+}
