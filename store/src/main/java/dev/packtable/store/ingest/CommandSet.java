@@ -1,0 +1,109 @@
+package dev.packtable.store.ingest;
+
+import dev.packtable.store.PushRequest;
+import dev.packtable.store.RefCommand;
+import dev.packtable.store.RefResult;
+import dev.packtable.store.refs.RefNames;
+import dev.packtable.store.refs.RefSet;
+import dev.packtable.store.refs.RepositoryState;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** The commands of one push, and which of them are rejected so far. Not thread-safe. */
+final class CommandSet {
+    private final PushRequest request;
+    private final Map<String, String> rejections = new HashMap<>();
+    private List<RefCommand> pending;
+    private boolean isPolicyApplied;
+
+    CommandSet(PushRequest request) {
+        this.request = request;
+        pending = request.commands();
+        Set<String> names = new HashSet<>();
+        rejectIf(command -> !names.add(command.name()), "the push has several commands for this ref");
+        rejectIf(command -> !RefNames.isValid(command.name()), "funny refname");
+    }
+
+    List<RefCommand> getPending() {
+        return pending;
+    }
+
+    List<RefResult> getResults() {
+        return request.commands().stream()
+                .<RefResult>map(command -> {
+                    String reason = rejections.get(command.name());
+                    return reason == null ? new RefResult.Updated() : new RefResult.Rejected(reason);
+                })
+                .toList();
+    }
+
+    /** Rejects the commands that do not fit the repository's current refs and settings. */
+    void checkAgainst(RepositoryState state) {
+        RefSet refs = state.getRefs();
+        String headTarget = state.getSettings().getHeadTarget();
+        rejectIf(
+                command -> !refs.getIdOrZero(command.name()).equals(command.oldId()),
+                "failed to update ref: it has changed, fetch first");
+        rejectIf(
+                command -> command.isDelete() && command.name().equals(headTarget),
+                "deletion of the current branch prohibited");
+        Set<String> deleted = pending.stream()
+                .filter(RefCommand::isDelete)
+                .map(RefCommand::name)
+                .collect(Collectors.toSet());
+        NavigableSet<String> created = new TreeSet<>();
+        rejectIf(
+                command ->
+                        command.isCreate() && !command.isDelete() && !tryCreate(command.name(), refs, deleted, created),
+                "refname conflict: a ref cannot be a prefix of another");
+    }
+
+    /** Asks the caller's policy, the first time only. */
+    void applyPolicy() {
+        if (!isPolicyApplied && !pending.isEmpty()) {
+            isPolicyApplied = true;
+            request.policy().findRejections(pending).forEach(rejections::putIfAbsent);
+            removeRejected();
+        }
+    }
+
+    void rejectIf(Predicate<RefCommand> isRejected, String reason) {
+        for (RefCommand command : pending) {
+            if (isRejected.test(command)) {
+                rejections.put(command.name(), reason);
+            }
+        }
+        removeRejected();
+    }
+
+    private void removeRejected() {
+        if (rejections.isEmpty()) {
+            return;
+        }
+        if (request.isAtomic()) {
+            pending.forEach(command -> rejections.putIfAbsent(command.name(), "atomic push failure"));
+        }
+        pending = pending.stream()
+                .filter(command -> !rejections.containsKey(command.name()))
+                .toList();
+    }
+
+    /** Adds {@code name} to {@code created}, unless a ref above or below it would exist after the push. */
+    private static boolean tryCreate(String name, RefSet refs, Set<String> deleted, NavigableSet<String> created) {
+        String prefix = name + '/';
+        String nextCreated = created.ceiling(prefix);
+        boolean hasDescendant = (nextCreated != null && nextCreated.startsWith(prefix))
+                || refs.list(prefix, "").anyMatch(ref -> !deleted.contains(ref.name()));
+        boolean hasAncestor = RefNames.listAncestors(name).stream()
+                .anyMatch(ancestor ->
+                        created.contains(ancestor) || (refs.find(ancestor).isPresent() && !deleted.contains(ancestor)));
+        return !hasDescendant && !hasAncestor && created.add(name);
+    }
+}

@@ -1,0 +1,52 @@
+package dev.packtable.store.ingest;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** The deltas of a pack, by base, as linked lists. One thread adds; then any thread may take. */
+final class DeltaChildren {
+    private static final int NONE = -1;
+
+    private final int[] lastByEntry;
+    private final Map<ObjectId, Integer> lastById = new ConcurrentHashMap<>();
+    private final int[] previousSibling;
+
+    DeltaChildren(int entryCount) {
+        lastByEntry = new int[entryCount];
+        previousSibling = new int[entryCount];
+        Arrays.fill(lastByEntry, NONE);
+    }
+
+    void addByEntry(int base, int delta) {
+        previousSibling[delta] = lastByEntry[base];
+        lastByEntry[base] = delta;
+    }
+
+    void addById(ObjectId baseId, int delta) {
+        previousSibling[delta] = Objects.requireNonNullElse(lastById.put(baseId, delta), NONE);
+    }
+
+    /** Passes the deltas against an object to {@code visitor}. If two objects have one ID, only one gets its deltas. */
+    void takeChildren(int baseKey, ObjectId baseId, IntConsumer visitor) {
+        if (baseKey >= 0) {
+            visitList(lastByEntry[baseKey], visitor);
+        }
+        visitList(Objects.requireNonNullElse(lastById.remove(baseId), NONE), visitor);
+    }
+
+    /** Returns the IDs whose deltas nobody has taken. */
+    List<ObjectId> listMissingBases() {
+        return List.copyOf(lastById.keySet());
+    }
+
+    private void visitList(int last, IntConsumer visitor) {
+        for (int delta = last; delta != NONE; delta = previousSibling[delta]) {
+            visitor.accept(delta);
+        }
+    }
+}

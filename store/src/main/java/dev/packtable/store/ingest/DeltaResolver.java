@@ -1,0 +1,100 @@
+package dev.packtable.store.ingest;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.format.ContentReader;
+import dev.packtable.store.format.Limits;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Parallel;
+import dev.packtable.store.support.ProgressCounter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** Computes the type and ID of every entry of a scanned pack, in parallel, and applies the fsck rules. */
+final class DeltaResolver {
+    private static final int MIN_PARALLEL_ENTRY_COUNT = 500;
+    private static final int ROOT_BATCH_SIZE = 8;
+
+    private final RepositoryState state;
+    private final SpooledPack pack;
+    private final DeltaChildren children;
+    private final ProgressCounter progress;
+
+    DeltaResolver(RepositoryState state, SpooledPack pack, DeltaChildren children, ProgressListener listener) {
+        this.state = state;
+        this.pack = pack;
+        this.children = children;
+        progress = new ProgressCounter(listener, "Resolving objects", pack.getEntryCount());
+    }
+
+    void resolveAll() {
+        int[] wholeEntries = IntStream.range(0, pack.getEntryCount())
+                .filter(entry -> pack.getType(entry) != 0)
+                .toArray();
+        resolveFromRoots(wholeEntries.length, (pending, i) -> pending.push(wholeEntries[i]));
+
+        // A thin pack's base must be reachable from this repository. Being in the pool is not enough.
+        var bases = List.copyOf(state.findReachable(children.listMissingBases()).entrySet());
+        if (pack.getEntryCount() < MIN_PARALLEL_ENTRY_COUNT) {
+            new PoolObjects(state.getPool())
+                    .prefetch(
+                            bases.stream().map(base -> base.getValue().number()).toList());
+        }
+        resolveFromRoots(bases.size(), (pending, i) -> {
+            NumberedObject base = bases.get(i).getValue();
+            pushChildren(SpooledPack.toPoolKey(base.number()), bases.get(i).getKey(), base.type(), pending);
+        });
+        List<ObjectId> missingBases = children.listMissingBases();
+        if (!missingBases.isEmpty()) {
+            throw new InvalidRequestException("the pack has unresolved deltas: base "
+                    + Collections.min(missingBases).name() + " is missing");
+        }
+    }
+
+    private void resolveFromRoots(int rootCount, ObjIntConsumer<IntArrayList> pushRoot) {
+        int batchSize = pack.getEntryCount() < MIN_PARALLEL_ENTRY_COUNT ? MIN_PARALLEL_ENTRY_COUNT : ROOT_BATCH_SIZE;
+        Parallel.forEachIndex(rootCount, batchSize, () -> {
+            ContentReader reader = pack.createReader();
+            ObjectRules rules = new ObjectRules();
+            IntArrayList pending = new IntArrayList();
+            return i -> {
+                pushRoot.accept(pending, i);
+                while (!pending.isEmpty()) {
+                    int entry = pending.popInt();
+                    pushChildren(entry, resolveEntry(entry, reader, rules), pack.getType(entry), pending);
+                }
+            };
+        });
+    }
+
+    private ObjectId resolveEntry(int entry, ContentReader reader, ObjectRules rules) {
+        int type = pack.getType(entry);
+        if (type != OBJ_BLOB) {
+            Limits.checkObjectSize(pack.getObjectSize(entry), Limits.MAX_NON_BLOB_BYTES);
+        }
+        ByteBuffer content = reader.read(entry);
+        ObjectId id = state.getPool().getContext().hasher().computeId(type, content);
+        rules.checkObject(id, type, content);
+        pack.setId(entry, id);
+        progress.increment();
+        return id;
+    }
+
+    private void pushChildren(int baseKey, ObjectId baseId, int type, IntArrayList pending) {
+        children.takeChildren(baseKey, baseId, delta -> {
+            pack.setBaseKey(delta, baseKey);
+            pack.setType(delta, type);
+            pending.push(delta);
+        });
+    }
+}

@@ -1,0 +1,154 @@
+package dev.packtable.store.ingest;
+
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.format.ContentReader;
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.layout.SegmentContent;
+import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.segment.ChunkFiles;
+import dev.packtable.store.segment.ObjectLocation;
+import dev.packtable.store.support.Parallel;
+import dev.packtable.table.CellKey;
+import dev.packtable.table.DataLossException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/** Compares pushed objects with the pool's copies of the same IDs, in parallel and in bounded memory. */
+final class DuplicateChecker {
+    private static final int BATCH_SIZE = 512;
+
+    private final Pool pool;
+    private final PoolObjects stored;
+    private final SpooledPack pack;
+    private final int[] numbers;
+
+    /** Whether each chunk that a comparison has used is durable on a write quorum. */
+    private final Map<ChunkFiles, FutureTask<Boolean>> confirmations =
+            Collections.synchronizedMap(new IdentityHashMap<>());
+
+    DuplicateChecker(Pool pool, SpooledPack pack, int[] numbers) {
+        this.pool = pool;
+        this.pack = pack;
+        this.numbers = numbers;
+        stored = new PoolObjects(pool);
+    }
+
+    static InvalidRequestException createCollisionError(ObjectId id) {
+        return new InvalidRequestException("SHA-1 collision: two different objects have the ID " + id.name());
+    }
+
+    /**
+     * Returns those of {@code entries} whose stored copy is equal, readable and on a write quorum.
+     *
+     * @throws InvalidRequestException if a stored copy is intact and differs
+     */
+    int[] findLinkable(int[] entries) {
+        boolean[] isLinkable = new boolean[entries.length];
+        Parallel.forEachIndex(entries.length, BATCH_SIZE, () -> {
+            Comparer comparer = new Comparer();
+            return i -> isLinkable[i] = comparer.isLinkable(entries[i]);
+        });
+        IntStream linkable =
+                IntStream.range(0, entries.length).filter(i -> isLinkable[i]).map(i -> entries[i]);
+        if (IntStream.range(0, entries.length).allMatch(i -> isLinkable[i])) {
+            return linkable.toArray();
+        }
+        // An equal delta proves nothing if its base is one of the lost objects.
+        return linkable.filter(new Comparer()::hasEqualContent).toArray();
+    }
+
+    /** Reads stored entries only from confirmed chunks, so a cached copy of a lost chunk is never trusted. Not thread-safe. */
+    private final class Comparer implements DeltaSource {
+        private final ContentReader pushedReader = pack.createReader();
+        private final ContentReader storedReader =
+                new ContentReader(this, pool.getContext().scratch());
+        private final Set<ChunkFiles> confirmedChunks = Collections.newSetFromMap(new IdentityHashMap<>());
+
+        boolean isLinkable(int entry) {
+            return hasEqualPayload(entry) || hasEqualContent(entry);
+        }
+
+        /** The same payload against the same base, which is itself checked or reachable, gives the same content. */
+        private boolean hasEqualPayload(int entry) {
+            Entry pushedEntry = pack.getEntry(entry);
+            int baseKey = pushedEntry.baseKey();
+            if (baseKey >= 0 && numbers[baseKey] == SegmentContent.NO_NUMBER) {
+                return false;
+            }
+            try {
+                Entry storedEntry = getEntry(numbers[entry]);
+                return storedEntry.baseKey() == (baseKey >= 0 ? numbers[baseKey] : SpooledPack.toNumber(baseKey))
+                        && storedEntry.payload().equals(pushedEntry.payload())
+                        && (baseKey != NO_BASE || pool.locate(numbers[entry]).type() == pack.getType(entry));
+            } catch (DataLossException e) {
+                return false;
+            }
+        }
+
+        boolean hasEqualContent(int entry) {
+            try {
+                int storedType = pool.locate(numbers[entry]).type();
+                ByteBuffer storedContent = storedReader.read(numbers[entry]);
+                if (storedType == pack.getType(entry) && storedContent.equals(pushedReader.read(entry))) {
+                    return true;
+                }
+                if (pool.getContext()
+                        .hasher()
+                        .computeId(storedType, storedContent)
+                        .equals(pack.getId(entry))) {
+                    throw createCollisionError(pack.getId(entry));
+                }
+                return false;
+            } catch (DataLossException e) {
+                return false;
+            }
+        }
+
+        @Override
+        public Entry getEntry(int number) {
+            ObjectLocation location = pool.locate(number);
+            if (!confirmedChunks.contains(location.chunk())) {
+                confirmChunk(location.chunk(), number);
+                confirmedChunks.add(location.chunk());
+            }
+            return stored.readEntry(location);
+        }
+
+        @Override
+        public @Nullable ByteBuffer findContent(int number) {
+            return null;
+        }
+
+        private void confirmChunk(ChunkFiles chunk, int number) {
+            FutureTask<Boolean> confirmation = confirmations.computeIfAbsent(
+                    chunk,
+                    _ -> new FutureTask<>(() -> {
+                        List<CellKey> keys = new ArrayList<>(chunk.listKeys());
+                        if (chunk.data() instanceof ChunkAddress.Inline) {
+                            keys.addAll(ChunkAddress.listKeys(ChunkAddress.listParts(
+                                    pool.getSegmentOrThrow(number).record().getHeader())));
+                        }
+                        List<CellKey> lostKeys =
+                                pool.getContext().tables().chunks().repair(keys).lostKeys();
+                        if (!lostKeys.isEmpty()) {
+                            throw new DataLossException(lostKeys.getFirst());
+                        }
+                        return true;
+                    }));
+            confirmation.run();
+            Parallel.getResult(confirmation);
+        }
+    }
+}

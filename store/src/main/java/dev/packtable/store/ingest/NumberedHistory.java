@@ -1,0 +1,182 @@
+package dev.packtable.store.ingest;
+
+import static java.util.Objects.requireNonNull;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.graph.GraphBuilder;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.layout.SegmentContent;
+import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.proto.RefRecord;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Codecs;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Numbers the new objects that the accepted tips of a push reach, and computes their graph data. Not thread-safe. */
+final class NumberedHistory {
+    /** A smaller push is a change to existing history, and its deltas suit the fetches that follow. */
+    private static final int MIN_OBJECT_COUNT_FOR_SNAPSHOT = 10_000;
+
+    private final RepositoryState state;
+    private final SpooledPack pack;
+    private final PushedHistory history;
+    private final int[] tips;
+    private final int[] numbers;
+    private final BitSet numberedEntries = new BitSet();
+    private final int[] supersedingEntries;
+    private final GraphBuilder graph;
+
+    /** {@code tipIds} must be connected. The first is the one that clones check out. */
+    NumberedHistory(
+            RepositoryState state, SpooledPack pack, PoolMatch match, PushedHistory history, List<ObjectId> tipIds) {
+        this.state = state;
+        this.pack = pack;
+        this.history = history;
+        tips = history.getTipHandles(tipIds);
+        numbers = match.numbers().clone();
+        supersedingEntries = match.listSupersedingEntries()
+                .filter(entry -> history.findNode(entry) == null || history.isConnected(entry))
+                .toArray();
+        graph = new GraphBuilder(state.getPool());
+        List<PushedNode> order = history.sortParentsFirst(tips).stream()
+                .filter(node -> node.isConnected)
+                .toList();
+        assignNumbers(order);
+        order.forEach(this::addGraphNode);
+    }
+
+    /** Returns the entries that are new to the pool, and so need index cells. */
+    BitSet getNumberedEntries() {
+        return numberedEntries;
+    }
+
+    NumberedObject getObject(int handle) {
+        return handle >= 0
+                ? new NumberedObject(numbers[handle], pack.getType(handle))
+                : requireNonNull(history.getReferences().findExternal(handle));
+    }
+
+    boolean isReachableFrom(ObjectId tipId, int number) {
+        return graph.getGraph().isReachableFrom(getObject(history.getTipHandle(tipId)), number);
+    }
+
+    /** Returns everything that the tips and the stored objects reach. */
+    RoaringBitmap computeReachable() {
+        RoaringBitmap reachable = graph.getGraph()
+                .computeReachable(Arrays.stream(tips).mapToObj(this::getObject).toList());
+        reachable.or(listSuperseded());
+        return reachable;
+    }
+
+    RefRecord createRefRecord(ObjectId tipId) {
+        int handle = history.getTipHandle(tipId);
+        NumberedObject target = getObject(handle);
+        RefRecord.Builder record = RefRecord.newBuilder()
+                .setId(Codecs.encodeId(tipId))
+                .setNumber(target.number())
+                .setType(target.type());
+        if (target.type() == OBJ_TAG) {
+            for (PushedNode tag = history.findNode(handle);
+                    tag != null && tag.type == OBJ_TAG;
+                    tag = history.findNode(handle)) {
+                handle = tag.root;
+            }
+            NumberedObject peeled = graph.getGraph().peel(getObject(handle), _ -> {});
+            ObjectId peeledId = peeled.equals(getObject(handle))
+                    ? history.getReferences().getId(handle)
+                    : new PoolObjects(state.getPool()).readInfo(peeled.number()).id();
+            record.setPeeledId(Codecs.encodeId(peeledId)).setPeeledNumber(peeled.number());
+        }
+        return record.build();
+    }
+
+    /** Returns what to store, or nothing if the pool has every object. */
+    Optional<SegmentContent> createSegmentContent() {
+        BitSet storedEntries = (BitSet) numberedEntries.clone();
+        Arrays.stream(supersedingEntries).forEach(storedEntries::set);
+        if (storedEntries.isEmpty()) {
+            return Optional.empty();
+        }
+        int group = state.getId().getLayoutGroup();
+        return Optional.of(new SegmentContent(
+                pack,
+                storedEntries,
+                numbers,
+                _ -> DeltaSource.NO_BASE,
+                _ -> group,
+                computeSnapshot(),
+                listSuperseded(),
+                graph.listStoredNodes()));
+    }
+
+    private RoaringBitmap computeSnapshot() {
+        PushedNode tip = tips.length == 0 ? null : history.findNode(tips[0]);
+        boolean isImport = state.getPool().getManifest().getSegments().isEmpty()
+                || numberedEntries.cardinality() >= MIN_OBJECT_COUNT_FOR_SNAPSHOT;
+        return isImport && tip != null && tip.type == OBJ_COMMIT
+                ? toBitmap(history.listTreeClosure(tip.root))
+                : new RoaringBitmap();
+    }
+
+    private RoaringBitmap listSuperseded() {
+        return toBitmap(supersedingEntries);
+    }
+
+    private void assignNumbers(List<PushedNode> order) {
+        IntList entries = new IntArrayList();
+        IntConsumer addIfNew = handle -> {
+            if (handle >= 0 && numbers[handle] == SegmentContent.NO_NUMBER && !numberedEntries.get(handle)) {
+                numberedEntries.set(handle);
+                entries.add(handle);
+            }
+        };
+        for (PushedNode node : order) {
+            for (int handle : node.introduced) {
+                addIfNew.accept(handle);
+            }
+            addIfNew.accept(node.handle);
+        }
+        Arrays.stream(tips).forEach(addIfNew);
+        int firstNumber =
+                state.getPool().getContext().numbers().allocate(state.getId().pool(), entries.size());
+        for (int i = 0; i < entries.size(); i++) {
+            numbers[entries.getInt(i)] = firstNumber + i;
+        }
+    }
+
+    private void addGraphNode(PushedNode node) {
+        NumberedObject root = getObject(node.root);
+        GraphNode.Builder builder = GraphNode.newBuilder()
+                .setNumber(getObject(node.handle).number())
+                .setType(node.type)
+                .setId(Codecs.encodeId(history.getReferences().getId(node.handle)))
+                .setRoot(root.number())
+                .setRootType(root.type())
+                .setCommitTime(node.commitTime);
+        for (int parent : node.parents) {
+            builder.addParents(getObject(parent).number());
+        }
+        RoaringBitmap introduced = toBitmap(node.introduced);
+        introduced.add(builder.getNumber());
+        graph.addNode(builder, introduced);
+    }
+
+    private RoaringBitmap toBitmap(int[] handles) {
+        int[] objectNumbers = new int[handles.length];
+        Arrays.setAll(objectNumbers, i -> getObject(handles[i]).number());
+        Arrays.sort(objectNumbers);
+        return RoaringBitmap.bitmapOf(objectNumbers);
+    }
+}

@@ -1,0 +1,139 @@
+package dev.packtable.store.ingest;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.chunk.OwnerId;
+import dev.packtable.store.layout.SegmentBuilder;
+import dev.packtable.store.layout.SegmentContent;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolRead;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.support.Parallel;
+import dev.packtable.table.Condition;
+import dev.packtable.table.MetadataTable;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The stored but unpublished segment of a push. Not thread-safe.
+ *
+ * <p>It keeps the invariant that an object has one live number in a pool. Each push writes its index cells and then
+ * reads the same rows, both at quorum, so of two pushes with a common new object at least one sees the other. That one
+ * publishes only if the other has not, and fences the other in the same write. The loser starts over, and then finds the
+ * object as a duplicate.
+ */
+final class PendingSegment {
+    /** An import of more objects into an empty pool fences all other writers instead of reading its rows again. */
+    private static final int MAX_REREAD_IMPORT_COUNT = 4096;
+
+    private static final int MAX_CACHED_OBJECT_COUNT = 1024;
+
+    private final OwnerId owner;
+    private final PackIndex packIndex;
+    private final NumberedHistory history;
+    private final SegmentBuilder.Result stored;
+
+    /** The numbers that other owners gave to this segment's objects. Null until the index rows are read again. */
+    private @Nullable Map<OwnerId, RoaringBitmap> competitors;
+
+    /** Stores the chunks and index cells of {@code content}. */
+    PendingSegment(
+            Pool pool,
+            PackIndex packIndex,
+            NumberedHistory history,
+            SegmentContent content,
+            ProgressListener progress) {
+        this.packIndex = packIndex;
+        this.history = history;
+        owner = pool.createOwner();
+        Future<?> indexWrite = Parallel.start(Executors.callable(() -> writeIndexCells(pool)));
+        stored = SegmentBuilder.writeSegment(pool, owner, content, progress);
+        Parallel.getResult(indexWrite);
+    }
+
+    RoaringBitmap getExternalBases() {
+        return stored.externalBases();
+    }
+
+    /** Returns whether the segment can still be published, after a conflict. */
+    boolean isPublishable(Pool pool) {
+        MetadataTable metadata = pool.getContext().tables().metadata();
+        return owner.startVersion() >= pool.getManifest().getEpoch().getOwnerFloor()
+                && metadata.readCell(pool.getId().toBytes(), PoolCell.SEGMENT_FENCE.getKey(owner.nonce()))
+                        .isEmpty()
+                && (isExclusiveImport(pool)
+                        || findCompetitors(pool).values().stream()
+                                .flatMapToInt(RoaringBitmap::stream)
+                                .noneMatch(pool::isLive));
+    }
+
+    void addTo(PoolWrite write, Pool pool) {
+        write.require(Condition.requireAbsent(PoolCell.SEGMENT_FENCE.getKey(owner.nonce())))
+                .put(
+                        PoolCell.PUSHED_SEGMENT.getKey(owner.nonce()),
+                        stored.record().toByteString());
+        if (isExclusiveImport(pool)) {
+            // A writer that starts from a later version than this one finds our index cells.
+            long floor = pool.refresh().getManifest().getVersion() + 1;
+            write.requireNoneNewer(PoolRead.ALL_SEGMENTS)
+                    .putEpoch(pool.getManifest().getEpoch().toBuilder().setOwnerFloor(floor));
+            return;
+        }
+        findCompetitors(pool).forEach((competitor, numbers) -> {
+            if (!RoaringBitmap.andNot(numbers, pool.getDead()).isEmpty()) {
+                write.require(Condition.requireAbsent(PoolCell.PUSHED_SEGMENT.getKey(competitor.nonce())))
+                        .requireNoneNewer(PoolCell.COMPACTED_SEGMENT.getRange())
+                        .put(PoolCell.SEGMENT_FENCE.getKey(competitor.nonce()), ByteString.EMPTY);
+            }
+        });
+    }
+
+    /** Caches the numbers of a published segment, which the next push to the same branch will look up. */
+    void onPublished(Pool pool) {
+        pool.getContext().metrics().counter("packtable.pushed.segment.bytes").increment((double)
+                stored.record().getStoredBytes());
+        if (history.getNumberedEntries().cardinality() <= MAX_CACHED_OBJECT_COUNT) {
+            history.getNumberedEntries().stream()
+                    .forEach(entry -> pool.getContext()
+                            .index()
+                            .addToCache(pool.getId(), packIndex.getPack().getId(entry), history.getObject(entry)));
+        }
+    }
+
+    private boolean isExclusiveImport(Pool pool) {
+        return pool.getManifest().getSegments().isEmpty()
+                && history.getNumberedEntries().cardinality() > MAX_REREAD_IMPORT_COUNT;
+    }
+
+    private void writeIndexCells(Pool pool) {
+        packIndex.forEachIdBatch(
+                history.getNumberedEntries(),
+                (entries, ids) -> pool.getContext().index().writeCells(owner, ids, i -> history.getObject(entries[i])));
+        if (!isExclusiveImport(pool)) {
+            findCompetitors(pool);
+        }
+    }
+
+    private Map<OwnerId, RoaringBitmap> findCompetitors(Pool pool) {
+        if (competitors == null) {
+            Map<OwnerId, RoaringBitmap> found = new HashMap<>();
+            packIndex.forEachIdBatch(
+                    history.getNumberedEntries(),
+                    (_, ids) -> pool.getContext().index().readCells(pool.getId(), ids, (cell, _) -> {
+                        if (!cell.owner().equals(owner)) {
+                            synchronized (found) {
+                                found.computeIfAbsent(cell.owner(), _ -> new RoaringBitmap())
+                                        .add(cell.object().number());
+                            }
+                        }
+                    }));
+            competitors = found;
+        }
+        return competitors;
+    }
+}

@@ -1,0 +1,51 @@
+package dev.packtable.store.ingest;
+
+import dev.packtable.store.layout.SegmentContent;
+import dev.packtable.store.pool.Pool;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * How the objects of a pack relate to a pool.
+ *
+ * @param numbers by entry, the number that the pool has for the object, or {@code NO_NUMBER}
+ * @param newEntries the entries of which the pool has no good copy; those that have a number replace a lost copy
+ * @param duplicates the numbers of the pool's objects that the client has proved to have
+ */
+record PoolMatch(int[] numbers, BitSet newEntries, RoaringBitmap duplicates) {
+    /** Looks up every object, and checks each duplicate against its stored copy. */
+    static PoolMatch compute(Pool pool, PackIndex packIndex) {
+        int[] numbers = new int[packIndex.getPack().getEntryCount()];
+        Arrays.fill(numbers, SegmentContent.NO_NUMBER);
+        BitSet newEntries = packIndex.getDistinctEntries();
+        if (!pool.getManifest().getSegments().isEmpty()) {
+            packIndex.forEachIdBatch(
+                    newEntries,
+                    (entries, ids) -> pool.getContext().index().readCells(pool.getId(), ids, (cell, i) -> {
+                        if (pool.isLive(cell.object().number())) {
+                            numbers[entries[i]] = cell.object().number();
+                        }
+                    }));
+        }
+        int[] matchedEntries = newEntries.stream()
+                .filter(entry -> numbers[entry] != SegmentContent.NO_NUMBER)
+                .toArray();
+        int[] linkedEntries = matchedEntries.length == 0
+                ? matchedEntries
+                : new DuplicateChecker(pool, packIndex.getPack(), numbers).findLinkable(matchedEntries);
+        Arrays.stream(linkedEntries).forEach(newEntries::clear);
+        return new PoolMatch(
+                numbers,
+                newEntries,
+                RoaringBitmap.bitmapOf(Arrays.stream(matchedEntries)
+                        .map(entry -> numbers[entry])
+                        .sorted()
+                        .toArray()));
+    }
+
+    IntStream listSupersedingEntries() {
+        return newEntries.stream().filter(entry -> numbers[entry] != SegmentContent.NO_NUMBER);
+    }
+}

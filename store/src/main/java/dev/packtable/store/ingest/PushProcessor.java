@@ -1,0 +1,205 @@
+package dev.packtable.store.ingest;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.R_HEADS;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.PushRequest;
+import dev.packtable.store.RefCommand;
+import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.refs.RefEntry;
+import dev.packtable.store.refs.RefLog;
+import dev.packtable.store.refs.RefTransaction;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Backoff;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Runs one push. Not thread-safe.
+ *
+ * <p>One conditional write publishes the new segment, updates the refs and appends to the ref log. After a conflict it
+ * repeats only what the conflicting write invalidated, which is usually nothing but that write.
+ */
+public final class PushProcessor {
+    private static final Duration MAX_STATE_AGE = Duration.ofSeconds(1);
+
+    private final PushRequest request;
+    private final ProgressListener progress;
+    private final CommandSet commands;
+    private final RefTransaction refTransaction = new RefTransaction();
+    private final Set<String> rewoundRefs = new HashSet<>();
+    private RepositoryState state;
+
+    /** The repository whose objects the push may rely on, if not the one that it updates. */
+    private @Nullable RepositoryState source;
+
+    public PushProcessor(RepositoryState state, PushRequest request, ProgressListener progress) {
+        this.state = state;
+        this.request = request;
+        this.progress = progress;
+        commands = new CommandSet(request);
+    }
+
+    public PushOutcome pushPack(InputStream input) throws IOException {
+        long startNanos = System.nanoTime();
+        byte[] header = PackScanner.readHeader(input);
+        try (SpooledPack pack = new SpooledPack(state.getPool(), PackScanner.parseObjectCount(header))) {
+            long maxPackBytes = state.getPool().getContext().options().maxPackBytes();
+            DeltaChildren deltas = new PackScanner(header, input, pack, maxPackBytes).scanEntries();
+            if (System.nanoTime() - startNanos > MAX_STATE_AGE.toNanos()) {
+                // A slow upload can outlast the segments that the state names.
+                refreshState(pack);
+            }
+            new DeltaResolver(state, pack, deltas, progress).resolveAll();
+            return applyCommands(new PackIndex(pack));
+        }
+    }
+
+    /** Updates refs to objects that {@code objectSource}, a member of the same pool, reaches. */
+    public PushOutcome pushRefs(RepositoryState objectSource) {
+        try (SpooledPack emptyPack = new SpooledPack(state.getPool(), 0)) {
+            if (!objectSource.getId().equals(state.getId())) {
+                source = objectSource;
+                refreshState(emptyPack);
+            }
+            return applyCommands(new PackIndex(emptyPack));
+        }
+    }
+
+    private PushOutcome applyCommands(PackIndex packIndex) {
+        PreparedObjects prepared = null;
+        for (Backoff backoff = new Backoff("the push"); ; backoff.awaitRetry(), refreshState(packIndex.getPack())) {
+            commands.checkAgainst(state);
+            rejectForbiddenRewinds();
+            if (!commands.getPending().isEmpty() && (prepared == null || !prepared.isPublishable(state.getPool()))) {
+                prepared = prepareObjects(packIndex);
+            }
+            if (prepared == null || commands.getPending().isEmpty()) {
+                return new PushOutcome(commands.getResults(), null, false);
+            }
+            if (tryPublish(prepared)) {
+                return new PushOutcome(commands.getResults(), state, hasDroppedHistory());
+            }
+        }
+    }
+
+    private void refreshState(SpooledPack pack) {
+        state = state.refresh();
+        // The source is read second, so the write's condition on the epoch covers it too.
+        source = source == null ? null : source.refresh();
+        pack.setPool(state.getPool());
+    }
+
+    /** Checks and stores the objects that the acceptable commands need. Returns null if there are no such commands. */
+    private @Nullable PreparedObjects prepareObjects(PackIndex packIndex) {
+        RepositoryState visible = Objects.requireNonNullElse(source, state);
+        // Counts of new objects would tell the client which of its objects a sibling fork has.
+        ProgressListener progress =
+                state.getPool().getManifest().getSegments().isEmpty() ? this.progress : ProgressListener.NONE;
+        PoolMatch match = PoolMatch.compute(visible.getPool(), packIndex);
+        PushedHistory history = new PushedHistory(visible, packIndex, match, listTipIds(), progress);
+        commands.rejectIf(
+                command -> !command.isDelete() && !history.isConnected(history.getTipHandle(command.newId())),
+                "missing necessary objects");
+        commands.rejectIf(
+                command -> !command.isDelete()
+                        && command.name().startsWith(R_HEADS)
+                        && history.getReferences().getType(history.getTipHandle(command.newId())) != OBJ_COMMIT,
+                "a branch must point to a commit");
+        while (!commands.getPending().isEmpty()) {
+            int pendingCount = commands.getPending().size();
+            NumberedHistory numbered = new NumberedHistory(visible, packIndex.getPack(), match, history, listTipIds());
+            findRewinds(numbered);
+            rejectForbiddenRewinds();
+            commands.applyPolicy();
+            // Otherwise number again, so that nothing is stored that only a rejected command needs.
+            if (commands.getPending().size() == pendingCount) {
+                return new PreparedObjects(
+                        numbered,
+                        numbered.createSegmentContent()
+                                .map(content ->
+                                        new PendingSegment(state.getPool(), packIndex, numbered, content, progress)));
+            }
+        }
+        return null;
+    }
+
+    /** Returns the new IDs, that of the default branch first. Without it, {@code master} is the likely default. */
+    private List<ObjectId> listTipIds() {
+        List<String> preferredNames =
+                List.of(R_HEADS + Constants.MASTER, state.getSettings().getHeadTarget());
+        return commands.getPending().stream()
+                .filter(command -> !command.isDelete())
+                .sorted(Comparator.comparingInt(command -> -preferredNames.indexOf(command.name())))
+                .map(RefCommand::newId)
+                .toList();
+    }
+
+    private void findRewinds(NumberedHistory numbered) {
+        for (RefCommand command : commands.getPending()) {
+            state.getRefs()
+                    .find(command.name())
+                    .filter(old -> !command.isDelete()
+                            && !numbered.isReachableFrom(
+                                    command.newId(), old.record().getNumber()))
+                    .ifPresent(old -> rewoundRefs.add(old.name()));
+        }
+    }
+
+    private void rejectForbiddenRewinds() {
+        if (!state.getRecord().getAllowForcePush()) {
+            commands.rejectIf(command -> rewoundRefs.contains(command.name()), "non-fast-forward");
+        }
+    }
+
+    private boolean hasDroppedHistory() {
+        return commands.getPending().stream()
+                .anyMatch(command -> command.isDelete() || rewoundRefs.contains(command.name()));
+    }
+
+    private boolean tryPublish(PreparedObjects prepared) {
+        List<RefEntry> updates = commands.getPending().stream()
+                .map(command -> command.isDelete()
+                        ? RefEntry.ofDeletion(command.name())
+                        : new RefEntry(command.name(), prepared.history().createRefRecord(command.newId())))
+                .toList();
+        PoolWrite write = state.startWrite().rescue(prepared.history()::computeReachable);
+        refTransaction.addTo(write, state, updates);
+        RefLog.append(write, state, commands.getPending(), request.actor());
+        prepared.segment().ifPresent(segment -> segment.addTo(write, state.getPool()));
+        if (hasDroppedHistory()) {
+            write.put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY);
+        }
+        if (!write.tryCommit()) {
+            return false;
+        }
+        prepared.segment().ifPresent(segment -> segment.onPublished(state.getPool()));
+        return true;
+    }
+
+    private record PreparedObjects(NumberedHistory history, Optional<PendingSegment> segment) {
+        boolean isPublishable(Pool pool) {
+            RoaringBitmap dead = pool.getDead();
+            return (dead.isEmpty() || !RoaringBitmap.intersects(dead, history.computeReachable()))
+                    && segment.stream()
+                            .allMatch(pending -> !RoaringBitmap.intersects(dead, pending.getExternalBases())
+                                    && pending.isPublishable(pool));
+        }
+    }
+}

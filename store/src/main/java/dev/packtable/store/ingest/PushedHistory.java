@@ -1,0 +1,208 @@
+package dev.packtable.store.ingest;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.format.ContentReader;
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.layout.SegmentContent;
+import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Parallel;
+import dev.packtable.store.support.ProgressCounter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The new commits and tags that a push's tips reach, what each introduces, and whether each is connected. */
+final class PushedHistory {
+    private static final int MIN_BATCH_SIZE = 256;
+    private static final int BATCHES_PER_WORKER = 4;
+    private static final int MAX_DIFFED_PARENT_COUNT = 8;
+    private static final int BASE_INTRODUCED_LIMIT = 16_000_000;
+    private static final int INTRODUCED_LIMIT_PER_OBJECT = 20;
+
+    private final RepositoryState state;
+    private final SpooledPack pack;
+    private final PoolMatch match;
+    private final ObjectReferences references;
+    private final Graph graph;
+    private final Int2ObjectMap<PushedNode> nodes = new Int2ObjectOpenHashMap<>();
+    private final Map<Integer, Boolean> connectedDuplicates = new HashMap<>();
+
+    PushedHistory(
+            RepositoryState state,
+            PackIndex packIndex,
+            PoolMatch match,
+            List<ObjectId> tipIds,
+            ProgressListener progress) {
+        this.state = state;
+        this.match = match;
+        pack = packIndex.getPack();
+        references = new ObjectReferences(state, packIndex);
+        graph = new Graph(state.getPool());
+        parseNodes();
+        int[] tips = getTipHandles(tipIds);
+        references.resolvePending();
+        Arrays.stream(tips)
+                .filter(tip -> references.getType(tip) == OBJ_TREE)
+                .forEach(tip -> nodes.put(tip, PushedNode.ofTree(tip)));
+        List<PushedNode> order = sortParentsFirst(tips);
+        diffNodes(order, progress);
+        references.resolvePending();
+        for (PushedNode node : order) {
+            node.isConnected = Arrays.stream(node.parents).allMatch(this::isConnected)
+                    && Arrays.stream(node.introduced)
+                            .allMatch(handle -> handle >= 0 || references.findExternal(handle) != null);
+        }
+    }
+
+    ObjectReferences getReferences() {
+        return references;
+    }
+
+    int getTipHandle(ObjectId id) {
+        return references.getHandle(id, ObjectReferences.ANY_TYPE);
+    }
+
+    int[] getTipHandles(List<ObjectId> ids) {
+        return ids.stream().mapToInt(this::getTipHandle).toArray();
+    }
+
+    @Nullable
+    PushedNode findNode(int handle) {
+        return nodes.get(handle);
+    }
+
+    /** Returns whether everything that a tip or parent reaches is in the pack or reachable from the repository. */
+    boolean isConnected(int handle) {
+        PushedNode node = nodes.get(handle);
+        if (node != null) {
+            return node.isConnected;
+        }
+        if (handle < 0) {
+            return references.findExternal(handle) != null;
+        }
+        return pack.getType(handle) == OBJ_BLOB
+                || connectedDuplicates.computeIfAbsent(handle, this::isDuplicateConnected);
+    }
+
+    /**
+     * Returns the nodes that {@code tips} reach, and those that replace lost ones. A first parent's ancestry precedes
+     * that of the other parents, so when objects are numbered in this order, a commit reaches few runs of numbers.
+     */
+    List<PushedNode> sortParentsFirst(int[] tips) {
+        List<PushedNode> order = new ArrayList<>();
+        IntSet entered = new IntOpenHashSet();
+        IntSet finished = new IntOpenHashSet();
+        IntArrayList stack = IntArrayList.toList(match.listSupersedingEntries());
+        pushReversed(tips, stack);
+        while (!stack.isEmpty()) {
+            PushedNode node = nodes.get(stack.topInt());
+            if (node != null && entered.add(node.handle)) {
+                pushReversed(node.parents, stack);
+            } else if (finished.add(stack.popInt()) && node != null) {
+                order.add(node);
+            }
+        }
+        return order;
+    }
+
+    /** Returns the handles of a connected tree and of everything below it. */
+    int[] listTreeClosure(int tree) {
+        int[] handles = new TreeDiffer(references, pack.createReader()).findIntroduced(tree, IntList.of());
+        references.resolvePending();
+        return handles;
+    }
+
+    private static void pushReversed(int[] handles, IntArrayList stack) {
+        for (int i = handles.length - 1; i >= 0; i--) {
+            stack.push(handles[i]);
+        }
+    }
+
+    private boolean isDuplicateConnected(int entry) {
+        int number = match.numbers()[entry];
+        if (state.getReachable().contains(number)) {
+            return true;
+        }
+        RoaringBitmap needed = graph.computeReachable(List.of(new NumberedObject(number, pack.getType(entry))));
+        needed.andNot(state.getReachable());
+        needed.andNot(match.duplicates());
+        return needed.isEmpty();
+    }
+
+    private void parseNodes() {
+        int[] entries = match.newEntries().stream()
+                .filter(entry -> pack.getType(entry) == OBJ_COMMIT || pack.getType(entry) == OBJ_TAG)
+                .toArray();
+        PushedNode[] parsed = new PushedNode[entries.length];
+        Parallel.forEachIndex(entries.length, MIN_BATCH_SIZE, () -> {
+            ContentReader reader = pack.createReader();
+            return i -> parsed[i] = pack.getType(entries[i]) == OBJ_COMMIT
+                    ? PushedNode.parseCommit(entries[i], reader.readBytes(entries[i]), references)
+                    : PushedNode.parseTag(entries[i], reader.readBytes(entries[i]), references);
+        });
+        Arrays.stream(parsed).forEach(node -> nodes.put(node.handle, node));
+    }
+
+    private void diffNodes(List<PushedNode> order, ProgressListener listener) {
+        ProgressCounter progress = new ProgressCounter(listener, "Checking connectivity", order.size());
+        long maxIntroducedCount = BASE_INTRODUCED_LIMIT + (long) INTRODUCED_LIMIT_PER_OBJECT * pack.getEntryCount();
+        AtomicLong introducedCount = new AtomicLong();
+        // Consecutive commits read the same delta chains, so a worker takes long runs of them.
+        int batchSize = Math.max(MIN_BATCH_SIZE, order.size() / (Parallel.CPU_WORKER_COUNT * BATCHES_PER_WORKER));
+        Parallel.forEachIndex(order.size(), batchSize, () -> {
+            TreeDiffer differ = new TreeDiffer(references, pack.createReader());
+            return i -> {
+                diffNode(order.get(i), differ);
+                if (introducedCount.addAndGet(order.get(i).introduced.length) > maxIntroducedCount) {
+                    throw new InvalidRequestException("the pushed commits change more than the limit of "
+                            + maxIntroducedCount + " paths in total; push the history in parts");
+                }
+                progress.increment();
+            };
+        });
+    }
+
+    private void diffNode(PushedNode node, TreeDiffer differ) {
+        if (node.type == OBJ_COMMIT) {
+            IntList parentTreeKeys = IntArrayList.toList(
+                    Arrays.stream(node.parents).limit(MAX_DIFFED_PARENT_COUNT).map(this::findRootTreeKey));
+            node.introduced = differ.findIntroduced(node.root, parentTreeKeys);
+        } else if (references.getType(node.root) == OBJ_TREE) {
+            node.introduced = differ.findIntroduced(node.root, IntList.of());
+        } else if (node.parents.length == 0) {
+            node.introduced = new int[] {node.root};
+        }
+    }
+
+    private int findRootTreeKey(int commit) {
+        PushedNode node = nodes.get(commit);
+        if (node != null) {
+            return references.findContentKey(node.root);
+        }
+        int number = commit >= 0 ? match.numbers()[commit] : SpooledPack.toNumber(references.findContentKey(commit));
+        return number == SegmentContent.NO_NUMBER
+                ? DeltaSource.NO_BASE
+                : SpooledPack.toPoolKey(graph.getNode(number).getRoot());
+    }
+}

@@ -1,0 +1,87 @@
+package dev.packtable.store.ingest;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+
+import dev.packtable.store.InvalidRequestException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.util.RawParseUtils;
+
+/** A new commit or tag, or a tree that a ref names, with its references as handles. */
+final class PushedNode {
+    private static final int[] NO_HANDLES = {};
+    private static final int ID_LINE_BYTES = Constants.OBJECT_ID_STRING_LENGTH + 1;
+
+    final int handle;
+    final int type;
+
+    /** A commit's tree, a tag's target, or the tree itself. */
+    final int root;
+
+    /** A commit's parents, or a tag's target if that is a commit or tag. */
+    final int[] parents;
+
+    final long commitTime;
+
+    /** The trees and blobs that the node reaches and its parents may not. Set by the tree diff. */
+    int[] introduced = NO_HANDLES;
+
+    /** Whether everything that the node reaches is in the pack or reachable from the repository. */
+    boolean isConnected;
+
+    private PushedNode(int handle, int type, int root, int[] parents, long commitTime) {
+        this.handle = handle;
+        this.type = type;
+        this.root = root;
+        this.parents = parents;
+        this.commitTime = commitTime;
+    }
+
+    static PushedNode ofTree(int handle) {
+        return new PushedNode(handle, OBJ_TREE, handle, NO_HANDLES, 0);
+    }
+
+    /** Parses a commit that has passed the fsck rules. */
+    static PushedNode parseCommit(int entry, byte[] commit, ObjectReferences references) {
+        int offset = "tree ".length();
+        int tree = references.getHandle(ObjectId.fromString(commit, offset), OBJ_TREE);
+        IntList parents = new IntArrayList(1);
+        for (offset += ID_LINE_BYTES; commit[offset] == 'p'; offset += ID_LINE_BYTES) {
+            offset += "parent ".length();
+            parents.add(references.getHandle(ObjectId.fromString(commit, offset), OBJ_COMMIT));
+        }
+        int committerStart = RawParseUtils.nextLF(commit, offset);
+        return new PushedNode(entry, OBJ_COMMIT, tree, parents.toIntArray(), parseTime(commit, committerStart));
+    }
+
+    /** Parses a tag that has passed the fsck rules. */
+    static PushedNode parseTag(int entry, byte[] tag, ObjectReferences references) {
+        int typeOffset = "object ".length() + ID_LINE_BYTES + "type ".length();
+        int targetType = IntStream.of(OBJ_COMMIT, OBJ_TREE, OBJ_BLOB, OBJ_TAG)
+                .filter(type ->
+                        RawParseUtils.match(tag, typeOffset, (Constants.typeString(type) + '\n').getBytes(US_ASCII))
+                                >= 0)
+                .findFirst()
+                .orElseThrow(() -> new InvalidRequestException(
+                        "tag " + references.getId(entry).name() + " fails fsck: invalid type"));
+        int target = references.getHandle(ObjectId.fromString(tag, "object ".length()), targetType);
+        boolean hasNode = targetType == OBJ_COMMIT || targetType == OBJ_TAG;
+        return new PushedNode(entry, OBJ_TAG, target, hasNode ? new int[] {target} : NO_HANDLES, 0);
+    }
+
+    /** Reads the number after the line's last {@code >}. As in Git, a malformed date is 0. */
+    private static long parseTime(byte[] commit, int lineStart) {
+        int offset = RawParseUtils.nextLF(commit, lineStart);
+        while (offset > lineStart && commit[offset - 1] != '>') {
+            offset--;
+        }
+        return Math.max(0, RawParseUtils.parseLongBase10(commit, offset, null));
+    }
+}

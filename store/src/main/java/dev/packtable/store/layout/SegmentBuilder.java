@@ -1,0 +1,170 @@
+package dev.packtable.store.layout;
+
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.chunk.ChunkWriter;
+import dev.packtable.store.chunk.OwnerId;
+import dev.packtable.store.format.ContentReader;
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.format.Deltas;
+import dev.packtable.store.format.Payload;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.proto.SegmentHeader;
+import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.segment.ObjectInfo;
+import dev.packtable.store.segment.SegmentWriter;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.Parallel;
+import dev.packtable.store.support.ProgressCounter;
+import dev.packtable.store.support.ScratchSpace;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Stores one segment, laid out by repository, snapshot membership, type and delta chain. Not thread-safe. */
+public final class SegmentBuilder {
+    private static final int NO_BASE = DeltaSource.NO_BASE;
+    private static final int MAX_WINDOW_REENCODED_BYTES = 16 << 20;
+    private static final int REENCODE_BATCH_SIZE = 16;
+    private static final int POSITION_BITS = 28;
+
+    private final Pool pool;
+    private final SegmentContent content;
+    private final SpooledPack pack;
+    private final DeltaPlan deltas;
+    private final ChunkWriter chunks;
+    private final SegmentWriter writer;
+
+    private SegmentBuilder(Pool pool, OwnerId owner, SegmentContent content) {
+        this.pool = pool;
+        this.content = content;
+        pack = content.pack();
+        deltas = new DeltaPlan(pool, content);
+        chunks = pool.getContext().chunks().createWriter(owner);
+        writer = new SegmentWriter(chunks, content.storedEntries().cardinality());
+    }
+
+    /** Returns once all chunks of the segment are durable. */
+    public static Result writeSegment(Pool pool, OwnerId owner, SegmentContent content, ProgressListener progress) {
+        return new SegmentBuilder(pool, owner, content).write(progress);
+    }
+
+    private Result write(ProgressListener listener) {
+        int[] order = computeOrder();
+        ProgressCounter progress = new ProgressCounter(listener, "Storing objects", order.length);
+        for (int start = 0; start < order.length; ) {
+            int end = start;
+            IntList reencodedEntries = new IntArrayList();
+            for (long bytes = 0; end < order.length && bytes < MAX_WINDOW_REENCODED_BYTES; end++) {
+                if (!deltas.isPayloadReusable(order[end])) {
+                    reencodedEntries.add(order[end]);
+                    bytes += pack.getObjectSize(order[end]);
+                }
+            }
+            Iterator<DeltaSource.Entry> reencoded =
+                    reencodeAll(reencodedEntries).iterator();
+            for (; start < end; start++) {
+                int entry = order[start];
+                if (start > 0 && getGroupKey(entry) != getGroupKey(order[start - 1])) {
+                    writer.finishGroup();
+                }
+                addEntry(
+                        entry,
+                        deltas.isPayloadReusable(entry)
+                                ? new DeltaSource.Entry(
+                                        deltas.getBaseKey(entry),
+                                        pack.getEntry(entry).payload())
+                                : reencoded.next());
+                progress.increment();
+            }
+        }
+        return finish();
+    }
+
+    private int[] computeOrder() {
+        int[] preorder = DeltaForest.computePreorder(pack.getEntryCount(), deltas::getBaseKey);
+        long[] sortKeys = IntStream.range(0, preorder.length)
+                .filter(position -> content.storedEntries().get(preorder[position]))
+                .mapToLong(position -> (getGroupKey(preorder[position]) << POSITION_BITS) | position)
+                .toArray();
+        Arrays.parallelSort(sortKeys);
+        return Arrays.stream(sortKeys)
+                .mapToInt(key -> preorder[(int) key & ((1 << POSITION_BITS) - 1)])
+                .toArray();
+    }
+
+    private long getGroupKey(int entry) {
+        return (Integer.toUnsignedLong(content.groups().applyAsInt(entry)) << 3)
+                | (content.isInSnapshot(entry) ? 0 : 4)
+                | (pack.getType(entry) - 1);
+    }
+
+    private List<DeltaSource.Entry> reencodeAll(IntList entries) {
+        DeltaSource.Entry[] results = new DeltaSource.Entry[entries.size()];
+        Parallel.forEachIndex(entries.size(), REENCODE_BATCH_SIZE, () -> {
+            ContentReader reader = pack.createReader();
+            return i -> results[i] = reencode(entries.getInt(i), reader);
+        });
+        return List.of(results);
+    }
+
+    private DeltaSource.Entry reencode(int entry, ContentReader reader) {
+        ScratchSpace scratch = pool.getContext().scratch();
+        ByteBuffer object = reader.read(entry);
+        int baseKey = deltas.getBaseKey(entry);
+        ByteBuffer delta = baseKey == NO_BASE ? null : Deltas.create(reader.read(baseKey), object, scratch);
+        return delta == null
+                ? new DeltaSource.Entry(NO_BASE, Payload.deflate(object, scratch))
+                : new DeltaSource.Entry(baseKey, Payload.deflate(delta, scratch));
+    }
+
+    private void addEntry(int entry, DeltaSource.Entry encoded) {
+        int baseKey = encoded.baseKey();
+        ObjectInfo info = new ObjectInfo(
+                pack.getId(entry),
+                content.getNumber(entry),
+                pack.getObjectSize(entry),
+                deltas.getBaseHint(entry),
+                content.groups().applyAsInt(entry),
+                baseKey == NO_BASE ? 0 : deltas.getDepth(entry),
+                pack.getType(entry));
+        writer.addObject(
+                info,
+                new DeltaSource.Entry(content.getNumber(baseKey), encoded.payload()),
+                () -> baseKey >= 0
+                        ? pack.getId(baseKey)
+                        : new PoolObjects(pool)
+                                .readInfo(content.getNumber(baseKey))
+                                .id());
+    }
+
+    private Result finish() {
+        SegmentHeader header = writer.finish(content.nodes());
+        StoredValue storedHeader = chunks.writeValue(header.toByteString());
+        chunks.flush();
+        RoaringBitmap numbers = Codecs.decodeBitmap(header.getNumbers());
+        SegmentRecord record = SegmentRecord.newBuilder()
+                .setHeader(storedHeader)
+                .setMinNumber(numbers.isEmpty() ? 0 : numbers.first())
+                .setMaxNumber(numbers.isEmpty() ? 0 : numbers.last())
+                .setObjectCount(numbers.getCardinality())
+                .setChunkCount(chunks.getChunkCount())
+                .setStoredBytes(chunks.getWrittenBytes())
+                .setIsSuperseding(!content.superseded().isEmpty())
+                .build();
+        return new Result(record, Codecs.decodeBitmap(header.getExternalBases()));
+    }
+
+    /**
+     * A stored segment that is not published yet.
+     *
+     * @param externalBases the objects of other segments that its deltas need
+     */
+    public record Result(SegmentRecord record, RoaringBitmap externalBases) {}
+}

@@ -1,0 +1,39 @@
+package dev.packtable.store.layout;
+
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.proto.GraphNode;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * What a new segment holds. The arrays are indexed by entry of {@code pack}.
+ *
+ * @param storedEntries the entries to store
+ * @param numbers each entry's object number, or {@link #NO_NUMBER}; an entry that is not stored can have one
+ * @param baseHints the number of a similar object, or {@link DeltaSource#NO_BASE}
+ * @param groups the repository that an entry is laid out for
+ * @param snapshot the objects that a depth-1 clone should be able to copy: they are kept together, and are deltas only
+ *     against each other
+ * @param superseded the objects that replace lost copies
+ */
+public record SegmentContent(
+        SpooledPack pack,
+        BitSet storedEntries,
+        int[] numbers,
+        IntUnaryOperator baseHints,
+        IntUnaryOperator groups,
+        RoaringBitmap snapshot,
+        RoaringBitmap superseded,
+        List<GraphNode> nodes) {
+    public static final int NO_NUMBER = DeltaSource.NO_BASE;
+
+    int getNumber(int key) {
+        return key >= 0 ? numbers[key] : SpooledPack.toNumber(key);
+    }
+
+    boolean isInSnapshot(int key) {
+        return snapshot.contains(getNumber(key));
+    }
+}
