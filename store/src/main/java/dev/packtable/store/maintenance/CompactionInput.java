@@ -1,0 +1,132 @@
+package dev.packtable.store.maintenance;
+
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.format.ContentReader;
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.format.Payload;
+import dev.packtable.store.layout.DeltaForest;
+import dev.packtable.store.layout.SegmentContent;
+import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.segment.ChunkSelection;
+import dev.packtable.store.segment.DataChunk;
+import dev.packtable.store.segment.ObjectInfo;
+import dev.packtable.store.support.Parallel;
+import dev.packtable.store.support.ProgressCounter;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The stored entries that a compaction rewrites, copied to a spool and hashed again. */
+final class CompactionInput {
+    private static final int CHUNK_BATCH_SIZE = 32;
+    private static final int HASH_BATCH_SIZE = 4096;
+
+    private final Pool pool;
+    private final SpooledPack pack;
+    private final int[] numbers;
+    private final int[] baseHints;
+    private final int[] groups;
+    private int entryCount;
+
+    /** Fills {@code pack}, which has one entry for each of {@code objects}. */
+    CompactionInput(Pool pool, RoaringBitmap objects, SpooledPack pack, ProgressListener progress) {
+        this.pool = pool;
+        this.pack = pack;
+        numbers = new int[pack.getEntryCount()];
+        baseHints = new int[pack.getEntryCount()];
+        groups = new int[pack.getEntryCount()];
+        pool.selectEntries(objects).stream()
+                .gather(Gatherers.windowFixed(CHUNK_BATCH_SIZE))
+                .forEach(this::spoolChunks);
+        pack.getSpool().seal();
+        linkBases();
+        verifyIds(new ProgressCounter(progress, "Hashing objects", entryCount));
+    }
+
+    /** Lays out the objects of {@code regrouped} for {@code newGroup}, and the others as they were. */
+    SegmentContent toContent(
+            RoaringBitmap regrouped,
+            int newGroup,
+            RoaringBitmap snapshot,
+            RoaringBitmap superseded,
+            List<GraphNode> nodes) {
+        Arrays.setAll(groups, entry -> regrouped.contains(numbers[entry]) ? newGroup : groups[entry]);
+        BitSet allEntries = new BitSet();
+        allEntries.set(0, entryCount);
+        return new SegmentContent(
+                pack,
+                allEntries,
+                numbers,
+                entry -> baseHints[entry],
+                entry -> groups[entry],
+                snapshot,
+                superseded,
+                nodes);
+    }
+
+    private void spoolChunks(List<ChunkSelection> selections) {
+        StoreContext context = pool.getContext();
+        Iterator<byte[]> chunks = context.chunks()
+                .readOnce(selections.stream()
+                        .flatMap(selection -> Stream.of(
+                                selection.chunk().data(), selection.chunk().index()))
+                        .toList())
+                .iterator();
+        for (ChunkSelection selection : selections) {
+            DataChunk data = new DataChunk(chunks.next());
+            byte[] localIndex = chunks.next();
+            selection.entries().stream()
+                    .forEach(entry -> spoolEntry(
+                            ObjectInfo.parse(localIndex, entry),
+                            data.getBaseNumber(entry),
+                            selection.chunk().readPayload(data, entry, context.chunks(), context.scratch())));
+        }
+    }
+
+    private void spoolEntry(ObjectInfo info, int baseNumber, Payload payload) {
+        int entry = entryCount++;
+        numbers[entry] = info.number();
+        baseHints[entry] = info.baseHint();
+        groups[entry] = info.group();
+        pack.setId(entry, info.id());
+        pack.setType(entry, info.type());
+        pack.setBaseKey(entry, SpooledPack.toPoolKey(baseNumber));
+        pack.setPayload(
+                entry, pack.getSpool().getSize(), payload.deflated().remaining(), payload.inflatedSize(), info.size());
+        pack.getSpool().append(payload.deflated());
+    }
+
+    private void linkBases() {
+        Int2IntMap entriesByPoolKey = new Int2IntOpenHashMap(entryCount);
+        for (int entry = 0; entry < entryCount; entry++) {
+            entriesByPoolKey.put(SpooledPack.toPoolKey(numbers[entry]), entry);
+        }
+        for (int entry = 0; entry < entryCount; entry++) {
+            pack.setBaseKey(entry, entriesByPoolKey.getOrDefault(pack.getBaseKey(entry), pack.getBaseKey(entry)));
+        }
+    }
+
+    private void verifyIds(ProgressCounter progress) {
+        int[] order = DeltaForest.computePreorder(entryCount, pack::getBaseKey);
+        Parallel.forEachIndex(entryCount, HASH_BATCH_SIZE, () -> {
+            ContentReader reader = pack.createReader();
+            return i -> {
+                int entry = order[i];
+                if (!pack.hasId(entry, ObjectHasher.PLAIN.computeId(pack.getType(entry), reader.read(entry)))) {
+                    throw new IllegalStateException(
+                            "stored object " + pack.getId(entry).name() + " does not hash to its ID; run verify");
+                }
+                progress.increment();
+            };
+        });
+    }
+}

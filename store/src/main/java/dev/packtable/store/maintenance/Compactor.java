@@ -1,0 +1,125 @@
+package dev.packtable.store.maintenance;
+
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.chunk.OwnerId;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.graph.TreeWalker;
+import dev.packtable.store.layout.SegmentBuilder;
+import dev.packtable.store.layout.SegmentContent;
+import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Backoff;
+import dev.packtable.table.Condition;
+import dev.packtable.table.Mutation;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Rewrites consecutive segments as one, without their dead objects. Thread-safe. */
+record Compactor(DeletionQueue deletions) {
+    /** A compaction of at least this fraction of a pool lays out upstream's tip snapshot. */
+    private static final int SNAPSHOT_FRACTION_DIVISOR = 32;
+
+    /** Returns false, and changes nothing, if another writer replaced one of {@code inputs} meanwhile. */
+    boolean compact(Pool pool, List<SegmentEntry> inputs, ProgressListener progress) {
+        pool.loadSegments(inputs);
+        OwnerId owner = pool.createOwner();
+        RoaringBitmap kept = findKeptObjects(pool, inputs);
+        SegmentBuilder.Result output;
+        try (SpooledPack pack = new SpooledPack(pool, kept.getCardinality())) {
+            SegmentContent content = planContent(pool, inputs, kept, new CompactionInput(pool, kept, pack, progress));
+            output = SegmentBuilder.writeSegment(pool, owner, content, progress);
+        }
+        MeterRegistry metrics = pool.getContext().metrics();
+        metrics.counter("packtable.maintenance.compaction.written.bytes")
+                .increment((double) output.record().getStoredBytes());
+        if (!publish(pool, inputs, owner, output)) {
+            return false;
+        }
+        metrics.counter("packtable.maintenance.compactions").increment();
+        deletions.add(inputs.stream()
+                .flatMap(input -> pool.getSegment(input).listAllKeys().stream())
+                .toList());
+        return true;
+    }
+
+    /** Returns the objects that {@code inputs} serve and that are live, or are a delta base for another segment. */
+    private static RoaringBitmap findKeptObjects(Pool pool, List<SegmentEntry> inputs) {
+        Set<SegmentEntry> inputSet = Set.copyOf(inputs);
+        RoaringBitmap kept = pool.listNumbers(inputs);
+        RoaringBitmap dropped = RoaringBitmap.and(kept, pool.getDead());
+        for (SegmentEntry other : pool.getManifest().getSegments()) {
+            if (!dropped.isEmpty() && !inputSet.contains(other)) {
+                dropped.andNot(pool.getSegment(other).getExternalBases());
+            }
+            if (other.record().getIsSuperseding()
+                    && other.getMinRank() > inputs.getLast().getMaxRank()) {
+                kept.andNot(pool.getSegment(other).getNumbers());
+            }
+        }
+        kept.andNot(dropped);
+        return kept;
+    }
+
+    private static SegmentContent planContent(
+            Pool pool, List<SegmentEntry> inputs, RoaringBitmap kept, CompactionInput input) {
+        List<SegmentEntry> segments = pool.getManifest().getSegments();
+        List<GraphNode> nodes = new ArrayList<>();
+        new Graph(pool).forEachNode(pool.filterGraphObjects(kept), nodes::add);
+        RoaringBitmap superseded = inputs.stream()
+                        .anyMatch(segment -> segment.record().getIsSuperseding())
+                ? RoaringBitmap.and(kept, pool.listNumbers(segments.subList(0, segments.indexOf(inputs.getFirst()))))
+                : new RoaringBitmap();
+        boolean isLarge = CompactionPolicy.getStoredBytes(inputs)
+                >= CompactionPolicy.getStoredBytes(segments) / SNAPSHOT_FRACTION_DIVISOR;
+        Optional<RepositoryState> upstream =
+                isLarge ? new PoolMembers(pool.getContext(), pool.getId()).findOldest() : Optional.empty();
+        return input.toContent(
+                upstream.map(RepositoryState::getReachable).orElseGet(RoaringBitmap::new),
+                upstream.map(state -> state.getId().getLayoutGroup()).orElse(0),
+                upstream.flatMap(Compactor::findTipSnapshot).orElseGet(RoaringBitmap::new),
+                superseded,
+                nodes);
+    }
+
+    private static Optional<RoaringBitmap> findTipSnapshot(RepositoryState state) {
+        return state.getRefs()
+                .find(state.getSettings().getHeadTarget())
+                .map(tip -> new TreeWalker(state.getPool())
+                        .getClosure(new Graph(state.getPool())
+                                .getNode(tip.record().getNumber())
+                                .getRoot()));
+    }
+
+    private static boolean publish(Pool pool, List<SegmentEntry> inputs, OwnerId owner, SegmentBuilder.Result output) {
+        SegmentRecord record = output.record().toBuilder()
+                .setMinRank(inputs.getFirst().getMinRank())
+                .setMaxRank(inputs.getLast().getMaxRank())
+                .build();
+        Pool current = pool;
+        for (Backoff backoff = new Backoff("the compaction"); ; backoff.awaitRetry()) {
+            PoolWrite write =
+                    new PoolWrite(current).put(PoolCell.COMPACTED_SEGMENT.getKey(owner.nonce()), record.toByteString());
+            inputs.forEach(input -> write.require(new Condition.VersionEquals(input.key(), input.version()))
+                    .add(Mutation.deleteKey(input.key())));
+            if (write.tryCommit()) {
+                return true;
+            }
+            current = current.refresh();
+            if (!Set.copyOf(current.getManifest().getSegments()).containsAll(inputs)
+                    || owner.startVersion() < current.getManifest().getEpoch().getOwnerFloor()
+                    || RoaringBitmap.intersects(current.getDead(), output.externalBases())) {
+                return false;
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package dev.packtable.store.maintenance;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+
+import dev.packtable.store.RepositoryVersion;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.graph.TreeWalker;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolRead;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.proto.EpochRecord;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.support.Backoff;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.UnavailableException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Declares dead the objects that no member of a pool reaches, while pushes and forks go on. Not thread-safe.
+ *
+ * <p>An object goes from live to condemned, and from there back to live or to dead. Dead is final: if the object is
+ * pushed again it gets a new number. A compaction later drops its bytes.
+ *
+ * <ol>
+ *   <li>Mark from every member. The scan is not one instant, so it can miss objects.
+ *   <li>Condemn the rest. This changes the epoch, so every later write has seen the condemned set, and records a rescue
+ *       for any of it that the write makes reachable.
+ *   <li>Mark again, which covers the writes before the condemnation.
+ *   <li>Declare dead what is neither marked nor rescued, on the condition that no rescue has been added.
+ * </ol>
+ */
+final class GarbageCollector {
+    private final StoreContext context;
+    private final Pool initialPool;
+    private final RoaringBitmap marked = new RoaringBitmap();
+    private final Set<RepositoryVersion> markedVersions = new HashSet<>();
+
+    GarbageCollector(Pool pool) {
+        context = pool.getContext();
+        initialPool = pool;
+    }
+
+    /** Returns the number of objects that died. */
+    int collect() {
+        RoaringBitmap initialObjects = listLiveObjects(initialPool);
+        markMembers();
+        RoaringBitmap garbage = RoaringBitmap.andNot(initialObjects, marked);
+        if (!garbage.isEmpty() || initialPool.getManifest().getEpoch().hasCondemned()) {
+            StoredValue condemned = condemn(initialPool.refresh(), garbage);
+            markMembers();
+            markNewObjects(initialObjects);
+            garbage.andNot(marked);
+            declareDead(condemned, garbage);
+        }
+        Mutation clearFlag = new Mutation.Delete(
+                PoolCell.GARBAGE.getRange(), initialPool.getManifest().getVersion());
+        context.writeMetadata(initialPool.getId(), List.of(), List.of(clearFlag));
+        context.metrics().counter("packtable.maintenance.removed.objects").increment(garbage.getCardinality());
+        return garbage.getCardinality();
+    }
+
+    private void markMembers() {
+        new PoolMembers(context, initialPool.getId()).forEach(member -> {
+            if (markedVersions.add(member.getVersion())) {
+                marked.or(member.getReachable());
+            }
+        });
+    }
+
+    /** An object pushed since the start stays live even if no ref reaches it, so all that it reaches must stay too. */
+    private void markNewObjects(RoaringBitmap initialObjects) {
+        Pool pool = initialPool.refresh();
+        RoaringBitmap unmarked = RoaringBitmap.andNot(listLiveObjects(pool), RoaringBitmap.or(initialObjects, marked));
+        Graph graph = new Graph(pool);
+        graph.forEachNode(pool.filterGraphObjects(unmarked), node -> graph.addReachable(marked, node));
+        unmarked.andNot(marked);
+        marked.or(new TreeWalker(pool).walk(pool.filterByType(unmarked, type -> type == OBJ_TREE), Integer.MAX_VALUE));
+    }
+
+    private static StoredValue condemn(Pool pool, RoaringBitmap garbage) {
+        StoredValue condemned = pool.writeValue(Codecs.encodeBitmap(garbage));
+        if (!new PoolWrite(pool)
+                .putEpoch(pool.getManifest().getEpoch().toBuilder().setCondemned(condemned))
+                .tryCommit()) {
+            throw createPreemptedError(pool.getId());
+        }
+        return condemned;
+    }
+
+    /** Removes the rescued objects from {@code garbage}, and declares the rest dead. */
+    private void declareDead(StoredValue firstCondemned, RoaringBitmap garbage) {
+        StoredValue condemned = firstCondemned;
+        for (Backoff backoff = new Backoff("GC"); ; backoff.awaitRetry()) {
+            PoolRead read = PoolRead.executeOrThrow(context, initialPool.getId(), PoolCell.RESCUE.createQuery());
+            Pool pool = read.pool();
+            EpochRecord epoch = pool.getManifest().getEpoch();
+            if (!epoch.getCondemned().equals(condemned)) {
+                throw createPreemptedError(pool.getId());
+            }
+            read.cells().getFirst().forEach(rescue -> garbage.andNot(Codecs.decodeBitmap(rescue.value())));
+            StoredValue dead = pool.writeValue(Codecs.encodeBitmap(RoaringBitmap.or(pool.getDead(), garbage)));
+            if (new PoolWrite(pool)
+                    .requireNoneNewer(PoolCell.RESCUE.getRange())
+                    .add(Mutation.deleteRange(PoolCell.RESCUE.getRange()))
+                    .putEpoch(epoch.toBuilder().setDead(dead).clearCondemned())
+                    .tryCommit()) {
+                return;
+            }
+            // Narrow the condemned set, or every further push to a rescued branch would conflict again.
+            condemned = condemn(pool, garbage);
+        }
+    }
+
+    private static RoaringBitmap listLiveObjects(Pool pool) {
+        return RoaringBitmap.andNot(pool.listNumbers(pool.getManifest().getSegments()), pool.getDead());
+    }
+
+    private static UnavailableException createPreemptedError(PoolId pool) {
+        return new UnavailableException("other maintenance of pool " + pool + " preempted GC");
+    }
+}

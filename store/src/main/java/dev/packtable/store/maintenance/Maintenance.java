@@ -1,0 +1,172 @@
+package dev.packtable.store.maintenance;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.MaintenanceReport;
+import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.RepositoryId;
+import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.proto.LeaseRecord;
+import dev.packtable.store.refs.RefFold;
+import dev.packtable.store.refs.RefLog;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Parallel;
+import dev.packtable.table.Condition;
+import dev.packtable.table.MetadataTable;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.VersionedCell;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Decides when maintenance runs, and runs it. Thread-safe. Pushes and deletes trigger it, and the sweep catches up. */
+public final class Maintenance implements AutoCloseable {
+
+    private static final ByteString SWEEP_KEY = ByteString.copyFromUtf8("sweep");
+    private static final int SWEEP_CHECKS_PER_INTERVAL = 10;
+    private static final int MEAN_PUSHES_PER_LOG_PAGE = 16;
+    private static final int THROTTLED_SEGMENT_COUNT = 4096;
+    private static final int MAX_SEGMENT_COUNT = 8192;
+    private static final Duration LOG_ARCHIVE_DELAY = Duration.ofSeconds(5);
+
+    private final StoreContext context;
+    private final BackgroundTasks tasks;
+    private final Compactor compactor;
+    private final Set<PoolId> compactingPools = ConcurrentHashMap.newKeySet();
+
+    public Maintenance(StoreContext context) {
+        this.context = context;
+        tasks = new BackgroundTasks(context.metrics());
+        compactor = new Compactor(new DeletionQueue(context, tasks));
+        if (context.options().isMaintenanceAutomatic()) {
+            tasks.scheduleRecurring(
+                    "sweep", context.options().sweepInterval().dividedBy(SWEEP_CHECKS_PER_INTERVAL), this::sweepIfDue);
+        }
+    }
+
+    /** Delays or refuses a push into a pool whose compaction is far behind. */
+    public void throttlePush(Pool pool) {
+        int excessCount = pool.getManifest().getSegments().size() - THROTTLED_SEGMENT_COUNT;
+        if (excessCount > 0) {
+            scheduleCompaction(pool);
+            if (excessCount > MAX_SEGMENT_COUNT - THROTTLED_SEGMENT_COUNT) {
+                throw new UnavailableException(
+                        "the pool has over " + MAX_SEGMENT_COUNT + " segments that wait for compaction");
+            }
+            Parallel.sleep(Duration.ofMillis(excessCount / 4));
+        }
+    }
+
+    /** {@code state} is the one that the push was applied to. */
+    public void onPush(RepositoryState state, boolean hasDroppedHistory) {
+        scheduleCompaction(state.getPool());
+        RepositoryId id = state.getId();
+        if (state.getOverlaySize() >= RefFold.MAX_OVERLAY_SIZE || (hasDroppedHistory && state.hasSnapshots())) {
+            scheduleAutomatic(
+                    "fold refs",
+                    id,
+                    Duration.ZERO,
+                    () -> RepositoryState.read(context, id)
+                            .filter(current -> current.getRecordVersion() == state.getRecordVersion())
+                            .ifPresent(current -> RefFold.write(current, List.of())
+                                    .addTo(current.startWrite())
+                                    .tryCommit()));
+        }
+        if (ThreadLocalRandom.current().nextInt(MEAN_PUSHES_PER_LOG_PAGE) == 0) {
+            scheduleAutomatic(
+                    "archive ref log",
+                    id,
+                    LOG_ARCHIVE_DELAY,
+                    () -> RepositoryState.read(context, id)
+                            .ifPresent(current -> RefLog.read(current).archiveCells()));
+        }
+        if (hasDroppedHistory) {
+            onGarbage(id.pool());
+        }
+    }
+
+    /** Schedules one GC for all the deletions of a grace period. */
+    public void onGarbage(PoolId pool) {
+        scheduleAutomatic(
+                "gc",
+                pool,
+                context.options().gracePeriod(),
+                () -> createPoolMaintenance(pool).collectIfDue());
+    }
+
+    /** Runs {@code requested}, except {@link MaintenanceTask#DETACH}, after any running maintenance of the pool. */
+    public MaintenanceReport runTasks(PoolId pool, Set<MaintenanceTask> requested, ProgressListener progress) {
+        long removedCount = createPoolMaintenance(pool)
+                .runOnRequest(
+                        requested.contains(MaintenanceTask.GC), requested.contains(MaintenanceTask.COMPACT), progress);
+        return requested.contains(MaintenanceTask.VERIFY)
+                ? new Verifier(context, pool, progress).verify(removedCount)
+                : new MaintenanceReport(removedCount, 0, 0, 0, List.of(), List.of());
+    }
+
+    @Override
+    public void close() {
+        tasks.close();
+    }
+
+    private PoolMaintenance createPoolMaintenance(PoolId pool) {
+        return new PoolMaintenance(context, pool, compactor);
+    }
+
+    private void scheduleCompaction(Pool pool) {
+        PoolId id = pool.getId();
+        if (!compactingPools.contains(id) && createPoolMaintenance(id).isCompactionDue(pool)) {
+            scheduleAutomatic("compact", id, Duration.ZERO, () -> compactIfDue(id));
+        }
+    }
+
+    private void compactIfDue(PoolId pool) {
+        if (compactingPools.add(pool)) {
+            try {
+                createPoolMaintenance(pool)
+                        .compactWhileDue(major -> tasks.schedule("major compaction", pool, Duration.ZERO, major));
+            } finally {
+                compactingPools.remove(pool);
+            }
+        }
+    }
+
+    private void scheduleAutomatic(String kind, Object subject, Duration delay, Runnable task) {
+        if (context.options().isMaintenanceAutomatic()) {
+            tasks.schedule(kind, subject, delay, task);
+        }
+    }
+
+    /** Sweeps if no front end has done so within the sweep interval. */
+    private void sweepIfDue() {
+        MetadataTable metadata = context.tables().metadata();
+        Optional<VersionedCell> cell = metadata.readCell(SWEEP_KEY, SWEEP_KEY);
+        LeaseRecord claim = LeaseRecord.newBuilder()
+                .setExpiryEpochMillis(System.currentTimeMillis()
+                        + context.options().sweepInterval().toMillis())
+                .build();
+        Condition unclaimed = new Condition.VersionEquals(
+                SWEEP_KEY, cell.map(VersionedCell::version).orElse(0L));
+        if (Lease.findActive(cell.stream().toList()).isEmpty()
+                && metadata.write(
+                                SWEEP_KEY,
+                                List.of(unclaimed),
+                                List.of(new Mutation.Put(SWEEP_KEY, claim.toByteString())))
+                        .isApplied()) {
+            Sweeper sweeper = new Sweeper(context);
+            Set<PoolId> pools = sweeper.findGarbage();
+            tasks.schedule("sweep", sweeper, context.options().gracePeriod(), sweeper::deleteGarbage);
+            // Repeats what a crashed front end had scheduled.
+            pools.forEach(pool -> tasks.runNow("catch up", pool, () -> {
+                createPoolMaintenance(pool).collectIfDue();
+                compactIfDue(pool);
+            }));
+        }
+    }
+}

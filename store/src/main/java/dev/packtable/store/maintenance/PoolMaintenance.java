@@ -1,0 +1,163 @@
+package dev.packtable.store.maintenance;
+
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolRead;
+import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.proto.LeaseRecord;
+import dev.packtable.store.segment.Segment;
+import dev.packtable.store.support.Backoff;
+import dev.packtable.table.DataLossException;
+import dev.packtable.table.KeyRange;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs compaction and GC on one pool, under its leases. Thread-safe. */
+record PoolMaintenance(StoreContext context, PoolId poolId, Compactor compactor) {
+    private static final Logger LOG = LoggerFactory.getLogger(PoolMaintenance.class);
+    private static final double AUTOMATIC_GARBAGE_FRACTION = 0.1;
+
+    boolean isCompactionDue(Pool pool) {
+        return !CompactionPolicy.selectDue(pool.getManifest().getSegments(), getMaxObjectCount())
+                .isEmpty();
+    }
+
+    /** Runs the minor compactions that are due, and passes a due major one to {@code majorExecutor}. */
+    void compactWhileDue(Executor majorExecutor) {
+        if (selectMinorInputs(readWithMajorLease(), majorExecutor).isEmpty()) {
+            return;
+        }
+        Lease.tryAcquire(context, poolId, Lease.Kind.MINOR).ifPresent(lease -> {
+            try (lease) {
+                PoolRead read;
+                List<SegmentEntry> inputs;
+                do {
+                    read = readWithMajorLease();
+                    inputs = selectMinorInputs(read, majorExecutor);
+                } while (compactReadable(read.pool(), inputs));
+            }
+        });
+    }
+
+    /** Runs GC if refs have lost history or a GC was interrupted. Deletes a pool that has no members. */
+    void collectIfDue() {
+        RangeQuery anyMember = new RangeQuery(PoolCell.REPOSITORY.getRange(), 0, 1);
+        PoolRead.execute(context, poolId, anyMember, PoolCell.GARBAGE.createQuery())
+                .ifPresent(read -> {
+                    if (read.cells().get(0).isEmpty()) {
+                        deletePool(read.pool());
+                    } else if (!read.cells().get(1).isEmpty()
+                            || read.pool().getManifest().getEpoch().hasCondemned()) {
+                        Lease.tryAcquire(context, poolId, Lease.Kind.MAJOR).ifPresent(lease -> {
+                            try (lease) {
+                                new GarbageCollector(readPool()).collect();
+                                dropDeadObjects(lease, AUTOMATIC_GARBAGE_FRACTION, ProgressListener.NONE);
+                            }
+                        });
+                    }
+                });
+    }
+
+    /** Returns the number of objects that GC removed. */
+    int runOnRequest(boolean shouldCollect, boolean shouldCompact, ProgressListener progress) {
+        if (!shouldCollect && !shouldCompact) {
+            return 0;
+        }
+        try (Lease lease = Lease.acquire(context, poolId, Lease.Kind.MAJOR)) {
+            int removedCount = shouldCollect ? new GarbageCollector(readPool()).collect() : 0;
+            if (shouldCompact) {
+                Backoff backoff = new Backoff("the compaction");
+                while (!compactClaimed(lease, progress)) {
+                    backoff.awaitRetry();
+                }
+            }
+            if (shouldCollect) {
+                dropDeadObjects(lease, 0, progress);
+            }
+            return removedCount;
+        }
+    }
+
+    private List<SegmentEntry> selectMinorInputs(PoolRead read, Executor majorExecutor) {
+        long claimedRank = Lease.findActive(read.cells().getFirst())
+                .map(LeaseRecord::getMaxRank)
+                .orElse(0L);
+        List<SegmentEntry> inputs = CompactionPolicy.selectDue(
+                read.pool().getManifest().getSegments().stream()
+                        .filter(segment -> segment.getMinRank() > claimedRank)
+                        .toList(),
+                getMaxObjectCount());
+        if (CompactionPolicy.isMajor(inputs) && claimedRank == 0) {
+            majorExecutor.execute(this::compactMajor);
+            return List.of();
+        }
+        return inputs;
+    }
+
+    private void compactMajor() {
+        Lease.tryAcquire(context, poolId, Lease.Kind.MAJOR).ifPresent(lease -> {
+            try (lease) {
+                Pool pool = readPool();
+                compactReadable(pool, CompactionPolicy.selectDue(lease.listClaimedSegments(pool), getMaxObjectCount()));
+            }
+        });
+    }
+
+    /** Returns whether all {@code inputs} were compacted. If one has lost data, the newer ones are still merged. */
+    private boolean compactReadable(Pool pool, List<SegmentEntry> inputs) {
+        try {
+            return inputs.size() > 1 && compactor.compact(pool, inputs, ProgressListener.NONE);
+        } catch (DataLossException e) {
+            LOG.error("cannot compact {} segments of pool {}; run verify: {}", inputs.size(), poolId, e.getMessage());
+            compactReadable(pool, inputs.subList(inputs.size() / 2, inputs.size()));
+            return false;
+        }
+    }
+
+    private boolean compactClaimed(Lease lease, ProgressListener progress) {
+        Pool pool = readPool();
+        List<SegmentEntry> inputs =
+                CompactionPolicy.selectLargestMergeable(lease.listClaimedSegments(pool), getMaxObjectCount());
+        return inputs.isEmpty() || compactor.compact(pool, inputs, progress);
+    }
+
+    /** Rewrites each segment with more garbage than {@code minFraction}, the newest first, which frees older delta bases. */
+    private void dropDeadObjects(Lease lease, double minFraction, ProgressListener progress) {
+        for (SegmentEntry entry : lease.listClaimedSegments(readPool()).reversed()) {
+            Pool pool = readPool();
+            Segment segment = pool.getSegment(entry);
+            int deadCount = RoaringBitmap.andCardinality(
+                    pool.getDead(), RoaringBitmap.or(segment.getNumbers(), segment.getExternalBases()));
+            if (deadCount > minFraction * entry.record().getObjectCount()
+                    && pool.getManifest().getSegments().contains(entry)) {
+                compactor.compact(pool, List.of(entry), progress);
+            }
+        }
+    }
+
+    /** A pool without members cannot gain one, since a fork needs a parent. The sweep deletes its index cells. */
+    private void deletePool(Pool pool) {
+        context.writeMetadata(pool.getId(), List.of(), List.of(Mutation.deleteRange(KeyRange.ALL)));
+    }
+
+    private Pool readPool() {
+        return readWithMajorLease().pool();
+    }
+
+    private PoolRead readWithMajorLease() {
+        return PoolRead.executeOrThrow(context, poolId, RangeQuery.ofKey(Lease.Kind.MAJOR.getKey()));
+    }
+
+    /** Leaves some of the memory budget to pushes. */
+    private int getMaxObjectCount() {
+        return context.memory().getMaxObjectCount() / 10 * 9;
+    }
+}

@@ -1,0 +1,45 @@
+package dev.packtable.store.maintenance;
+
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.table.KeyRange;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.VersionedCell;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Reads the repositories of a pool in pages. Each repository is read at one instant, but not all at the same one. */
+record PoolMembers(StoreContext context, PoolId pool) {
+    private static final int PAGE_SIZE = 128;
+
+    /** Returns the oldest member, which is upstream unless that was deleted. */
+    Optional<RepositoryState> findOldest() {
+        return readStates(readCells(PoolCell.REPOSITORY.getRange(), 1)).stream().findFirst();
+    }
+
+    void forEach(Consumer<RepositoryState> visitor) {
+        KeyRange range = PoolCell.REPOSITORY.getRange();
+        for (List<VersionedCell> cells = readCells(range, PAGE_SIZE);
+                !cells.isEmpty();
+                cells = readCells(range, PAGE_SIZE)) {
+            readStates(cells).forEach(visitor);
+            range = range.startAfter(cells.getLast().key());
+        }
+    }
+
+    private List<VersionedCell> readCells(KeyRange range, int limit) {
+        return context.readMetadata(pool, new RangeQuery(range, 0, limit))
+                .cells()
+                .getFirst();
+    }
+
+    private List<RepositoryState> readStates(List<VersionedCell> cells) {
+        return RepositoryState.readAll(
+                context,
+                pool,
+                cells.stream().map(cell -> PoolCell.parseMember(cell.key())).toList());
+    }
+}

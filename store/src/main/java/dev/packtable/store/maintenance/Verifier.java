@@ -1,0 +1,181 @@
+package dev.packtable.store.maintenance;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+
+import dev.packtable.store.MaintenanceReport;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.format.ContentReader;
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.segment.ChunkSelection;
+import dev.packtable.store.segment.ObjectInfo;
+import dev.packtable.store.segment.Segment;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.Parallel;
+import dev.packtable.store.support.ProgressCounter;
+import dev.packtable.table.CellKey;
+import dev.packtable.table.DataLossException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks and repairs every replica of a pool's chunks and index cells, hashes every live object, and checks that each
+ * member can read all that its refs reach. One instance makes one pass.
+ */
+final class Verifier {
+    private static final Logger LOG = LoggerFactory.getLogger(Verifier.class);
+    private static final int REPAIR_BATCH_SIZE = 16;
+    private static final int MAX_REPORTED_ID_COUNT = 1000;
+
+    private final StoreContext context;
+    private final PoolId poolId;
+    private final ProgressListener listener;
+    private final LongAdder repairedCopyCount = new LongAdder();
+    private final RoaringBitmap verified = new RoaringBitmap();
+    private final List<ObjectId> lostIds = new ArrayList<>();
+    private final Set<SegmentEntry> verifiedSegments = new HashSet<>();
+
+    Verifier(StoreContext sharedContext, PoolId poolId, ProgressListener listener) {
+        // A cached copy would hide a lost chunk.
+        context = sharedContext.withEmptyCaches();
+        this.poolId = poolId;
+        this.listener = listener;
+    }
+
+    MaintenanceReport verify(long removedObjectCount) {
+        RoaringBitmap lost = new RoaringBitmap();
+        List<RepositoryName> affected = new ArrayList<>();
+        Set<StoredValue> repairedSnapshots = new HashSet<>();
+        new PoolMembers(context, poolId).forEach(member -> {
+            verifyNewSegments(member.getPool());
+            RepositoryState.listStoredValues(member.getRecord())
+                    .filter(repairedSnapshots::add)
+                    .forEach(value -> repairChunks(ChunkAddress.listKeys(ChunkAddress.listParts(value))));
+            Optional<RoaringBitmap> missing = tryRead(() -> RoaringBitmap.andNot(member.getReachable(), verified));
+            missing.ifPresent(numbers -> lost.or(numbers));
+            if (missing.filter(RoaringBitmap::isEmpty).isEmpty()) {
+                affected.add(member.getSettings().name());
+            }
+        });
+        return new MaintenanceReport(
+                removedObjectCount,
+                verified.getCardinality(),
+                repairedCopyCount.sum(),
+                lost.getCardinality(),
+                List.copyOf(lostIds),
+                affected);
+    }
+
+    private void verifyNewSegments(Pool pool) {
+        for (SegmentEntry entry : pool.getManifest().getSegments().reversed()) {
+            if (verifiedSegments.add(entry)) {
+                tryRead(() -> pool.getSegment(entry)).ifPresent(segment -> verifySegment(pool, segment));
+            }
+        }
+    }
+
+    private void verifySegment(Pool pool, Segment segment) {
+        repairChunks(segment.listAllKeys());
+        RoaringBitmap objects = RoaringBitmap.andNot(segment.getNumbers(), pool.getDead());
+        ProgressCounter progress = new ProgressCounter(listener, "Verifying objects", objects.getCardinality());
+        List<ChunkSelection> selections =
+                tryRead(() -> segment.selectEntries(objects)).orElse(List.of());
+        Parallel.forEachIndex(selections.size(), 1, () -> {
+            ContentReader reader = new PoolObjects(pool).createReader();
+            return i -> verifyChunk(pool, selections.get(i), reader, progress);
+        });
+    }
+
+    private void verifyChunk(Pool pool, ChunkSelection selection, ContentReader reader, ProgressCounter progress) {
+        List<ObjectInfo> objects = tryRead(
+                        () -> context.chunks().read(selection.chunk().index()))
+                .map(localIndex -> selection.entries().stream()
+                        .mapToObj(entry -> ObjectInfo.parse(localIndex, entry))
+                        .toList())
+                .orElse(List.of());
+        for (ObjectInfo object : objects) {
+            recordResult(object, tryRead(() -> isIntact(pool, object, reader)).orElse(false));
+            progress.increment();
+        }
+        repairIndexCells(pool, objects);
+    }
+
+    private static boolean isIntact(Pool pool, ObjectInfo object, ContentReader reader) {
+        boolean hasNode = object.type() == OBJ_COMMIT || object.type() == OBJ_TAG;
+        return ObjectHasher.PLAIN
+                        .computeId(object.type(), reader.read(object.number()))
+                        .equals(object.id())
+                && (!hasNode
+                        || Codecs.decodeId(
+                                        new Graph(pool).getNode(object.number()).getId())
+                                .equals(object.id()));
+    }
+
+    private synchronized void recordResult(ObjectInfo object, boolean isIntact) {
+        if (isIntact) {
+            verified.add(object.number());
+        } else if (lostIds.size() < MAX_REPORTED_ID_COUNT) {
+            lostIds.add(object.id());
+        }
+    }
+
+    private void repairChunks(List<CellKey> keys) {
+        Parallel.forEachBatch(
+                keys.size(),
+                REPAIR_BATCH_SIZE,
+                (start, end) -> repairedCopyCount.add(context.tables()
+                        .chunks()
+                        .repair(keys.subList(start, end))
+                        .repairedCopyCount()));
+    }
+
+    /** The local index holds all that an index cell does, so a cell that every replica has lost is written again. */
+    private void repairIndexCells(Pool pool, List<ObjectInfo> objects) {
+        Set<ObjectInfo> unindexed = new HashSet<>(objects);
+        List<CellKey> keys = new ArrayList<>();
+        context.index().readCells(poolId, objects.stream().map(ObjectInfo::id).toList(), (cell, i) -> {
+            if (cell.object().number() == objects.get(i).number()) {
+                unindexed.remove(objects.get(i));
+                keys.add(cell.toKey(objects.get(i).id()));
+            }
+        });
+        List<ObjectInfo> missing = List.copyOf(unindexed);
+        context.index()
+                .writeCells(
+                        pool.createOwner(),
+                        missing.stream().map(ObjectInfo::id).toList(),
+                        i -> new NumberedObject(
+                                missing.get(i).number(), missing.get(i).type()));
+        repairedCopyCount.add(
+                missing.size() + context.tables().objectIndex().repair(keys).repairedCopyCount());
+    }
+
+    private <T> Optional<T> tryRead(Supplier<T> reader) {
+        try {
+            return Optional.of(reader.get());
+        } catch (DataLossException e) {
+            LOG.debug("pool {} has lost data", poolId, e);
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,229 @@
+package dev.packtable.store.repository;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.NameTakenException;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositoryNotFoundException;
+import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.RepositoryId;
+import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.proto.NameReservation;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Backoff;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.Parallel;
+import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.Condition;
+import dev.packtable.table.KeyRange;
+import dev.packtable.table.MetadataTable;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.UnknownOutcomeException;
+import dev.packtable.table.VersionedCell;
+import dev.packtable.table.WriteResult;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Maps names to repositories. Thread-safe.
+ *
+ * <p>A name and its repository are in different partitions, so no write covers both. A reservation here only points to a
+ * repository, and the name in that repository's record decides. A reservation that a crash left behind is fenced in its
+ * pool, so that it can never take effect, and is then replaced.
+ */
+final class NameRegistry {
+    private static final Logger LOG = LoggerFactory.getLogger(NameRegistry.class);
+    private static final int PARTITION_COUNT = 16;
+    private static final int ATTEMPTS_BEFORE_FENCING = 15;
+
+    private final StoreContext context;
+    private final MetadataTable metadata;
+
+    NameRegistry(StoreContext context) {
+        this.context = context;
+        metadata = context.tables().metadata();
+    }
+
+    RepositoryState getState(RepositoryName name) {
+        RepositoryId cachedId = context.derivedCache().getIfPresent(new NameKey(name));
+        return Optional.ofNullable(cachedId)
+                .flatMap(id -> findHolder(name, id))
+                .orElseGet(() -> getHolding(name).state());
+    }
+
+    /** Reads a repository together with its reservation. */
+    Holding getHolding(RepositoryName name) {
+        Optional<Reservation> previous = Optional.empty();
+        // The reservation is read again, because the repository can move to another pool between the two reads.
+        for (var current = readReservation(name);
+                current.isPresent() && !current.equals(previous);
+                current = readReservation(name)) {
+            Optional<RepositoryState> holder = findHolder(name, current.get().id());
+            if (holder.isPresent()) {
+                context.derivedCache().put(new NameKey(name), holder.get().getId());
+                return new Holding(current.get(), holder.get());
+            }
+            previous = current;
+        }
+        throw new RepositoryNotFoundException(name);
+    }
+
+    /** Points {@code name} to {@code id}. The write that gives the repository this name must require it to be unfenced. */
+    Reservation reserve(RepositoryName name, RepositoryId id) {
+        Backoff backoff = new Backoff("reserving the name " + name);
+        for (int attempt = 0; ; attempt++, backoff.awaitRetry()) {
+            Optional<Reservation> existing = readReservation(name);
+            if (existing.isPresent()
+                    && !tryFence(
+                            existing.get(),
+                            attempt >= ATTEMPTS_BEFORE_FENCING
+                                    || existing.get().id().equals(id))) {
+                continue;
+            }
+            Optional<Reservation> reservation =
+                    tryReplace(name, existing.map(Reservation::version).orElse(0L), id);
+            if (reservation.isPresent()) {
+                return reservation.get();
+            }
+        }
+    }
+
+    Optional<Reservation> tryReplace(RepositoryName name, long expectedVersion, RepositoryId id) {
+        long nonce = PoolId.createNonce();
+        ByteString value = NameReservation.newBuilder()
+                .setRepositoryId(id.toBytes())
+                .setNonce(nonce)
+                .build()
+                .toByteString();
+        return writeIfUnchanged(name, expectedVersion, new Mutation.Put(toKey(name), value))
+                        instanceof WriteResult.Applied applied
+                ? Optional.of(new Reservation(name, id, nonce, applied.version()))
+                : Optional.empty();
+    }
+
+    /** Removes a reservation whose repository has given up the name. */
+    void release(Reservation reservation) {
+        try {
+            writeIfUnchanged(reservation.name(), reservation.version(), Mutation.deleteKey(toKey(reservation.name())));
+        } catch (UnavailableException | UnknownOutcomeException e) {
+            LOG.debug("the reservation of {} stays until the name is next used", reservation.name(), e);
+        }
+    }
+
+    List<RepositorySettings> list(String prefix, String after, int limit) {
+        KeyRange range = KeyRange.ofPrefix(ByteString.copyFromUtf8(prefix));
+        if (after.compareTo(prefix) >= 0) {
+            if (!after.startsWith(prefix)) {
+                return List.of();
+            }
+            range = range.startAfter(ByteString.copyFromUtf8(after));
+        }
+        List<RepositorySettings> found = new ArrayList<>();
+        while (found.size() < limit) {
+            RangeQuery query = new RangeQuery(range, 0, limit - found.size());
+            List<Reservation> page = readFromAllPartitions(query);
+            Parallel.map(page, reservation -> findHolder(reservation.name(), reservation.id()))
+                    .forEach(holder -> holder.ifPresent(state -> found.add(state.getSettings())));
+            if (page.size() < query.limit()) {
+                break;
+            }
+            range = range.startAfter(toKey(page.getLast().name()));
+        }
+        return found;
+    }
+
+    private List<Reservation> readFromAllPartitions(RangeQuery query) {
+        List<ByteString> partitions = IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(NameRegistry::toPartition)
+                .toList();
+        return Parallel.map(
+                        partitions,
+                        partition ->
+                                metadata.read(partition, List.of(query)).cells().getFirst())
+                .stream()
+                .flatMap(List::stream)
+                .sorted(Comparator.comparing(VersionedCell::key, KeyRange.KEY_ORDER))
+                .limit(query.limit())
+                .map(Reservation::parse)
+                .toList();
+    }
+
+    /** Returns whether {@code reservation} is now void. Its writer may be alive, so callers first give it time. */
+    private boolean tryFence(Reservation reservation, boolean isOverdue) {
+        Optional<RepositoryState> state = RepositoryState.read(context, reservation.id());
+        if (state.flatMap(found -> followMoves(reservation.name(), found)).isPresent()) {
+            throw new NameTakenException(reservation.name());
+        }
+        Condition unchanged = new Condition.VersionEquals(
+                PoolCell.REPOSITORY.getKey(reservation.id().member()),
+                state.map(RepositoryState::getRecordVersion).orElse(0L));
+        Mutation fence = new Mutation.Put(PoolCell.NAME_FENCE.getKey(reservation.nonce()), ByteString.EMPTY);
+        return isOverdue
+                && context.writeMetadata(reservation.id().pool(), List.of(unchanged), List.of(fence))
+                        .isApplied();
+    }
+
+    private Optional<RepositoryState> findHolder(RepositoryName name, RepositoryId id) {
+        return RepositoryState.read(context, id).flatMap(state -> followMoves(name, state));
+    }
+
+    private Optional<RepositoryState> followMoves(RepositoryName name, RepositoryState state) {
+        return state.hasMoved()
+                ? findHolder(name, RepositoryId.parse(state.getRecord().getMovedTo()))
+                : Optional.of(state).filter(found -> found.getRecord().getName().equals(name.value()));
+    }
+
+    private Optional<Reservation> readReservation(RepositoryName name) {
+        return metadata.readCell(getPartition(name), toKey(name)).map(Reservation::parse);
+    }
+
+    private WriteResult writeIfUnchanged(RepositoryName name, long version, Mutation mutation) {
+        return metadata.write(
+                getPartition(name), List.of(new Condition.VersionEquals(toKey(name), version)), List.of(mutation));
+    }
+
+    private static ByteString getPartition(RepositoryName name) {
+        return toPartition(Math.floorMod(name.value().hashCode(), PARTITION_COUNT));
+    }
+
+    private static ByteString toPartition(int index) {
+        return ByteString.copyFromUtf8("repository_name/" + index);
+    }
+
+    private static ByteString toKey(RepositoryName name) {
+        return ByteString.copyFromUtf8(name.value());
+    }
+
+    /** A repository, and the reservation through which it holds its name. */
+    record Holding(Reservation reservation, RepositoryState state) {}
+
+    record Reservation(RepositoryName name, RepositoryId id, long nonce, long version) {
+        private static Reservation parse(VersionedCell cell) {
+            NameReservation record = Codecs.parseRecord(NameReservation.parser(), cell.value());
+            return new Reservation(
+                    new RepositoryName(cell.key().toStringUtf8()),
+                    RepositoryId.parse(record.getRepositoryId()),
+                    record.getNonce(),
+                    cell.version());
+        }
+
+        Condition requireUnfenced() {
+            return Condition.requireAbsent(PoolCell.NAME_FENCE.getKey(nonce));
+        }
+    }
+
+    private record NameKey(RepositoryName name) implements SharedCache.Key<RepositoryId> {
+        @Override
+        public int getSizeBytes(RepositoryId value) {
+            return 100 + name.value().length();
+        }
+    }
+}

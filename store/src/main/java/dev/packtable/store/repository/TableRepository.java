@@ -1,0 +1,173 @@
+package dev.packtable.store.repository;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.packtable.store.FetchRequest;
+import dev.packtable.store.GitObject;
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.PackResponse;
+import dev.packtable.store.PoolStatistics;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.PushRequest;
+import dev.packtable.store.Ref;
+import dev.packtable.store.RefLogEntry;
+import dev.packtable.store.RefResult;
+import dev.packtable.store.Repository;
+import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.RepositoryVersion;
+import dev.packtable.store.ShallowUpdate;
+import dev.packtable.store.graph.CommitLog;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.ingest.PushOutcome;
+import dev.packtable.store.ingest.PushProcessor;
+import dev.packtable.store.maintenance.Maintenance;
+import dev.packtable.store.pack.FetchPlanner;
+import dev.packtable.store.pack.Negotiation;
+import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.refs.RefEntry;
+import dev.packtable.store.refs.RefLog;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Codecs;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Repository} of one {@link RepositoryState}. */
+record TableRepository(RepositoryState state, Maintenance maintenance) implements Repository {
+    @Override
+    public RepositorySettings getSettings() {
+        return state.getSettings();
+    }
+
+    @Override
+    public RepositoryVersion getVersion() {
+        return state.getVersion();
+    }
+
+    @Override
+    public PoolStatistics getPoolStatistics() {
+        List<SegmentRecord> segments = state.getPool().getManifest().getSegments().stream()
+                .map(SegmentEntry::record)
+                .toList();
+        return new PoolStatistics(
+                state.getId().pool().toString(),
+                segments.stream().mapToLong(SegmentRecord::getStoredBytes).sum(),
+                segments.stream().mapToLong(SegmentRecord::getChunkCount).sum(),
+                segments.stream().mapToLong(SegmentRecord::getObjectCount).sum(),
+                segments.size());
+    }
+
+    @Override
+    public Optional<Ref> findRef(String name) {
+        return state.getRefs().find(name).map(RefEntry::toRef);
+    }
+
+    @Override
+    public Iterable<Ref> listRefs(String prefix, String after) {
+        return () -> state.getRefs().list(prefix, after).map(RefEntry::toRef).iterator();
+    }
+
+    @Override
+    public Set<ObjectId> findReachable(Collection<ObjectId> ids) {
+        return state.findReachable(ids).keySet();
+    }
+
+    @Override
+    public boolean hasCommonBase(Collection<ObjectId> wants, Collection<ObjectId> haves) {
+        return Negotiation.hasCommonBase(state, wants, haves);
+    }
+
+    @Override
+    public ShallowUpdate computeShallowUpdate(FetchRequest request) {
+        return new FetchPlanner(state, request).getShallowUpdate();
+    }
+
+    @Override
+    public PackResponse planPack(FetchRequest request) {
+        return new FetchPlanner(state, request).planPack();
+    }
+
+    @Override
+    public List<RefResult> push(PushRequest request, @Nullable InputStream pack, ProgressListener progress)
+            throws IOException {
+        if (pack == null) {
+            return pushFrom(this, request);
+        }
+        maintenance.throttlePush(state.getPool());
+        return finishPush(new PushProcessor(state, request, progress).pushPack(pack));
+    }
+
+    @Override
+    public List<RefResult> pushFrom(Repository source, PushRequest request) {
+        if (!(source instanceof TableRepository other)
+                || !other.state.getId().pool().equals(state.getId().pool())) {
+            throw new InvalidRequestException(
+                    "repository " + source.getSettings().name() + " is not in the same fork network");
+        }
+        return finishPush(new PushProcessor(state, request, ProgressListener.NONE).pushRefs(other.state));
+    }
+
+    @Override
+    public Map<ObjectId, GitObject> findObjects(Collection<ObjectId> ids) {
+        Map<ObjectId, GitObject> objects = new HashMap<>();
+        state.findReachable(ids)
+                .forEach((id, object) -> objects.put(id, new StoredObject(new PoolObjects(state.getPool()), object)));
+        return objects;
+    }
+
+    @Override
+    public List<ObjectId> listAncestors(ObjectId commitId, int skipCount, int limit) {
+        NumberedObject commit = state.findReachable(List.of(commitId)).get(commitId);
+        if (commit == null || commit.type() != OBJ_COMMIT) {
+            return List.of();
+        }
+        return new CommitLog(new Graph(state.getPool()), commit.number())
+                .stream()
+                        .skip(skipCount)
+                        .limit(limit)
+                        .map(node -> Codecs.decodeId(node.getId()))
+                        .toList();
+    }
+
+    @Override
+    public List<RefLogEntry> readRefLog(long afterSequence, int limit) {
+        return RefLog.read(state).list(afterSequence, limit);
+    }
+
+    private List<RefResult> finishPush(PushOutcome outcome) {
+        RepositoryState priorState = outcome.priorState();
+        if (priorState != null) {
+            maintenance.onPush(priorState, outcome.hasDroppedHistory());
+        }
+        return outcome.results();
+    }
+
+    private record StoredObject(PoolObjects objects, NumberedObject object) implements GitObject {
+        @Override
+        public int getType() {
+            return object.type();
+        }
+
+        @Override
+        public long getSize() {
+            return objects.readInfo(object.number()).size();
+        }
+
+        @Override
+        public InputStream openStream() {
+            return UnsafeByteOperations.unsafeWrap(objects.readContent(object.number()))
+                    .newInput();
+        }
+    }
+}

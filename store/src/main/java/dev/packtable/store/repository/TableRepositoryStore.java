@@ -1,0 +1,196 @@
+package dev.packtable.store.repository;
+
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.MaintenanceReport;
+import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.Repository;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.RepositoryStore;
+import dev.packtable.store.StoreOptions;
+import dev.packtable.store.Tables;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.maintenance.Maintenance;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.RepositoryId;
+import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.refs.InheritedRefs;
+import dev.packtable.store.refs.RefEntry;
+import dev.packtable.store.refs.RefNames;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Backoff;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.Condition;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.UnknownOutcomeException;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** The {@link RepositoryStore} on a set of tables. It holds only caches, so any number of instances can share them. */
+public final class TableRepositoryStore implements RepositoryStore {
+    private static final int MAX_SETTINGS_BYTES = 16 << 10;
+
+    private final StoreContext context;
+    private final NameRegistry names;
+    private final Maintenance maintenance;
+
+    public TableRepositoryStore(Tables tables, StoreOptions options, MeterRegistry metrics) {
+        this(StoreContext.create(tables, options, metrics, ObjectHasher.COLLISION_DETECTING));
+    }
+
+    public TableRepositoryStore(StoreContext context) {
+        this.context = context;
+        names = new NameRegistry(context);
+        maintenance = new Maintenance(context);
+    }
+
+    @Override
+    public Repository open(RepositoryName name) {
+        return new TableRepository(names.getState(name), maintenance);
+    }
+
+    @Override
+    public Repository create(RepositorySettings settings) {
+        RepositoryId id = RepositoryId.createRandom(PoolId.createRandom());
+        List<Mutation> cells = new ArrayList<>(Pool.listInitialCells());
+        cells.add(new Mutation.Put(
+                PoolCell.REPOSITORY.getKey(id.member()),
+                applySettings(RepositoryRecord.newBuilder(), settings).toByteString()));
+        for (Backoff backoff = new Backoff("creating " + settings.name()); ; backoff.awaitRetry()) {
+            Condition reserved = names.reserve(settings.name(), id).requireUnfenced();
+            if (context.writeMetadata(id.pool(), List.of(reserved), cells).isApplied()) {
+                return openAfterWrite(id);
+            }
+        }
+    }
+
+    @Override
+    public Repository fork(RepositoryName parentName, RepositoryName name) {
+        RepositoryId id = null;
+        for (Backoff backoff = new Backoff("creating " + name); ; backoff.awaitRetry()) {
+            RepositoryState parent = names.getState(parentName);
+            if (id == null || !id.pool().equals(parent.getId().pool())) {
+                id = RepositoryId.createRandom(parent.getId().pool());
+            }
+            Condition reserved = names.reserve(name, id).requireUnfenced();
+            InheritedRefs refs = InheritedRefs.create(parent);
+            RepositoryRecord record = RepositoryRecord.newBuilder()
+                    .setName(name.value())
+                    .setDefaultBranch(parent.getRecord().getDefaultBranch())
+                    .setSharedRefs(refs.snapshot())
+                    .build();
+            PoolWrite write = parent.startWrite()
+                    .require(reserved)
+                    .rescue(parent::getReachable)
+                    .put(PoolCell.REPOSITORY.getKey(id.member()), record.toByteString());
+            for (RefEntry ref : refs.overlay()) {
+                write.put(
+                        RepositoryState.getRefKey(id, ref.name()), ref.record().toByteString());
+            }
+            if (write.tryCommit()) {
+                return openAfterWrite(id);
+            }
+        }
+    }
+
+    @Override
+    public Repository updateSettings(RepositoryName name, UnaryOperator<RepositorySettings> change) {
+        for (Backoff backoff = new Backoff("updating " + name); ; backoff.awaitRetry()) {
+            NameRegistry.Holding holding = names.getHolding(name);
+            RepositoryState state = holding.state();
+            RepositorySettings settings = change.apply(state.getSettings());
+            PoolWrite write =
+                    state.startWrite().add(state.replaceRecord(applySettings(state.getRecord().toBuilder(), settings)));
+            boolean isRenamed = !settings.name().equals(name);
+            if (isRenamed) {
+                write.require(names.reserve(settings.name(), state.getId()).requireUnfenced());
+            }
+            if (write.tryCommit()) {
+                if (isRenamed) {
+                    names.release(holding.reservation());
+                }
+                return openAfterWrite(state.getId());
+            }
+        }
+    }
+
+    @Override
+    public void delete(RepositoryName name) {
+        for (Backoff backoff = new Backoff("deleting " + name); ; backoff.awaitRetry()) {
+            NameRegistry.Holding holding = names.getHolding(name);
+            if (holding.state().startRemoval().tryCommit()) {
+                names.release(holding.reservation());
+                maintenance.onGarbage(holding.state().getId().pool());
+                return;
+            }
+        }
+    }
+
+    @Override
+    public List<RepositorySettings> list(String prefix, String after, int limit) {
+        return names.list(prefix, after, limit);
+    }
+
+    @Override
+    public MaintenanceReport runMaintenance(
+            RepositoryName name, Set<MaintenanceTask> tasks, ProgressListener progress) {
+        NameRegistry.Holding holding = names.getHolding(name);
+        PoolId pool = holding.state().getId().pool();
+        if (tasks.contains(MaintenanceTask.DETACH)) {
+            pool = new Detacher(context, names).detach(holding, progress);
+            maintenance.onGarbage(holding.state().getId().pool());
+        }
+        return maintenance.runTasks(pool, tasks, progress);
+    }
+
+    @Override
+    public void close() {
+        maintenance.close();
+    }
+
+    /** A failure here must not look like a refusal, since the write has taken effect. */
+    private Repository openAfterWrite(RepositoryId id) {
+        try {
+            return new TableRepository(RepositoryState.read(context, id).orElseThrow(), maintenance);
+        } catch (UnavailableException | NoSuchElementException e) {
+            throw new UnknownOutcomeException(
+                    "the change was applied, but the repository could not be read afterwards", e);
+        }
+    }
+
+    private static RepositoryRecord applySettings(RepositoryRecord.Builder record, RepositorySettings settings) {
+        if (!RefNames.isValid(settings.getHeadTarget())) {
+            throw new InvalidRequestException("the default branch is not a valid branch name");
+        }
+        if (Stream.concat(settings.hiddenRefPrefixes().stream(), settings.protectedRefPrefixes().stream())
+                        .mapToInt(prefix -> prefix.length() + 1)
+                        .sum()
+                > MAX_SETTINGS_BYTES) {
+            throw new InvalidRequestException("the ref prefixes exceed the limit of " + MAX_SETTINGS_BYTES + " bytes");
+        }
+        return record.setName(settings.name().value())
+                .setDefaultBranch(Codecs.encodeRefName(settings.defaultBranch()))
+                .setIsPublic(settings.isPublic())
+                .setAllowForcePush(settings.allowForcePush())
+                .clearHiddenRefPrefixes()
+                .addAllHiddenRefPrefixes(settings.hiddenRefPrefixes().stream()
+                        .map(Codecs::encodeRefName)
+                        .toList())
+                .clearProtectedRefPrefixes()
+                .addAllProtectedRefPrefixes(settings.protectedRefPrefixes().stream()
+                        .map(Codecs::encodeRefName)
+                        .toList())
+                .build();
+    }
+}

@@ -1,0 +1,61 @@
+package dev.packtable.store;
+
+import dev.packtable.store.support.Parallel;
+import dev.packtable.table.UnavailableException;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** An operation on a store of its own, which is paused before one of its calls to the tables. */
+final class PausedOperation implements AutoCloseable {
+    private final AtomicInteger callCount = new AtomicInteger();
+    private final CompletableFuture<Boolean> isPaused = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> shouldContinue = new CompletableFuture<>();
+    private final RepositoryStore store;
+    private final Future<?> result;
+
+    /** Returns when the operation has made {@code step} calls, or has finished with fewer. */
+    PausedOperation(StoreFixture fixture, int step, Operation operation) {
+        store = fixture.createHookedStore(() -> {
+            if (callCount.getAndIncrement() >= step) {
+                isPaused.complete(true);
+                if (!shouldContinue.join()) {
+                    throw new UnavailableException("the process was killed");
+                }
+            }
+        });
+        result = Parallel.start(() -> {
+            try {
+                operation.run(store);
+                return true;
+            } finally {
+                isPaused.complete(false);
+            }
+        });
+        isPaused.join();
+    }
+
+    boolean wasPaused() {
+        return isPaused.join();
+    }
+
+    void finish() {
+        shouldContinue.complete(true);
+        Parallel.getResult(result);
+    }
+
+    /** Lets no further call reach the tables. */
+    void kill() {
+        shouldContinue.complete(false);
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    interface Operation {
+        void run(RepositoryStore store) throws IOException;
+    }
+}

@@ -1,0 +1,149 @@
+package dev.packtable.store;
+
+import static dev.packtable.store.StoreFixture.FORK;
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPDATED;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.pool.RepositoryId;
+import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.refs.RefLog;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.repository.TableRepositoryStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RefsTest {
+    private StoreFixture fixture;
+    private ObjectId base;
+
+    @BeforeEach
+    void pushBase(@TempDir Path directory) throws IOException {
+        fixture = new StoreFixture(directory);
+        base = fixture.history.createCommit(Map.of("a", "a"));
+        fixture.push(UPSTREAM, MAIN, base);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "HEAD",
+                "refs/heads/a..b",
+                "refs/heads/.a",
+                "refs/heads/a.lock",
+                "refs/a.lock/b",
+                "refs/heads/a b",
+                "refs/heads/a/",
+                "refs/heads/a\n",
+                "refs/heads/a@{1}"
+            })
+    void forbiddenNameIsRejected(String name) throws IOException {
+        assertThat(StoreFixture.pushPack(fixture.store.open(UPSTREAM), name, base, null))
+                .isEqualTo(new RefResult.Rejected("funny refname"));
+    }
+
+    @Test
+    void forkSharesALargeSnapshot() throws IOException {
+        List<RefCommand> commands = IntStream.range(0, 5000)
+                .mapToObj(i -> new RefCommand("refs/tags/v" + i, ObjectId.zeroId(), base))
+                .toList();
+        assertThat(StoreFixture.pushCommands(fixture.store.open(UPSTREAM), commands, null))
+                .containsOnly(UPDATED);
+        int chunkCount = fixture.chunks.getValues().size();
+
+        fixture.store.fork(UPSTREAM, FORK);
+        fixture.push(FORK, "refs/tags/v10", ObjectId.zeroId());
+
+        assertThat(fixture.chunks.getValues()).hasSize(chunkCount);
+        assertThat(fixture.store.open(FORK).listRefs("refs/tags/", "")).hasSize(4999);
+        assertThat(fixture.store.open(UPSTREAM).listRefs("refs/tags/v99", "refs/tags/v997"))
+                .extracting(Ref::name)
+                .containsExactly("refs/tags/v998", "refs/tags/v999");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"refs/pull/1/head", "refs/heads/hidden/a"})
+    void forkDoesNotReachPrivateRefs(String ref) throws IOException {
+        ObjectId secret = fixture.history.createCommit(Map.of("b", "b"), base);
+        fixture.store.updateSettings(
+                UPSTREAM,
+                _ -> new RepositorySettings(UPSTREAM, "main", false, false, List.of("refs/heads/hidden/"), List.of()));
+        fixture.push(UPSTREAM, ref, secret);
+
+        Repository fork = fixture.store.fork(UPSTREAM, FORK);
+
+        assertThat(fork.listRefs("", "")).extracting(Ref::name).containsExactly(MAIN);
+        assertThat(fork.findReachable(List.of(base, secret))).containsExactly(base);
+    }
+
+    @Test
+    void automaticMaintenanceKeepsRefsLogAndObjects() throws IOException {
+        Random random = new Random(1);
+        List<String> expectedLog = new ArrayList<>(List.of(MAIN));
+        StoreContext context = fixture.createContext(fixture.tables, true, ObjectHasher.PLAIN);
+        try (RepositoryStore store = new TableRepositoryStore(context)) {
+            RepositoryVersion version = store.open(UPSTREAM).getVersion();
+            RepositoryId id = new RepositoryId(new PoolId(version.poolId()), version.repositoryId());
+            ObjectId tip = base;
+            for (int i = 0; i < 200; i++) {
+                ObjectId parent = tip;
+                tip = fixture.history.createRandomCommit(random, parent);
+                expectedLog.add("refs/heads/b" + i % 150);
+                byte[] pack = fixture.history.createThinPack(List.of(tip), List.of(parent));
+                assertThat(StoreFixture.pushPack(store.open(UPSTREAM), expectedLog.getLast(), tip, pack))
+                        .isEqualTo(UPDATED);
+                if (i % 30 == 0) {
+                    RefLog.read(RepositoryState.read(context, id).orElseThrow()).archiveCells();
+                }
+            }
+            Awaitility.await()
+                    .until(() -> store.open(UPSTREAM).getPoolStatistics().segmentCount() < 64
+                            && RepositoryState.read(context, id).orElseThrow().getOverlaySize() < 100);
+        }
+        fixture.assertCloneIsExact(UPSTREAM);
+        assertThat(fixture.store.open(UPSTREAM).listRefs("", "")).hasSize(151);
+        assertThat(readLoggedRefNames(UPSTREAM)).isEqualTo(expectedLog);
+    }
+
+    @Test
+    void detachKeepsRefsSettingsAndLog() throws IOException {
+        fixture.store.fork(UPSTREAM, FORK);
+        RepositorySettings settings = fixture.store.open(UPSTREAM).getSettings();
+
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.DETACH);
+        fixture.push(UPSTREAM, "refs/heads/next", base);
+
+        Repository detached = fixture.createColdStore().open(UPSTREAM);
+        assertThat(detached.getPoolStatistics().id())
+                .isNotEqualTo(fixture.store.open(FORK).getPoolStatistics().id());
+        assertThat(detached.getSettings()).isEqualTo(settings);
+        assertThat(readLoggedRefNames(UPSTREAM)).containsExactly(MAIN, "refs/heads/next");
+        fixture.assertCloneIsExact(detached);
+    }
+
+    private List<String> readLoggedRefNames(RepositoryName name) {
+        Repository repository = fixture.store.open(name);
+        List<String> names = new ArrayList<>();
+        for (var page = repository.readRefLog(0, 7);
+                !page.isEmpty();
+                page = repository.readRefLog(page.getLast().sequence(), 7)) {
+            page.forEach(entry -> names.add(entry.commands().getFirst().name()));
+        }
+        return names;
+    }
+}

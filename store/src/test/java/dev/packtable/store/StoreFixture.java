@@ -1,0 +1,145 @@
+package dev.packtable.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.repository.TableRepositoryStore;
+import dev.packtable.table.ContentTable;
+import dev.packtable.table.MetadataTable;
+import dev.packtable.table.memory.InMemoryContentTable;
+import dev.packtable.table.memory.InMemoryMetadataTable;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.StreamSupport;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** In-memory tables, stores on them, and a client. */
+public final class StoreFixture {
+    public static final RepositoryName UPSTREAM = new RepositoryName("test/upstream");
+    public static final RepositoryName FORK = new RepositoryName("test/fork");
+    public static final String MAIN = "refs/heads/main";
+    public static final RefResult UPDATED = new RefResult.Updated();
+
+    public final InMemoryContentTable chunks = new InMemoryContentTable();
+    public final InMemoryContentTable objectIndex = new InMemoryContentTable();
+    public final Tables tables = new Tables(chunks, objectIndex, new InMemoryMetadataTable());
+    public final MeterRegistry metrics = new SimpleMeterRegistry();
+    public final TestHistory history;
+    public final RepositoryStore store;
+
+    private final Path scratchDirectory;
+
+    /** Starts with the empty repository {@link #UPSTREAM}. */
+    public StoreFixture(Path scratchDirectory, TestHistory history) {
+        this.scratchDirectory = scratchDirectory;
+        this.history = history;
+        store = createColdStore();
+        store.create(new RepositorySettings(UPSTREAM, "main", false, true, List.of(), List.of()));
+    }
+
+    public StoreFixture(Path scratchDirectory) {
+        this(scratchDirectory, new TestHistory());
+    }
+
+    public StoreContext createContext(Tables contextTables, boolean isMaintenanceAutomatic, ObjectHasher hasher) {
+        var options = new StoreOptions(
+                scratchDirectory, 16 << 20, 1L << 30, isMaintenanceAutomatic, Duration.ofHours(1), Duration.ofHours(6));
+        return StoreContext.create(contextTables, options, metrics, hasher);
+    }
+
+    public RepositoryStore createColdStore() {
+        return new TableRepositoryStore(createContext(tables, false, ObjectHasher.COLLISION_DETECTING));
+    }
+
+    /** Returns a store that runs {@code hook} before each call to a table. */
+    public RepositoryStore createHookedStore(Runnable hook) {
+        Tables hooked = new Tables(
+                addHook(ContentTable.class, chunks, hook),
+                addHook(ContentTable.class, objectIndex, hook),
+                addHook(MetadataTable.class, tables.metadata(), hook));
+        return new TableRepositoryStore(createContext(hooked, false, ObjectHasher.PLAIN));
+    }
+
+    /** Pushes a thin pack as a client that has all of the repository's refs, and expects success. */
+    public void push(RepositoryName name, String ref, ObjectId newId) throws IOException {
+        Repository repository = store.open(name);
+        byte[] pack =
+                newId.equals(ObjectId.zeroId()) ? null : history.createThinPack(List.of(newId), listTips(repository));
+        assertThat(pushPack(repository, ref, newId, pack)).isEqualTo(UPDATED);
+    }
+
+    public static RefResult pushPack(Repository repository, String ref, ObjectId newId, byte[] pack)
+            throws IOException {
+        ObjectId oldId = repository.findRef(ref).map(Ref::id).orElse(ObjectId.zeroId());
+        return pushCommands(repository, List.of(new RefCommand(ref, oldId, newId)), pack)
+                .getFirst();
+    }
+
+    public static List<RefResult> pushCommands(Repository repository, List<RefCommand> commands, byte[] pack)
+            throws IOException {
+        PushRequest request = new PushRequest(commands, false, PushPolicy.ALLOW_ALL, "test");
+        return repository.push(request, pack == null ? null : new ByteArrayInputStream(pack), ProgressListener.NONE);
+    }
+
+    public static List<ObjectId> listTips(Repository repository) {
+        return StreamSupport.stream(repository.listRefs("", "").spliterator(), false)
+                .map(Ref::id)
+                .toList();
+    }
+
+    public static byte[] fetchPack(Repository repository, List<ObjectId> wants, List<ObjectId> haves)
+            throws IOException {
+        return writePack(
+                repository,
+                new FetchRequest(wants, haves, List.of(), new Deepen.None(), ObjectFilter.NONE, true, true, false));
+    }
+
+    public static byte[] writePack(Repository repository, FetchRequest request) throws IOException {
+        ByteArrayOutputStream pack = new ByteArrayOutputStream();
+        repository.planPack(request).writeTo(pack);
+        return pack.toByteArray();
+    }
+
+    /** Clones through a store with empty caches, and expects exactly the objects that the refs reach. */
+    public void assertCloneIsExact(RepositoryName name) throws IOException {
+        try (RepositoryStore cold = createColdStore()) {
+            assertCloneIsExact(cold.open(name));
+        }
+    }
+
+    public void assertCloneIsExact(Repository repository) throws IOException {
+        List<ObjectId> tips = listTips(repository);
+        assertThat(Set.copyOf(history.indexPack(fetchPack(repository, tips, List.of()), List.of())))
+                .isEqualTo(history.listReachable(tips));
+    }
+
+    public MaintenanceReport runMaintenance(RepositoryName name, MaintenanceTask... tasks) {
+        return store.runMaintenance(name, Set.of(tasks), ProgressListener.NONE);
+    }
+
+    public long getObjectCount(RepositoryName name) {
+        return store.open(name).getPoolStatistics().objectCount();
+    }
+
+    private static <T> T addHook(Class<T> type, T table, Runnable hook) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    hook.run();
+                    try {
+                        return method.invoke(table, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                }));
+    }
+}

@@ -1,0 +1,102 @@
+package dev.packtable.store.maintenance;
+
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPDATED;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.RefCommand;
+import dev.packtable.store.RepositoryStore;
+import dev.packtable.store.StoreFixture;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.pool.StoreContext;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SweeperTest {
+    private StoreFixture fixture;
+    private StoreContext context;
+    private ObjectId base;
+    private ObjectId topic;
+
+    @BeforeEach
+    void pushBase(@TempDir Path directory) throws IOException {
+        fixture = new StoreFixture(directory);
+        context = fixture.createContext(fixture.tables, false, ObjectHasher.PLAIN);
+        base = fixture.history.createCommit(Map.of("a", "a"));
+        topic = fixture.history.createCommit(Map.of("b", "b"), base);
+        fixture.push(UPSTREAM, MAIN, base);
+    }
+
+    @Test
+    void deletesDeadCellsAndKeepsSnapshotsAndLogs() throws IOException {
+        List<RefCommand> commands = IntStream.range(0, 500)
+                .mapToObj(i -> new RefCommand("refs/tags/v" + i, ObjectId.zeroId(), base))
+                .toList();
+        StoreFixture.pushCommands(fixture.store.open(UPSTREAM), commands, null);
+        int chunkCount = fixture.chunks.getValues().size();
+        fixture.push(UPSTREAM, "refs/heads/topic", topic);
+        fixture.push(UPSTREAM, "refs/heads/topic", ObjectId.zeroId());
+        assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.GC).removedObjectCount())
+                .isEqualTo(3);
+
+        sweepTwice();
+
+        assertThat(fixture.chunks.getValues())
+                .as("the earlier chunks, the dead bitmap and the header of the emptied segment")
+                .hasSize(chunkCount + 2);
+        assertThat(fixture.objectIndex.getValues()).hasSize(3);
+        fixture.assertCloneIsExact(UPSTREAM);
+        assertThat(fixture.store.open(UPSTREAM).readRefLog(0, 10)).hasSize(4);
+    }
+
+    @Test
+    void deletesEverythingOfADeletedPool() {
+        PoolId pool = new PoolId(fixture.store.open(UPSTREAM).getVersion().poolId());
+        fixture.store.delete(UPSTREAM);
+        try (BackgroundTasks tasks = new BackgroundTasks(fixture.metrics)) {
+            new PoolMaintenance(context, pool, new Compactor(new DeletionQueue(context, tasks))).collectIfDue();
+        }
+        sweepTwice();
+        assertThat(fixture.chunks.getValues()).isEmpty();
+        assertThat(fixture.objectIndex.getValues()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    void pushThatOutlastsTwoSweepsLosesNothing(int step) throws IOException {
+        AtomicInteger callCount = new AtomicInteger();
+        RepositoryStore store = fixture.createHookedStore(() -> {
+            if (callCount.getAndIncrement() == step) {
+                sweepTwice();
+            }
+        });
+        byte[] pack = fixture.history.createThinPack(List.of(topic), List.of(base));
+        assertThat(StoreFixture.pushPack(store.open(UPSTREAM), MAIN, topic, pack))
+                .isEqualTo(UPDATED);
+        assertThat(callCount).hasValueGreaterThan(step);
+        fixture.assertCloneIsExact(UPSTREAM);
+        assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.VERIFY).repairedCopyCount())
+                .isZero();
+    }
+
+    private void sweepTwice() {
+        for (int i = 0; i < 2; i++) {
+            Sweeper sweeper = new Sweeper(context);
+            sweeper.findGarbage();
+            sweeper.deleteGarbage();
+        }
+    }
+}
