@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Git's delta encoding. JGit applies deltas only to heap arrays, and an object can be larger than the heap. */
 public final class Deltas {
-    private static final int COPY_BIT = 0x80;
+    /** The largest object for which {@link #create} tries a delta. */
+public static final int MAX_ENCODABLE_BYTES = ScratchSpace.MAX_HEAP_BUFFER_BYTES;
+
+private static final int COPY_BIT = 0x80;
     private static final int DEFAULT_COPY_LENGTH = 0x10000;
 
     /** Stock git refuses a shorter delta, so storing one would break clones. */
@@ -58,7 +61,7 @@ public final class Deltas {
 
     /** Returns a checked delta from {@code base} to {@code result}, or null if it saves little or they are too large. */
     public static @Nullable ByteBuffer create(ByteBuffer base, ByteBuffer result, ScratchSpace scratch) {
-        if (Math.max(base.remaining(), result.remaining()) > ScratchSpace.MAX_HEAP_BUFFER_BYTES) {
+        if (Math.max(base.remaining(), result.remaining()) > MAX_ENCODABLE_BYTES) {
             return null;
         }
         ByteArrayOutputStream output = new ByteArrayOutputStream();

@@ -1,5 +1,6 @@
 package dev.packtable.store.layout;
 
+import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
@@ -97,7 +98,7 @@ final class DeltaPlan {
     /** Stores a snapshot entry whole, and in exchange makes the whole object at the root of its chain a delta against it. */
     private void detachFromHistory(int entry) {
         int base = baseKeys[entry];
-        if (base == NO_BASE || content.isInSnapshot(base)) {
+        if (base == NO_BASE || content.isInSnapshot(base) || pack.getObjectSize(entry) > Deltas.MAX_ENCODABLE_BYTES) {
             return;
         }
         storeWhole(entry);
