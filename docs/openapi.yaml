@@ -1,0 +1,538 @@
+openapi: 3.1.0
+info:
+  title: packtable
+  version: "1"
+  description: The REST API and operator endpoints of a front end. docs/api.md has examples and limits.
+security:
+  - bearer: []
+  - basic: []
+
+paths:
+  /api/v1/repositories:
+    post:
+      operationId: create_repository
+      summary: Create or fork a repository. Needs admin permission on the new name, and a readable parent.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Settings"
+              required: [name]
+              properties:
+                fork_of: {type: string, description: The name of the parent.}
+      responses:
+        "201": {$ref: "#/components/responses/Repository"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: list_repositories
+      summary: List the repositories in the token's scope.
+      parameters:
+        - $ref: "#/components/parameters/Prefix"
+        - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: One page in name order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  repositories: {type: array, items: {$ref: "#/components/schemas/Settings"}}
+                  next_page_token: {$ref: "#/components/schemas/PageToken"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/repositories/{owner}/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Owner"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: get_repository
+      summary: Get the settings and the size of the pool.
+      responses:
+        "200": {$ref: "#/components/responses/Repository"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: update_repository
+      summary: Change the given settings. Needs admin permission, on a new name too.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Settings"}
+      responses:
+        "200": {$ref: "#/components/responses/Repository"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: delete_repository
+      summary: Delete a repository and leave its forks. Needs admin permission.
+      responses:
+        "204": {description: Deleted.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/repositories/{owner}/{name}/-/maintenance:
+    parameters:
+      - $ref: "#/components/parameters/Owner"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: run_maintenance
+      summary: Run tasks on the repository's pool. Needs admin permission.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [tasks]
+              properties:
+                tasks: {type: array, items: {enum: [detach, gc, compact, verify]}}
+      responses:
+        "200":
+          description: The tasks are done, unless a stream ends with a problem.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/MaintenanceReport"}
+            application/x-ndjson:
+              schema:
+                type: object
+                properties:
+                  progress:
+                    type: object
+                    properties:
+                      phase: {type: string}
+                      completed_count: {type: integer}
+                      total_count: {type: integer}
+                  report: {$ref: "#/components/schemas/MaintenanceReport"}
+                  problem: {$ref: "#/components/schemas/Problem"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/repositories/{owner}/{name}/-/refs:
+    parameters:
+      - $ref: "#/components/parameters/Owner"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: list_refs
+      summary: List refs.
+      parameters:
+        - $ref: "#/components/parameters/Prefix"
+        - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: One page in name order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  refs: {type: array, items: {$ref: "#/components/schemas/Ref"}}
+                  next_page_token: {$ref: "#/components/schemas/PageToken"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: update_refs
+      summary: Update refs atomically by compare-and-swap. Needs write permission. A rejection is 409.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [updates]
+              properties:
+                updates: {type: array, items: {$ref: "#/components/schemas/RefUpdate"}}
+                source: {type: string, description: A readable repository of the same pool that reaches the new IDs.}
+      responses:
+        "200":
+          description: Every update took effect.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  updates: {type: array, items: {$ref: "#/components/schemas/RefUpdate"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/repositories/{owner}/{name}/-/ref-log:
+    parameters:
+      - $ref: "#/components/parameters/Owner"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: read_ref_log
+      summary: Read ref updates in the order in which they took effect. Needs read permission.
+      parameters:
+        - {name: cursor, in: query, description: "Omit it to start at the beginning.", schema: {type: string}}
+        - $ref: "#/components/parameters/PageSize"
+      responses:
+        "200":
+          description: The entries after the cursor. The end is reached when next_cursor equals cursor.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  entries: {type: array, items: {$ref: "#/components/schemas/RefLogEntry"}}
+                  next_cursor: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/repositories/{owner}/{name}/-/commit:
+    parameters:
+      - $ref: "#/components/parameters/Owner"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: get_commit
+      summary: Get one commit.
+      parameters:
+        - $ref: "#/components/parameters/Revision"
+      responses:
+        "200":
+          description: The commit.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Commit"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/repositories/{owner}/{name}/-/log:
+    parameters:
+      - $ref: "#/components/parameters/Owner"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: list_commits
+      summary: List a commit and its ancestors.
+      parameters:
+        - $ref: "#/components/parameters/Revision"
+        - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: One page, children before parents.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  commits: {type: array, items: {$ref: "#/components/schemas/Commit"}}
+                  next_page_token: {$ref: "#/components/schemas/PageToken"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/repositories/{owner}/{name}/-/tree:
+    parameters:
+      - $ref: "#/components/parameters/Owner"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: list_tree
+      summary: List one directory.
+      parameters:
+        - $ref: "#/components/parameters/Revision"
+        - $ref: "#/components/parameters/Path"
+        - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: One page in Git's tree order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  entries: {type: array, items: {$ref: "#/components/schemas/TreeEntry"}}
+                  next_page_token: {$ref: "#/components/schemas/PageToken"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/repositories/{owner}/{name}/-/raw:
+    parameters:
+      - $ref: "#/components/parameters/Owner"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: get_blob
+      summary: Get a file's bytes.
+      parameters:
+        - $ref: "#/components/parameters/Revision"
+        - $ref: "#/components/parameters/Path"
+      responses:
+        "200":
+          description: The blob.
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/repositories/{owner}/{name}/-/diff:
+    parameters:
+      - $ref: "#/components/parameters/Owner"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: get_diff
+      summary: Compare two commits.
+      parameters:
+        - $ref: "#/components/parameters/Revision"
+        - {name: base, in: query, description: "A revision; the first parent by default.", schema: {type: string}}
+      responses:
+        "200":
+          description: The changed files.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  base_id: {type: [string, "null"]}
+                  commit_id: {$ref: "#/components/schemas/ObjectId"}
+                  truncated: {type: boolean}
+                  files: {type: array, items: {$ref: "#/components/schemas/FileChange"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/repositories/{owner}/{name}/-/archive:
+    parameters:
+      - $ref: "#/components/parameters/Owner"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: get_archive
+      summary: Download a commit's files.
+      parameters:
+        - $ref: "#/components/parameters/Revision"
+        - {name: format, in: query, schema: {enum: [tar.gz, tar, zip], default: tar.gz}}
+      responses:
+        "200":
+          description: The archive.
+          content: {application/gzip: {}, application/x-tar: {}, application/zip: {}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/ssh-keys:
+    post:
+      operationId: add_ssh_key
+      summary: Register a public key. Every SSH key operation needs admin permission on *.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/SshKey"
+              required: [public_key, subject, permission, repositories]
+      responses:
+        "201": {$ref: "#/components/responses/SshKey"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: list_ssh_keys
+      summary: List public keys.
+      parameters:
+        - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: One page in ID order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  ssh_keys: {type: array, items: {$ref: "#/components/schemas/SshKey"}}
+                  next_page_token: {$ref: "#/components/schemas/PageToken"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/ssh-keys/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: get_ssh_key
+      summary: Get a public key.
+      responses:
+        "200": {$ref: "#/components/responses/SshKey"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: update_ssh_key
+      summary: Change the given parts of a key's grant.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Grant"}
+      responses:
+        "200": {$ref: "#/components/responses/SshKey"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: delete_ssh_key
+      summary: Revoke a key.
+      responses:
+        "204": {description: Deleted.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /healthz:
+    get:
+      operationId: get_health
+      summary: Check liveness.
+      security: []
+      responses:
+        "200":
+          description: The process is alive.
+          content: {text/plain: {}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /readyz:
+    get:
+      operationId: get_readiness
+      summary: Check readiness. A draining front end answers 503.
+      security: []
+      responses:
+        "200":
+          description: The front end is serving.
+          content: {text/plain: {}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /metrics:
+    get:
+      operationId: get_metrics
+      summary: Get metrics.
+      security: []
+      responses:
+        "200":
+          description: Prometheus's text format.
+          content: {text/plain: {}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /status:
+    get:
+      operationId: get_status_page
+      summary: Show the status page. Needs admin permission on *.
+      responses:
+        "200":
+          description: The page.
+          content: {text/html: {}}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer, description: Reads of a public repository need no token.}
+    basic: {type: http, scheme: basic, description: Any user name with a token as the password.}
+
+  parameters:
+    Owner: {name: owner, in: path, required: true, schema: {type: string}}
+    Name: {name: name, in: path, required: true, schema: {type: string}}
+    Prefix: {name: prefix, in: query, schema: {type: string}}
+    PageSize: {name: page_size, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    PageToken: {name: page_token, in: query, schema: {type: string}}
+    Revision: {name: revision, in: query, description: A ref name or a full ID., schema: {type: string, default: HEAD}}
+    Path: {name: path, in: query, description: Relative to the root., schema: {type: string}}
+
+  responses:
+    Repository:
+      description: The repository.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Repository"}
+    SshKey:
+      description: The key.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/SshKey"}
+    Problem:
+      description: An error. After 503 nothing changed; after 504 the outcome is unknown.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+
+  schemas:
+    ObjectId: {type: string, pattern: "^[0-9a-f]{40}$"}
+    PageToken: {type: [string, "null"], description: Null on the last page.}
+    Problem:
+      type: object
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+    Settings:
+      type: object
+      properties:
+        name: {type: string, examples: [acme/app]}
+        default_branch: {type: string}
+        public: {type: boolean}
+        allow_force_push: {type: boolean}
+        hidden_ref_prefixes: {type: array, items: {type: string}}
+        protected_ref_prefixes: {type: array, items: {type: string}}
+    Repository:
+      $ref: "#/components/schemas/Settings"
+      properties:
+        pool: {$ref: "#/components/schemas/Pool"}
+    Pool:
+      description: The live segments of the pool, on one replica.
+      type: object
+      properties:
+        id: {type: string}
+        stored_bytes: {type: integer}
+        chunk_count: {type: integer}
+        object_count: {type: integer}
+        segment_count: {type: integer}
+    MaintenanceReport:
+      type: object
+      properties:
+        removed_object_count: {type: integer}
+        verified_object_count: {type: integer}
+        repaired_copy_count: {type: integer}
+        lost_object_count: {type: integer}
+        lost_object_ids: {type: array, items: {$ref: "#/components/schemas/ObjectId"}}
+        affected_repositories: {type: array, items: {type: string}}
+    Ref:
+      type: object
+      required: [name, id]
+      properties:
+        name: {type: string}
+        id: {$ref: "#/components/schemas/ObjectId"}
+        peeled_id: {$ref: "#/components/schemas/ObjectId"}
+    RefUpdate:
+      description: An ID of 40 zeros stands for an absent ref.
+      type: object
+      required: [name, old_id, new_id]
+      properties:
+        name: {type: string}
+        old_id: {$ref: "#/components/schemas/ObjectId"}
+        new_id: {$ref: "#/components/schemas/ObjectId"}
+    RefLogEntry:
+      type: object
+      properties:
+        cursor: {type: string}
+        time: {type: string, format: date-time}
+        subject: {type: string}
+        updates: {type: array, items: {$ref: "#/components/schemas/RefUpdate"}}
+    Person:
+      type: [object, "null"]
+      properties:
+        name: {type: string}
+        email: {type: string}
+        time: {type: string, format: date-time}
+    Commit:
+      type: object
+      properties:
+        id: {$ref: "#/components/schemas/ObjectId"}
+        tree_id: {$ref: "#/components/schemas/ObjectId"}
+        parent_ids: {type: array, items: {$ref: "#/components/schemas/ObjectId"}}
+        author: {$ref: "#/components/schemas/Person"}
+        committer: {$ref: "#/components/schemas/Person"}
+        message: {type: string}
+    TreeEntry:
+      type: object
+      properties:
+        name: {type: string}
+        mode: {type: string}
+        type: {enum: [blob, tree, commit]}
+        id: {$ref: "#/components/schemas/ObjectId"}
+    FileVersion:
+      type: [object, "null"]
+      properties:
+        path: {type: string}
+        mode: {type: string}
+        id: {$ref: "#/components/schemas/ObjectId"}
+    FileChange:
+      type: object
+      properties:
+        change: {enum: [add, modify, delete, rename, copy]}
+        old_file: {$ref: "#/components/schemas/FileVersion"}
+        new_file: {$ref: "#/components/schemas/FileVersion"}
+        patch: {type: string}
+    Grant:
+      type: object
+      properties:
+        subject: {type: string}
+        permission: {enum: [read, write, admin]}
+        repositories: {type: array, items: {type: string, examples: [acme/app, "acme/*", "*"]}}
+    SshKey:
+      $ref: "#/components/schemas/Grant"
+      properties:
+        id: {type: string, readOnly: true}
+        public_key: {type: string, description: The line of an OpenSSH .pub file.}

@@ -1,0 +1,156 @@
+package dev.packtable.frontend;
+
+import static dev.packtable.frontend.TestFrontend.createToken;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.access.TokenSigner;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class AccessTest extends FrontendTestBase {
+    private static final List<String> READ_PATHS = Stream.concat(
+                    Stream.of("/acme/app.git/info/refs?service=git-upload-pack"),
+                    Stream.of(
+                                    "",
+                                    "/-/refs",
+                                    "/-/log",
+                                    "/-/commit",
+                                    "/-/tree",
+                                    "/-/raw?path=README",
+                                    "/-/diff",
+                                    "/-/archive")
+                            .map(suffix -> "/api/v1" + APP + suffix))
+            .toList();
+
+    @Test
+    void privateRepositoryLooksLikeMissingOne() throws Exception {
+        startWithOneCommit();
+        String otherToken = createToken(Permission.ADMIN, "acme/ap", "acm/*");
+        List<String> anonymousAnswers = collectAnswers(null);
+        List<String> otherAnswers = collectAnswers(otherToken);
+
+        frontend.callApi("DELETE", APP, "").assertStatus(204);
+
+        assertThat(anonymousAnswers)
+                .allMatch(answer -> answer.startsWith("401"))
+                .isEqualTo(collectAnswers(null));
+        assertThat(otherAnswers).isEqualTo(collectAnswers(otherToken));
+    }
+
+    @Test
+    void publicRepositoryAllowsOnlyAnonymousReads() throws Exception {
+        startWithOneCommit();
+        frontend.callApi("PATCH", APP, "{'public':true}").assertStatus(200);
+
+        for (String path : READ_PATHS) {
+            frontend.sendGet(null, path).assertStatus(200);
+        }
+        frontend.sendGet(null, "/acme/app.git/info/refs?service=git-receive-pack")
+                .assertStatus(401);
+        frontend.callApi(null, "GET", APP + "/-/ref-log", "").assertStatus(401);
+        frontend.callApi(null, "GET", "/repositories", "").assertStatus(401);
+        frontend.callApi(null, "DELETE", APP, "").assertStatus(401);
+    }
+
+    @Test
+    void enforcesPermissionAndScope() throws Exception {
+        startWithOneCommit();
+
+        assertThat(runFailingGit("-C work push " + frontend.getGitUrl(createToken(Permission.READ, "*"), "acme/app")
+                        + " main:topic"))
+                .contains("needs write permission on acme/app");
+        runGit("-C work push " + frontend.getGitUrl(createToken(Permission.WRITE, "acme/app"), "acme/app")
+                + " main:topic");
+        frontend.callApi(createToken(Permission.READ, "*"), "POST", APP + "/-/refs", "{}")
+                .assertStatus(403);
+        frontend.callApi(createToken(Permission.WRITE, "*"), "PATCH", APP, "{'public':true}")
+                .assertStatus(403);
+        frontend.callApi(createToken(Permission.WRITE, "*"), "POST", APP + "/-/maintenance", "{}")
+                .assertStatus(403);
+        frontend.callApi(createToken(Permission.ADMIN, "acme/*"), "PATCH", APP, "{'name':'other/app'}")
+                .assertStatus(403);
+        frontend.callApi(createToken(Permission.ADMIN, "acme/*"), "DELETE", APP, "")
+                .assertStatus(204);
+    }
+
+    @Test
+    void refusesExpiredForeignAndUnsignedTokens() throws Exception {
+        frontend.start(directory);
+        Grant grant = new Grant("user-1", Permission.READ, List.of("*"));
+        String validToken = createToken(Permission.READ, "*");
+        String unsignedToken =
+                Base64.getUrlEncoder().withoutPadding().encodeToString("{\"alg\":\"none\"}".getBytes(UTF_8))
+                        + validToken.substring(validToken.indexOf('.'), validToken.lastIndexOf('.') + 1);
+
+        frontend.callApi(validToken, "GET", APP, "").assertStatus(200);
+        for (String token : List.of(
+                unsignedToken,
+                "a.b.c",
+                TestFrontend.ADMIN_TOKEN + "x",
+                new TokenSigner(TestFrontend.SIGNING_KEY).createToken(grant, Duration.ofSeconds(-1)),
+                new TokenSigner("x".repeat(32)).createToken(grant, Duration.ofHours(1)))) {
+            frontend.callApi(token, "GET", APP, "").assertStatus(401);
+        }
+    }
+
+    @Test
+    void refusesBrowserFormWithStoredCredentials() throws Exception {
+        frontend.start(directory);
+        String authorization =
+                "Basic " + Base64.getEncoder().encodeToString(("user:" + TestFrontend.ADMIN_TOKEN).getBytes(UTF_8));
+        String[] headers = {"Authorization", authorization, "Origin", "null", "Content-Type", "text/plain"};
+
+        frontend.send(null, "POST", "/api/v1/repositories", "{\"name\":\"a/b\"}".getBytes(UTF_8), headers)
+                .assertStatus(403);
+        frontend.send(null, "POST", "/acme/app.git/git-receive-pack", "0000".getBytes(UTF_8), headers)
+                .assertStatus(415);
+    }
+
+    @Test
+    void refusesPlaintextBeyondLoopback() {
+        assertThatThrownBy(() -> new FrontendConfig(
+                        new InetSocketAddress(0),
+                        TestFrontend.ADMIN_TOKEN,
+                        TestFrontend.SIGNING_KEY,
+                        null,
+                        false,
+                        null,
+                        null,
+                        Duration.ZERO,
+                        FrontendLimits.createDefault()))
+                .hasMessageContaining("without TLS");
+    }
+
+    private List<String> collectAnswers(String token) throws Exception {
+        List<TestFrontend.Response> responses = new ArrayList<>();
+        for (String path : READ_PATHS) {
+            responses.add(frontend.sendGet(token, path));
+            responses.add(frontend.sendGet(token, path, "Git-Protocol", "version=2"));
+        }
+        responses.add(frontend.send(
+                token,
+                "POST",
+                "/acme/app.git/git-upload-pack",
+                TestFrontend.encodeLines("command=ls-refs", "0000").getBytes(UTF_8),
+                "Git-Protocol",
+                "version=2",
+                "Content-Type",
+                "application/x-git-upload-pack-request"));
+        responses.add(frontend.sendGet(token, "/acme/app.git/info/refs?service=git-receive-pack"));
+        responses.add(frontend.callApi(token, "POST", "/repositories", "{'name':'acm/fork','fork_of':'acme/app'}"));
+        responses.add(frontend.callApi(token, "POST", "/repositories", "{'name':'acme/app'}"));
+        responses.add(frontend.callApi(token, "DELETE", APP, ""));
+        return responses.stream()
+                .map(response -> response.getStatus() + response.getText())
+                .toList();
+    }
+}

@@ -1,0 +1,120 @@
+package dev.packtable.frontend;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.packtable.store.RefResult;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+
+final class HttpConnectionTest extends FrontendTestBase {
+    private static final String HEALTH_REQUEST = "GET /healthz HTTP/1.1\r\n\r\n";
+    private static final String PUSH_HEAD = "POST /acme/app.git/git-receive-pack HTTP/1.1\r\nAuthorization: Bearer "
+            + TestFrontend.ADMIN_TOKEN + "\r\nContent-Type: application/x-git-receive-pack-request\r\n";
+
+    @Test
+    void answersMalformedRequestAndCloses() throws Exception {
+        frontend.start(directory);
+
+        assertThat(readUntilClosed("not HTTP at all\r\n\r\n")).contains(" 400 ");
+        assertThat(readUntilClosed("GET /healthz HTTP/1.1\r\nX: " + "x".repeat(17_000) + "\r\n\r\n"))
+                .contains(" 400 ");
+        assertThat(readUntilClosed("GET /%zz HTTP/1.0\r\n\r\n")).contains(" 400 ", "percent-encoding");
+        assertThat(readUntilClosed(PUSH_HEAD + "Transfer-Encoding: chunked\r\n\r\nzz\r\n"))
+                .contains(" 400 ");
+    }
+
+    @Test
+    void closesAfterFirstOfPipelinedRequests() throws Exception {
+        frontend.start(directory);
+
+        assertThat(readUntilClosed(HEALTH_REQUEST + HEALTH_REQUEST)).containsOnlyOnce("200 OK");
+    }
+
+    @Test
+    void closesStalledConnections() throws Exception {
+        frontend.clientTimeout = Duration.ofMillis(200);
+        frontend.start(directory);
+
+        assertThat(readUntilClosed("GET /healthz HTT")).isEmpty();
+        assertThat(readUntilClosed(PUSH_HEAD + "Content-Length: 100\r\n\r\n00")).isEmpty();
+        waitUntil(() -> frontend.readGauge("packtable.requests.active") == 0);
+    }
+
+    @Test
+    void limitsConnections() throws Exception {
+        frontend.maxConnections = 1;
+        frontend.start(directory);
+
+        try (Socket first = frontend.sendRaw(HEALTH_REQUEST)) {
+            assertThat(first.getInputStream().read()).isEqualTo('H');
+            assertThat(readUntilClosed("")).isEmpty();
+        }
+    }
+
+    @Test
+    void stopsReadingWhileHandlerIsBehind() throws Exception {
+        frontend.start(directory);
+        CompletableFuture<Object> pushResult = new CompletableFuture<>();
+        frontend.interceptor.replacements.put("push", pushResult::get);
+        String commands =
+                TestFrontend.encodeLines(ZERO_ID + " " + UNKNOWN_ID + " refs/heads/main\0report-status", "0000");
+        byte[] pack = new byte[100 << 20];
+
+        try (Socket socket = frontend.sendRaw(PUSH_HEAD + "Connection: close\r\nContent-Length: "
+                + (commands.length() + pack.length) + "\r\n\r\n" + commands)) {
+            FutureTask<byte[]> response = new FutureTask<>(() -> {
+                socket.getOutputStream().write(pack);
+                pushResult.complete(List.of(new RefResult.Rejected("the server buffered the pack")));
+                return socket.getInputStream().readAllBytes();
+            });
+            Thread.startVirtualThread(response);
+            assertThatThrownBy(() -> response.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            pushResult.complete(List.of(new RefResult.Updated()));
+
+            assertThat(response.get()).asString(UTF_8).contains("ok refs/heads/main");
+        }
+    }
+
+    @Test
+    void echoesOnlyWellFormedRequestId() throws Exception {
+        frontend.start(directory);
+
+        assertThat(frontend.sendGet(null, "/healthz", "X-Request-Id", "proxy-1").getHeader("x-request-id"))
+                .isEqualTo("proxy-1");
+        assertThat(frontend.sendGet(null, "/healthz", "X-Request-Id", "<b>").getHeader("x-request-id"))
+                .matches("[0-9a-f]{16}");
+    }
+
+    @Test
+    void servesGitOverTls() throws Exception {
+        runSuccessfully(
+                "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -out certificate.pem -subj /CN=test -addext subjectAltName=IP:127.0.0.1");
+        frontend.tls = new FrontendConfig.Tls(directory.resolve("certificate.pem"), directory.resolve("key.pem"));
+        frontend.start(directory);
+        environment.put("GIT_SSL_CAINFO", directory.resolve("certificate.pem").toString());
+        String url = frontend.getGitUrl().replace("http:", "https:");
+        runGit("init -q -b main work");
+        String tipId = commitFile("large", generateRandomContent(3 << 20));
+
+        runGit("-C work push " + url + " main");
+        runGit("clone " + url + " copy");
+
+        assertThat(runGit("-C copy rev-parse HEAD")).isEqualTo(tipId);
+    }
+
+    private String readUntilClosed(String request) throws IOException {
+        try (Socket socket = frontend.sendRaw(request)) {
+            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+        }
+    }
+}

@@ -1,0 +1,16 @@
+package dev.packtable.frontend;
+
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+
+final class HttpTransportTest extends TransportTestBase {
+    @BeforeEach
+    void startFrontend() throws IOException {
+        frontend.start(directory);
+    }
+
+    @Override
+    String getUrl(String repositoryName) {
+        return frontend.getGitUrl(TestFrontend.ADMIN_TOKEN, repositoryName);
+    }
+}

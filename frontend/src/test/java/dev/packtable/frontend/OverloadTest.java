@@ -1,0 +1,180 @@
+package dev.packtable.frontend;
+
+import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.frontend.admission.AdmissionLimits;
+import dev.packtable.store.PackResponse;
+import dev.packtable.store.RefResult;
+import dev.packtable.store.ShallowUpdate;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Admission control and draining, with one slot for clones, and packs whose size and duration the test sets. */
+final class OverloadTest extends FrontendTestBase {
+    private final CompletableFuture<Void> packStart = new CompletableFuture<>();
+    private final List<Socket> sockets = new ArrayList<>();
+    private volatile int packMebibytes;
+
+    @BeforeEach
+    void startFrontend() throws Exception {
+        frontend.admission = new AdmissionLimits(16, 1, 1, 1, 12, 1 << 20);
+        frontend.drainTimeout = Duration.ofMinutes(1);
+        startWithOneCommit();
+        frontend.interceptor.replacements.put("planPack", () -> new LargePack(packStart, packMebibytes));
+    }
+
+    @AfterEach
+    void endClones() throws IOException {
+        packStart.complete(null);
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+    }
+
+    @Test
+    void queuesClonesWithoutDelayingOtherRequests() throws Exception {
+        startClone();
+        waitForGauge("running", "large", 1);
+        Socket queued = startClone();
+        Socket vanishing = startClone();
+        waitForGauge("queued", "large", 2);
+
+        assertThat(readResponse(startClone())).contains("503 Service Unavailable", "retry-after", "overloaded");
+        String tipId = commitFile("file", "content");
+        runGit("-C work push " + frontend.getGitUrl() + " main");
+        assertThat(runGit("ls-remote " + frontend.getGitUrl())).contains(tipId);
+
+        vanishing.close();
+        waitForGauge("queued", "large", 1);
+        waitUntil(() -> queued.getInputStream().available() > 0);
+        packStart.complete(null);
+        assertThat(readResponse(queued)).containsSubsequence("packfile", "Queued behind other clones", "TRAILER");
+        waitForGauge("running", "large", 0);
+    }
+
+    @Test
+    void takesSlotsBackFromClientsThatDoNotRead() throws Exception {
+        packStart.complete(null);
+        packMebibytes = 64;
+        Socket setAside = startClone();
+        waitForGauge("running", "large", 1);
+        Socket evicted = startClone();
+        evicted.getInputStream().skipNBytes(100_000);
+        packMebibytes = 0;
+
+        assertThat(readResponse(startClone())).contains("TRAILER");
+
+        assertThat(readResponse(setAside).contains("TRAILER")).isTrue();
+        assertThat(readResponse(evicted).contains("TRAILER")).isFalse();
+    }
+
+    @Test
+    void endsCloneOfVanishedClient() throws Exception {
+        packStart.complete(null);
+        packMebibytes = Integer.MAX_VALUE;
+        Socket socket = startClone();
+        socket.getInputStream().skipNBytes(1 << 20);
+
+        socket.close();
+
+        waitForGauge("running", "large", 0);
+        waitUntil(() -> frontend.registry
+                        .find("packtable.requests")
+                        .tag("status", "499")
+                        .timer()
+                != null);
+    }
+
+    @Test
+    void refusesPushWithReasonThatGitPrints() throws Exception {
+        frontend.interceptor.replacements.put(
+                "push",
+                () -> packStart.thenApply(_ -> List.of(new RefResult.Updated())).get());
+        String body = TestFrontend.encodeLines(
+                UNKNOWN_ID + " " + ZERO_ID + " refs/heads/old\0report-status side-band-64k quiet", "0000");
+        Socket first = startRequest("receive-pack", body);
+        startRequest("receive-pack", body);
+        startRequest("receive-pack", body);
+        waitForGauge("queued", "push", 2);
+
+        assertThat(runFailingGit("-C work push " + frontend.getGitUrl() + " main:topic"))
+                .contains("[remote rejected]", "the server is overloaded");
+
+        waitUntil(() -> first.getInputStream().available() > 0);
+        packStart.complete(null);
+        assertThat(readResponse(first)).containsSubsequence("0005\u0001", "ok refs/heads/old");
+    }
+
+    @Test
+    void finishesRunningCloneWhileDraining() throws Exception {
+        Socket socket = startClone();
+        waitForGauge("running", "large", 1);
+
+        Thread drain = Thread.startVirtualThread(frontend.server::close);
+
+        assertThat(drain.join(Duration.ofSeconds(1))).isFalse();
+        packStart.complete(null);
+        assertThat(readResponse(socket)).contains("TRAILER");
+        assertThat(drain.join(Duration.ofSeconds(30))).isTrue();
+    }
+
+    private Socket startClone() throws IOException {
+        return startRequest(
+                "upload-pack", TestFrontend.encodeLines("command=fetch", "0001", "want " + UNKNOWN_ID, "done", "0000"));
+    }
+
+    private Socket startRequest(String service, String body) throws IOException {
+        sockets.add(frontend.sendRaw(String.join(
+                "\r\n",
+                "POST /acme/app.git/git-" + service + " HTTP/1.1",
+                "Authorization: Bearer " + ADMIN_TOKEN,
+                "Git-Protocol: version=2",
+                "Connection: close",
+                "Content-Type: application/x-git-" + service + "-request",
+                "Content-Length: " + body.length(),
+                "",
+                body)));
+        return sockets.getLast();
+    }
+
+    private static String readResponse(Socket socket) throws IOException {
+        return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+    }
+
+    private void waitForGauge(String name, String workload, int expected) {
+        waitUntil(() -> frontend.readGauge("packtable.admission." + name, "workload", workload) == expected);
+    }
+
+    private record LargePack(CompletableFuture<Void> start, int mebibytes) implements PackResponse {
+        @Override
+        public ShallowUpdate getShallowUpdate() {
+            return new ShallowUpdate(List.of(), List.of());
+        }
+
+        @Override
+        public int getObjectCount() {
+            return 1_000_000;
+        }
+
+        @Override
+        public void writeTo(OutputStream output) throws IOException {
+            start.join();
+            byte[] chunk = new byte[1 << 20];
+            for (int i = 0; i < mebibytes; i++) {
+                output.write(chunk);
+            }
+            output.write("TRAILER".getBytes(US_ASCII));
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package dev.packtable.frontend;
+
+import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
+import static dev.packtable.frontend.TestFrontend.createToken;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.packtable.frontend.access.Permission;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class RefApiTest extends FrontendTestBase {
+    private final String writeToken = createToken(Permission.WRITE, "acme/app");
+    private String tipId;
+
+    @BeforeEach
+    void startFrontend() throws Exception {
+        tipId = startWithOneCommit();
+    }
+
+    @Test
+    void updatesByCompareAndSwapAndLogsEachUpdate() throws Exception {
+        String cursor = readLog("").get("next_cursor").asText();
+
+        updateRef(writeToken, "refs/heads/topic", ZERO_ID, tipId, "").assertStatus(200);
+        updateRef(writeToken, "refs/heads/topic", UNKNOWN_ID, tipId, "").assertStatus(409);
+        updateRef(writeToken, "refs/heads/topic", "main", tipId, "").assertStatus(400);
+        updateRef(writeToken, "refs/heads/topic", tipId, ZERO_ID, "").assertStatus(200);
+
+        JsonNode log = readLog(cursor);
+        assertThat(log.findValuesAsText("new_id")).containsExactly(tipId, ZERO_ID);
+        assertThat(log.findValuesAsText("subject")).containsOnly("user-1");
+        JsonNode end = readLog(log.get("next_cursor").asText());
+        assertThat(end.get("entries")).isEmpty();
+        assertThat(end.get("next_cursor").asText())
+                .isEqualTo(log.get("next_cursor").asText());
+    }
+
+    @Test
+    void copiesCommitOnlyFromReadableFork() throws Exception {
+        frontend.callApi("POST", "/repositories", "{'name':'user/app','fork_of':'acme/app'}")
+                .assertStatus(201);
+        String forkTipId = commitFile("private", "only in the fork");
+        runGit("-C work push " + frontend.getGitUrl(ADMIN_TOKEN, "user/app") + " main");
+        for (String path : List.of(
+                "commit?revision=",
+                "log?revision=",
+                "tree?revision=",
+                "raw?path=private&revision=",
+                "diff?revision=",
+                "diff?base=",
+                "archive?revision=")) {
+            frontend.callApi("GET", APP + "/-/" + path + forkTipId, "").assertStatus(404);
+        }
+
+        updateRef(ADMIN_TOKEN, "refs/pull/1/head", ZERO_ID, forkTipId, "").assertStatus(409);
+        updateRef(writeToken, "refs/pull/1/head", ZERO_ID, forkTipId, ",'source':'user/app'")
+                .assertStatus(404);
+        updateRef(ADMIN_TOKEN, "refs/pull/1/head", ZERO_ID, forkTipId, ",'source':'user/app'")
+                .assertStatus(200);
+
+        assertThat(frontend.callApi(writeToken, "GET", APP + "/-/raw?path=private&revision=pull/1/head", "")
+                        .getText())
+                .isEqualTo("only in the fork");
+    }
+
+    @Test
+    void onlyAdminSeesHiddenRefs() throws Exception {
+        updateRef(ADMIN_TOKEN, "refs/internal/a", ZERO_ID, tipId, "").assertStatus(200);
+        String writerUrl = frontend.getGitUrl(writeToken, "acme/app");
+        assertThat(runGit("ls-remote " + writerUrl)).contains("refs/internal/a");
+
+        frontend.callApi("PATCH", APP, "{'hidden_ref_prefixes':['refs/internal/']}")
+                .assertStatus(200);
+
+        for (String command : List.of("-c protocol.version=0 ls-remote ", "-c protocol.version=2 ls-remote ")) {
+            assertThat(runGit(command + frontend.getGitUrl())).contains("refs/internal/a");
+            assertThat(runGit(command + writerUrl)).contains("main").doesNotContain("internal");
+        }
+        assertThat(frontend.sendGet(writeToken, "/acme/app.git/info/refs?service=git-receive-pack")
+                        .getText())
+                .contains("main")
+                .doesNotContain("internal");
+        assertThat(frontend.callApi(writeToken, "GET", APP + "/-/refs", "")
+                        .getJson()
+                        .findValuesAsText("name"))
+                .containsExactly("refs/heads/main");
+        assertThat(readLog("").findValuesAsText("name")).containsExactly("refs/heads/main");
+        frontend.callApi(writeToken, "GET", APP + "/-/commit?revision=refs/internal/a", "")
+                .assertStatus(404);
+        assertThat(updateRef(writeToken, "refs/internal/a", UNKNOWN_ID, ZERO_ID, "")
+                        .assertStatus(409)
+                        .getText())
+                .isEqualTo(updateRef(writeToken, "refs/internal/a", tipId, ZERO_ID, "")
+                        .getText());
+        assertThat(runGit("ls-remote " + frontend.getGitUrl())).contains("refs/internal/a");
+    }
+
+    @Test
+    void onlyAdminUpdatesProtectedRefs() throws Exception {
+        frontend.callApi("PATCH", APP, "{'protected_ref_prefixes':['refs/heads/main']}")
+                .assertStatus(200);
+        String writerUrl = frontend.getGitUrl(writeToken, "acme/app");
+        String newId = commitFile("file", "content");
+
+        runFailingGit("-C work push --atomic " + writerUrl + " main main:atomic");
+        assertThat(runFailingGit("-C work push " + writerUrl + " main main:topic"))
+                .contains("needs admin permission");
+
+        assertThat(runGit("ls-remote --heads " + writerUrl))
+                .isEqualTo(tipId + "\trefs/heads/main\n" + newId + "\trefs/heads/topic");
+        runGit("-C work push " + frontend.getGitUrl() + " main");
+    }
+
+    private JsonNode readLog(String cursor) throws Exception {
+        return frontend.callApi(writeToken, "GET", APP + "/-/ref-log?cursor=" + cursor, "")
+                .assertStatus(200)
+                .getJson();
+    }
+
+    private TestFrontend.Response updateRef(String token, String name, String oldId, String newId, String moreFields)
+            throws Exception {
+        return frontend.callApi(
+                token,
+                "POST",
+                APP + "/-/refs",
+                "{'updates':[{'name':'%s','old_id':'%s','new_id':'%s'}]%s}".formatted(name, oldId, newId, moreFields));
+    }
+}

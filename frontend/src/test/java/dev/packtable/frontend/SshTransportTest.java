@@ -1,0 +1,116 @@
+package dev.packtable.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.ssh.HostKeys;
+import java.nio.file.Files;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class SshTransportTest extends TransportTestBase {
+    private String keyId;
+
+    @BeforeEach
+    void startFrontend() throws Exception {
+        HostKeys.generate(directory.resolve("host_key"));
+        frontend.ssh = new FrontendConfig.Ssh(TestFrontend.ANY_PORT, directory.resolve("host_key"));
+        frontend.start(directory);
+        Files.writeString(
+                directory.resolve("known_hosts"), "packtable " + runSuccessfully("ssh-keygen -y -f host_key") + "\n");
+        keyId = addKey(generateKey("ed25519", 256))
+                .assertStatus(201)
+                .getJson()
+                .get("id")
+                .asText();
+    }
+
+    @Override
+    String getUrl(String repositoryName) {
+        return "ssh://git@127.0.0.1:" + frontend.server.getSshPort().orElseThrow() + "/" + repositoryName + ".git";
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ecdsa,256", "rsa,2048"})
+    void acceptsKeyOnlyWhileRegistered(String type, int bitCount) throws Exception {
+        String publicKey = generateKey(type, bitCount);
+        assertThat(runFailingGit("ls-remote " + getUrl("acme/app"))).contains("Permission denied");
+
+        String id = addKey(publicKey).assertStatus(201).getJson().get("id").asText();
+        runGit("ls-remote " + getUrl("acme/app"));
+        addKey(publicKey).assertStatus(409);
+        assertThat(runSuccessfully("ssh-keygen -l -f " + type))
+                .contains("SHA256:" + id.replace('-', '+').replace('_', '/'));
+
+        frontend.callApi("DELETE", "/ssh-keys/" + id, "").assertStatus(204);
+        frontend.callApi("GET", "/ssh-keys/" + id, "").assertStatus(404);
+        assertThat(runFailingGit("ls-remote " + getUrl("acme/app"))).contains("Permission denied");
+    }
+
+    @Test
+    void enforcesGrantOfKey() throws Exception {
+        runGit("init -q -b main work");
+        commitFile("file", "content");
+        frontend.callApi("POST", "/repositories", "{'name':'other/app'}").assertStatus(201);
+        frontend.callApi("PATCH", "/ssh-keys/" + keyId, "{'permission':'read'}").assertStatus(200);
+
+        assertThat(runFailingGit("-C work push " + getUrl("acme/app") + " main"))
+                .contains("needs write permission");
+        assertThat(runFailingGit("ls-remote " + getUrl("other/app"))).contains("repository other/app not found");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " echo text", " git-upload-archive 'acme/app.git'"})
+    void runsNoOtherCommand(String command) throws Exception {
+        String commandLine = environment.get("GIT_SSH_COMMAND") + " -T -p "
+                + frontend.server.getSshPort().orElseThrow() + " git@127.0.0.1" + command;
+
+        ProcessResult result = runProcess(commandLine.split(" "));
+
+        assertThat(result.output()).contains("runs only git-upload-pack and git-receive-pack");
+        assertThat(result.exitCode()).isOne();
+    }
+
+    @Test
+    void refusesBadKeysAndPagesTheRest() throws Exception {
+        addKey(generateKey("rsa", 1024)).assertStatus(400);
+        addKey("ssh-ed25519 AAAA").assertStatus(400);
+        frontend.callApi(TestFrontend.createToken(Permission.ADMIN, "acme/*"), "GET", "/ssh-keys", "")
+                .assertStatus(403);
+        String secondId = addKey(generateKey("ecdsa", 256)).getJson().get("id").asText();
+
+        JsonNode firstPage =
+                frontend.callApi("GET", "/ssh-keys?page_size=1", "").getJson();
+        JsonNode lastPage = frontend.callApi(
+                        "GET",
+                        "/ssh-keys?page_token="
+                                + firstPage.get("next_page_token").asText(),
+                        "")
+                .getJson();
+
+        assertThat(Stream.of(firstPage, lastPage).flatMap(page -> page.findValuesAsText("id").stream()))
+                .containsExactlyInAnyOrder(keyId, secondId);
+    }
+
+    /** Returns the public key, and makes git use the private one. */
+    private String generateKey(String type, int bitCount) throws Exception {
+        runProcess("ssh-keygen", "-t", type, "-b", Integer.toString(bitCount), "-N", "", "-f", type);
+        environment.put(
+                "GIT_SSH_COMMAND",
+                "ssh -F none -o BatchMode=yes -o IdentitiesOnly=yes -o HostKeyAlias=packtable -o UserKnownHostsFile="
+                        + directory.resolve("known_hosts") + " -i " + directory.resolve(type));
+        return Files.readString(directory.resolve(type + ".pub")).strip();
+    }
+
+    private TestFrontend.Response addKey(String publicKey) throws Exception {
+        return frontend.callApi(
+                "POST",
+                "/ssh-keys",
+                "{'public_key':'" + publicKey + "','subject':'user-1','permission':'write','repositories':['acme/*']}");
+    }
+}

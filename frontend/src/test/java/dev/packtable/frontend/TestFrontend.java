@@ -1,0 +1,186 @@
+package dev.packtable.frontend;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.access.TokenSigner;
+import dev.packtable.frontend.admission.AdmissionLimits;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.RepositoryStore;
+import dev.packtable.store.StoreOptions;
+import dev.packtable.store.Tables;
+import dev.packtable.store.repository.TableRepositoryStore;
+import dev.packtable.table.memory.InMemoryContentTable;
+import dev.packtable.table.memory.InMemoryMetadataTable;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** A front end on loopback, with the real store on in-memory tables. Set its fields, and then call {@link #start}. */
+final class TestFrontend implements AutoCloseable {
+    static final String ADMIN_TOKEN = "admin-token-for-tests";
+    static final String SIGNING_KEY = "signing-key-for-tests-0123456789abcdef";
+    static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+    record Response(HttpResponse<byte[]> http) {
+        int getStatus() {
+            return http.statusCode();
+        }
+
+        String getHeader(String name) {
+            return http.headers().firstValue(name).orElse("");
+        }
+
+        String getText() {
+            return new String(http.body(), ISO_8859_1);
+        }
+
+        JsonNode getJson() throws IOException {
+            return new ObjectMapper().readTree(http.body());
+        }
+
+        Response assertStatus(int expected) {
+            assertThat(getStatus()).as(getText()).isEqualTo(expected);
+            return this;
+        }
+    }
+
+    final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    final StoreInterceptor interceptor = new StoreInterceptor();
+    FrontendConfig.Tls tls;
+    FrontendConfig.Ssh ssh;
+    URI preReceiveUrl;
+    Duration drainTimeout = Duration.ZERO;
+    Duration clientTimeout = Duration.ofMinutes(1);
+    int maxConnections = 1_000;
+    long advertisementCacheBytes = 1 << 20;
+    AdmissionLimits admission = new AdmissionLimits(16, 4, 4, 2, 256, 1 << 20);
+    volatile boolean isReady = true;
+    volatile Supplier<List<StatusTable>> clusterStatus = List::of;
+    RepositoryStore store;
+    FrontendServer server;
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    /** Starts with the empty repository {@code acme/app}. */
+    void start(Path scratchDirectory) throws IOException {
+        Tables tables = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), new InMemoryMetadataTable());
+        store = new TableRepositoryStore(
+                tables, StoreOptions.createDefault(Files.createTempDirectory(scratchDirectory, "store")), registry);
+        store.create(RepositorySettings.createDefault(new RepositoryName("acme/app")));
+        FrontendLimits limits =
+                new FrontendLimits(1, maxConnections, clientTimeout, advertisementCacheBytes, admission);
+        server = FrontendServer.start(
+                new FrontendConfig(
+                        ANY_PORT, ADMIN_TOKEN, SIGNING_KEY, tls, false, ssh, preReceiveUrl, drainTimeout, limits),
+                new FrontendServices(
+                        interceptor.wrap(RepositoryStore.class, store),
+                        tables.metadata(),
+                        registry,
+                        () -> isReady,
+                        () -> clusterStatus.get()));
+    }
+
+    static String createToken(Permission permission, String... repositories) {
+        return new TokenSigner(SIGNING_KEY)
+                .createToken(new Grant("user-1", permission, List.of(repositories)), Duration.ofHours(1));
+    }
+
+    /** Encodes pkt-lines. {@code 0000} and {@code 0001} stand for themselves. */
+    static String encodeLines(String... lines) {
+        return Arrays.stream(lines)
+                .map(line -> line.matches("000[01]") ? line : "%04x%s\n".formatted(line.length() + 5, line))
+                .collect(Collectors.joining());
+    }
+
+    String getGitUrl(String token, String name) {
+        return "http://" + (token == null ? "" : "user:" + token + "@") + "127.0.0.1:" + server.getHttpPort() + "/"
+                + name + ".git";
+    }
+
+    String getGitUrl() {
+        return getGitUrl(ADMIN_TOKEN, "acme/app");
+    }
+
+    /** Single quotes in {@code json} stand for double quotes. */
+    Response callApi(String token, String method, String path, String json) throws Exception {
+        return send(token, method, "/api/v1" + path, json.replace('\'', '"').getBytes(UTF_8));
+    }
+
+    Response callApi(String method, String path, String json) throws Exception {
+        return callApi(ADMIN_TOKEN, method, path, json);
+    }
+
+    Response sendGet(String token, String path, String... headers) throws Exception {
+        return send(token, "GET", path, new byte[0], headers);
+    }
+
+    Response callService(String service, int version, String body) throws Exception {
+        return send(
+                ADMIN_TOKEN,
+                "POST",
+                "/acme/app.git/git-" + service,
+                body.getBytes(ISO_8859_1),
+                "Content-Type",
+                "application/x-git-" + service + "-request",
+                "Git-Protocol",
+                "version=" + version);
+    }
+
+    Response send(String token, String method, String path, byte[] body, String... headers) throws Exception {
+        HttpRequest.Builder request = HttpRequest.newBuilder(
+                        URI.create("http://127.0.0.1:" + server.getHttpPort() + path))
+                .timeout(Duration.ofMinutes(1))
+                .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+        if (token != null) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        if (headers.length > 0) {
+            request.headers(headers);
+        }
+        return new Response(client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray()));
+    }
+
+    /** Opens a connection and sends {@code bytes}, which need not be valid HTTP. */
+    Socket sendRaw(String bytes) throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getHttpPort());
+        socket.setSoTimeout(60_000);
+        socket.getOutputStream().write(bytes.getBytes(ISO_8859_1));
+        return socket;
+    }
+
+    double readGauge(String name, String... tags) {
+        return registry.get(name).tags(tags).gauge().value();
+    }
+
+    @Override
+    public void close() {
+        client.shutdownNow();
+        if (server != null) {
+            server.close();
+        }
+        if (store != null) {
+            store.close();
+        }
+    }
+}

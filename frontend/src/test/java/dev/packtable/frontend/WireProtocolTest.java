@@ -1,0 +1,176 @@
+package dev.packtable.frontend;
+
+import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
+import static dev.packtable.frontend.TestFrontend.encodeLines;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.PushPolicy;
+import dev.packtable.store.PushRequest;
+import dev.packtable.store.RefCommand;
+import dev.packtable.store.RepositoryName;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that stock git does not send, and properties of responses that it does not show. */
+final class WireProtocolTest extends FrontendTestBase {
+    private static final String INFO_REFS = "/acme/app.git/info/refs?service=git-upload-pack";
+
+    private String tipId;
+
+    @BeforeEach
+    void startFrontend() throws Exception {
+        frontend.advertisementCacheBytes = 100_000;
+        tipId = startWithOneCommit();
+    }
+
+    @Test
+    void refusesMalformedPackets() throws Exception {
+        for (String body :
+                List.of("00", "zzzz", "-001", "0002", "0003", "fff1", "0040want", "\u00ff\u00ff\u00ff\u00ff")) {
+            assertThat(frontend.callService("upload-pack", 0, body).getText())
+                    .as(body)
+                    .contains("ERR protocol error");
+            assertThat(frontend.callService("upload-pack", 2, body).getText())
+                    .as(body)
+                    .contains("ERR protocol error");
+            assertThat(frontend.callService("receive-pack", 0, body).getText())
+                    .as(body)
+                    .contains("ERR protocol error");
+        }
+    }
+
+    @Test
+    void refusesBadFetchArguments() throws Exception {
+        assertThat(fetchWith("want 123")).contains("invalid object ID '123'");
+        assertThat(fetchWith("deepen 0")).contains("invalid deepen");
+        assertThat(fetchWith("deepen 2147483648")).contains("invalid deepen");
+        assertThat(fetchWith("deepen 1", "deepen-since 5")).contains("cannot be combined");
+        assertThat(fetchWith("deepen-not missing")).contains("deepen-not is not a ref");
+        assertThat(fetchWith("filter blob:limit=99999999999999g")).contains("invalid blob size limit");
+        assertThat(fetchWith("filter " + "combine:".repeat(5_000))).contains("more than 1024 bytes");
+        assertThat(fetchWith("\u001b[2J")).contains("unexpected line ' [2J'");
+        assertThat(fetchWith("filter combine:blob%3Alimit=1k+tree:1")).contains("Counting objects: 2,");
+    }
+
+    @Test
+    void refusesGzipBombAndBadGzip() throws Exception {
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (OutputStream gzip = new GZIPOutputStream(compressed)) {
+            gzip.write(encodeLines("want " + tipId).repeat(100_000).getBytes(ISO_8859_1));
+        }
+
+        assertThat(sendGzip(compressed.toByteArray()).getText()).contains("limit of 1048576 bytes");
+        sendGzip(Arrays.copyOf(compressed.toByteArray(), 100)).assertStatus(400);
+        sendGzip(new byte[20]).assertStatus(400);
+        assertThat(fetchWith(Collections.nCopies(15_000, "have " + UNKNOWN_ID).toArray(String[]::new)))
+                .contains("PACK");
+    }
+
+    @Test
+    void servesVersion0ClientWithoutCapabilities() throws Exception {
+        assertThat(frontend.callService("upload-pack", 0, encodeLines("want " + tipId, "0000", "done"))
+                        .getText())
+                .startsWith("0008NAK\nPACK");
+        assertThat(frontend.callService(
+                                "upload-pack",
+                                0,
+                                encodeLines("want " + tipId, "0000", "have " + UNKNOWN_ID, "have " + tipId, "done"))
+                        .getText())
+                .startsWith(encodeLines("ACK " + tipId) + "PACK");
+    }
+
+    @Test
+    void sendsNoPackWhileClientWaitsForDone() throws Exception {
+        String request =
+                encodeLines("command=fetch", "0001", "wait-for-done", "have " + UNKNOWN_ID, "have " + tipId, "0000");
+
+        assertThat(frontend.callService("upload-pack", 2, request).getText())
+                .isEqualTo(encodeLines("acknowledgments", "ACK " + tipId, "0000"));
+    }
+
+    @Test
+    void reportsBadPackAsUnpackError() throws Exception {
+        String commands = encodeLines(ZERO_ID + " " + UNKNOWN_ID + " refs/heads/new\0report-status", "0000");
+
+        assertThat(frontend.callService("receive-pack", 0, commands + "PACK").getText())
+                .contains("ng refs/heads/new unpacker error")
+                .doesNotContain("unpack ok");
+    }
+
+    @Test
+    void opensRepositoryOnlyWhereAnswerNeedsIt() throws Exception {
+        frontend.interceptor.openCount.set(0);
+        frontend.sendGet(ADMIN_TOKEN, INFO_REFS, "Git-Protocol", "version=2").assertStatus(200);
+        frontend.sendGet(null, "/acme/app.git/info/refs?service=git-receive-pack")
+                .assertStatus(401);
+        frontend.callService("receive-pack", 0, "0000").assertStatus(200);
+        assertThat(frontend.interceptor.openCount).hasValue(0);
+
+        assertThat(frontend.sendGet(ADMIN_TOKEN, INFO_REFS).getHeader("content-length"))
+                .isNotEmpty();
+        listRefs();
+        fetchWith("deepen 1");
+        assertThat(frontend.interceptor.openCount).hasValue(3);
+    }
+
+    @ParameterizedTest(name = "{0} refs")
+    @ValueSource(ints = {1, 1_200, 5_000})
+    void listsCurrentRefsWhetherOrNotTheyFitTheCache(int refCount) throws Exception {
+        assertThat(listRefs("ref-prefix refs/tags/")).isEqualTo("0000");
+        List<String> names = IntStream.range(0, refCount)
+                .mapToObj("refs/tags/\u00ff%05d"::formatted)
+                .toList();
+        List<RefCommand> commands = names.stream()
+                .map(name -> new RefCommand(name, ObjectId.zeroId(), ObjectId.fromString(tipId)))
+                .toList();
+        frontend.store
+                .open(new RepositoryName("acme/app"))
+                .push(new PushRequest(commands, true, PushPolicy.ALLOW_ALL, "test"), null, ProgressListener.NONE);
+        String expected =
+                encodeLines(names.stream().map(name -> tipId + " " + name).toArray(String[]::new)) + "0000";
+
+        assertThat(listRefs("ref-prefix refs/tags/")).isEqualTo(expected);
+        assertThat(listRefs("ref-prefix refs/tags/\u00ff0", "ref-prefix refs/tags/"))
+                .isEqualTo(expected);
+    }
+
+    private String listRefs(String... arguments) throws Exception {
+        return frontend.callService(
+                        "upload-pack", 2, encodeLines("command=ls-refs", "0001") + encodeLines(arguments) + "0000")
+                .getText();
+    }
+
+    private String fetchWith(String... arguments) throws Exception {
+        return frontend.callService(
+                        "upload-pack",
+                        2,
+                        encodeLines("command=fetch", "0001", "want " + tipId)
+                                + encodeLines(arguments)
+                                + encodeLines("done", "0000"))
+                .getText();
+    }
+
+    private TestFrontend.Response sendGzip(byte[] body) throws Exception {
+        return frontend.send(
+                ADMIN_TOKEN,
+                "POST",
+                "/acme/app.git/git-upload-pack",
+                body,
+                "Content-Type",
+                "application/x-git-upload-pack-request",
+                "Content-Encoding",
+                "gzip");
+    }
+}
