@@ -9,6 +9,11 @@
   </parent>
   <artifactId>packtable-cli</artifactId>
 
+  <properties>
+    <!-- Picocli initializes the fields that have its annotations. -->
+    <errorprone.options>-Xplugin:ErrorProne -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.ArgGroup</errorprone.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.packtable</groupId>
@@ -27,9 +32,12 @@
       <artifactId>jackson-dataformat-yaml</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.fasterxml.jackson.datatype</groupId>
+      <artifactId>jackson-datatype-jdk8</artifactId>
+    </dependency>
+    <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
-      <scope>runtime</scope>
     </dependency>
   </dependencies>
 

@@ -1,0 +1,76 @@
+package dev.packtable.cli.admin;
+
+import dev.packtable.cli.launcher.LocalCluster;
+import dev.packtable.cli.launcher.LocalNode;
+import dev.packtable.cli.launcher.Role;
+import dev.packtable.cli.support.CommandException;
+import dev.packtable.cluster.TableClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code packtable cluster}. */
+@Command(
+        name = "cluster",
+        description = "Run a local cluster; inspect, shrink or recover any cluster.",
+        subcommands = {ClusterStartCommand.class, ClusterStatusCommand.class, RecoverTabletCommand.class})
+public final class ClusterCommand {
+    static final class DirectoryOption {
+        @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The local cluster.")
+        private Path directory;
+
+        LocalCluster openCluster() throws IOException {
+            return LocalCluster.open(directory);
+        }
+    }
+
+    @Command(name = "stop", description = "Stop a local cluster. Its data stays.")
+    void stopCluster(@Mixin DirectoryOption directory) throws IOException, InterruptedException {
+        directory.openCluster().stop();
+        System.out.println("The cluster is stopped.");
+    }
+
+    @Command(name = "start-node", description = "Restart a dead node of a local cluster, without waiting for it.")
+    void startNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NODE_ID") String nodeId)
+            throws IOException, InterruptedException {
+        LocalNode node = directory.openCluster().startNode(nodeId);
+        System.out.println("Started " + node.id() + " with pid " + node.pid() + ".");
+    }
+
+    @Command(name = "add-node", description = "Add a storage node to a local cluster.")
+    void addNode(
+            @Mixin DirectoryOption directory,
+            @Option(
+                            names = "--zone",
+                            paramLabel = "ZONE",
+                            description = "Default: the next of zone-0, zone-1 and zone-2.")
+                    @Nullable
+                    String zone)
+            throws IOException, InterruptedException {
+        LocalNode node = directory.openCluster().addStorageNode(zone);
+        System.out.println("Added " + node.id() + " at " + node.url() + ". Tablets move to it in the background.");
+    }
+
+    @Command(name = "remove-node", description = "Move all tablets off a storage node, alive or dead, and remove it.")
+    void removeNode(
+            @ArgGroup(multiplicity = "1") ClusterOptions cluster, @Parameters(paramLabel = "NODE_ID") String nodeId)
+            throws IOException, InterruptedException {
+        LocalCluster localCluster = cluster.findLocalCluster().orElse(null);
+        if (localCluster != null
+                && localCluster.readManifest().getNodeOrThrow(nodeId).role() != Role.STORAGE) {
+            throw new CommandException(nodeId + " is not a storage node");
+        }
+        try (TableClient client = cluster.connectClient()) {
+            client.removeNode(nodeId);
+        }
+        if (localCluster != null) {
+            localCluster.unregisterNode(nodeId);
+        }
+        System.out.println("Removed " + nodeId + ". Its data is no longer needed.");
+    }
+}

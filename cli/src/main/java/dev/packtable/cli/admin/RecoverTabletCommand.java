@@ -1,0 +1,60 @@
+package dev.packtable.cli.admin;
+
+import dev.packtable.cli.support.CommandException;
+import dev.packtable.cluster.ClusterStatus;
+import dev.packtable.cluster.RecoveryReport;
+import dev.packtable.cluster.TableClient;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code packtable cluster recover-tablet}. Nothing else ever abandons a tablet's quorum. */
+@Command(
+        name = "recover-tablet",
+        description = "Rebuild tablets from their last replica, when the other two are lost for good.")
+final class RecoverTabletCommand implements Callable<Integer> {
+    @ArgGroup(multiplicity = "1")
+    private ClusterOptions cluster;
+
+    @Parameters(paramLabel = "TABLET_ID", description = "Default: every tablet without a quorum.")
+    private List<Long> requestedIds = new ArrayList<>();
+
+    @Option(names = "--accept-data-loss", description = "Recover the tablets. Without this, only list them.")
+    private boolean isDataLossAccepted;
+
+    @Override
+    public Integer call() throws IOException {
+        try (TableClient client = cluster.connectClient()) {
+            List<Long> tabletIds = requestedIds.isEmpty() ? listTabletsWithoutQuorum(client.getStatus()) : requestedIds;
+            if (tabletIds.isEmpty()) {
+                throw new CommandException("every tablet has a quorum, so there is nothing to recover");
+            }
+            if (!isDataLossAccepted) {
+                throw new CommandException(
+                        "recovering tablets " + tabletIds
+                                + " can lose acknowledged pushes; if their other replicas will never return, pass --accept-data-loss");
+            }
+            for (long tabletId : tabletIds) {
+                RecoveryReport report = client.recoverTablet(tabletId);
+                System.out.printf(
+                        "Recovered tablet %d (%s) from %s. %s%n",
+                        tabletId, report.table(), report.survivor(), report.possibleLoss());
+            }
+        }
+        return 0;
+    }
+
+    private static List<Long> listTabletsWithoutQuorum(ClusterStatus status) {
+        return status.tablets().stream()
+                .filter(tablet ->
+                        tablet.healthyReplicaCount() <= tablet.replicas().size() / 2)
+                .map(ClusterStatus.TabletStatus::id)
+                .sorted()
+                .toList();
+    }
+}

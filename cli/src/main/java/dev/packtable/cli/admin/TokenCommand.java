@@ -1,0 +1,48 @@
+package dev.packtable.cli.admin;
+
+import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.access.TokenSigner;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code packtable token}. */
+@Command(name = "token", description = "Create access tokens.")
+public final class TokenCommand {
+    @Command(name = "create", description = "Print a signed, expiring token. Contacts no node.")
+    void createToken(
+            @ArgGroup(multiplicity = "1") ClusterOptions cluster,
+            @Option(
+                            names = "--subject",
+                            required = true,
+                            paramLabel = "NAME",
+                            description = "The user or service that holds the token.")
+                    String subject,
+            @Option(
+                            names = "--repository",
+                            required = true,
+                            paramLabel = "PATTERN",
+                            description = "OWNER/NAME, OWNER/* or *. Repeatable.")
+                    List<String> repositories,
+            @Option(
+                            names = "--permission",
+                            defaultValue = "read",
+                            paramLabel = "read|write|admin",
+                            description = "Default: ${DEFAULT-VALUE}.")
+                    Permission permission,
+            @Option(
+                            names = "--lifetime",
+                            defaultValue = "1h",
+                            paramLabel = "DURATION",
+                            description = "Default: ${DEFAULT-VALUE}.")
+                    Duration lifetime)
+            throws IOException {
+        TokenSigner signer =
+                new TokenSigner(cluster.readSettings().tokenSigningKeyFile().value());
+        System.out.println(signer.createToken(new Grant(subject, permission, repositories), lifetime));
+    }
+}

@@ -1,0 +1,50 @@
+package dev.packtable.cli.config;
+
+import dev.packtable.cluster.Address;
+import dev.packtable.cluster.Member;
+import dev.packtable.cluster.NetworkConfig;
+import dev.packtable.cluster.TableClientConfig;
+import dev.packtable.cluster.TlsConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** The {@code cluster} mapping of both roles: how to reach the storage nodes. */
+public record ClusterSettings(
+        Secret secretFile,
+        List<Member> initialMembers,
+        Optional<MutualTls> tls,
+        Optional<Duration> requestTimeout,
+        Optional<Map<String, Address>> dialOverrides) {
+
+    public record MutualTls(ReadableFile certificateFile, ReadableFile privateKeyFile, ReadableFile caFile) {}
+
+    public ClusterSettings {
+        long idCount = initialMembers.stream()
+                .filter(Objects::nonNull)
+                .map(Member::id)
+                .distinct()
+                .count();
+        if (idCount == 0 || idCount != initialMembers.size()) {
+            throw new IllegalArgumentException("initial_members must list one or more nodes, each with its own id");
+        }
+    }
+
+    public TableClientConfig toClientConfig() {
+        return new TableClientConfig(
+                initialMembers, requestTimeout.orElse(TableClientConfig.DEFAULT_DEADLINE), toNetworkConfig());
+    }
+
+    NetworkConfig toNetworkConfig() {
+        return new NetworkConfig(
+                secretFile.value(),
+                tls.map(files -> new TlsConfig(
+                                files.certificateFile().path(),
+                                files.privateKeyFile().path(),
+                                files.caFile().path()))
+                        .orElse(null),
+                dialOverrides.orElse(Map.of()));
+    }
+}

@@ -1,0 +1,52 @@
+package dev.packtable.cli.node;
+
+import dev.packtable.cli.config.ConfigReader;
+import dev.packtable.cli.config.FrontendSettings;
+import dev.packtable.cluster.TableClient;
+import dev.packtable.frontend.FrontendConfig;
+import dev.packtable.frontend.FrontendServer;
+import dev.packtable.frontend.FrontendServices;
+import dev.packtable.store.RepositoryStore;
+import dev.packtable.store.StoreOptions;
+import dev.packtable.store.Tables;
+import dev.packtable.store.repository.TableRepositoryStore;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code packtable frontend}. */
+@Command(name = "frontend", description = "Run a front end until SIGTERM, which lets running requests finish.")
+public final class FrontendCommand implements Callable<Integer> {
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's YAML file.")
+    private Path configFile;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        FrontendSettings settings = ConfigReader.read(configFile, FrontendSettings.class);
+        FrontendConfig serverConfig = settings.toServerConfig();
+        StoreOptions storeOptions = settings.toStoreOptions();
+        Files.createDirectories(storeOptions.scratchDirectory());
+
+        PrometheusMeterRegistry registry = NodeProcess.createRegistry();
+        TableClient client = TableClient.connect(settings.cluster().toClientConfig(), registry);
+        Tables tables = new Tables(
+                client.getContentTable("chunk"), client.getContentTable("object_index"), client.getMetadataTable());
+        RepositoryStore store = new TableRepositoryStore(tables, storeOptions, registry);
+        FrontendServer server = FrontendServer.start(
+                serverConfig,
+                new FrontendServices(
+                        store,
+                        tables.metadata(),
+                        registry,
+                        client::isReady,
+                        () -> StatusTables.describeCluster(client.getStatus())));
+        LoggerFactory.getLogger(FrontendCommand.class).info("front end listens on {}", settings.listen());
+        NodeProcess.serveUntilTerminated(server, store, client);
+        return 0;
+    }
+}

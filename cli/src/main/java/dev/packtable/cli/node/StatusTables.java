@@ -1,0 +1,83 @@
+package dev.packtable.cli.node;
+
+import dev.packtable.cli.config.ByteSize;
+import dev.packtable.cluster.ClusterStatus;
+import dev.packtable.cluster.ClusterStatus.NodeStatus;
+import dev.packtable.cluster.ClusterStatus.TabletStatus;
+import dev.packtable.frontend.StatusTable;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Renders a cluster's status as text, for the status page and for {@code cluster status}. */
+public final class StatusTables {
+    private StatusTables() {}
+
+    static List<StatusTable> describeCluster(ClusterStatus status) {
+        return List.of(
+                describeNodes(status),
+                describeRepairBacklog(status),
+                describeTablets("Tablets", status.tablets().stream()));
+    }
+
+    public static StatusTable describeNodes(ClusterStatus status) {
+        return new StatusTable(
+                "Storage nodes",
+                List.of(
+                        "Node",
+                        "Zone",
+                        "Address",
+                        "State",
+                        "Health",
+                        "Replicas",
+                        "Catching up",
+                        "Leaders",
+                        "Stored",
+                        "Free disk"),
+                status.nodes().stream().map(StatusTables::describeNode).toList());
+    }
+
+    /** Lists the tablets that lack a healthy replica or are moving. */
+    public static StatusTable describeRepairBacklog(ClusterStatus status) {
+        return describeTablets(
+                "Repair backlog",
+                status.tablets().stream()
+                        .filter(tablet ->
+                                tablet.healthyReplicaCount() < tablet.replicas().size()
+                                        || !tablet.movingTo().isEmpty()));
+    }
+
+    private static List<String> describeNode(NodeStatus node) {
+        String readiness = node.ready() ? "ready" : "not ready";
+        return List.of(
+                node.member().id(),
+                node.member().zone(),
+                node.member().address().toString(),
+                node.state(),
+                node.reachable() ? readiness : "unreachable",
+                String.valueOf(node.replicaCount()),
+                String.valueOf(node.catchingUpCount()),
+                String.valueOf(node.leaderCount()),
+                new ByteSize(node.storedBytes()).toString(),
+                new ByteSize(node.freeDiskBytes()).toString());
+    }
+
+    private static StatusTable describeTablets(String title, Stream<TabletStatus> tablets) {
+        return new StatusTable(
+                title,
+                List.of("Tablet", "Table", "Start row", "Replicas", "Healthy", "Leader", "Moving to", "Stored"),
+                tablets.map(StatusTables::describeTablet).toList());
+    }
+
+    private static List<String> describeTablet(TabletStatus tablet) {
+        return List.of(
+                String.valueOf(tablet.id()),
+                tablet.table(),
+                tablet.startRowHex(),
+                String.join(",", tablet.replicas()),
+                String.valueOf(tablet.healthyReplicaCount()),
+                Objects.toString(tablet.leader(), ""),
+                String.join(",", tablet.movingTo()),
+                new ByteSize(tablet.storedBytes()).toString());
+    }
+}

@@ -1,0 +1,40 @@
+package dev.packtable.cli.transfer;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.packtable.cli.support.Json;
+import dev.packtable.cli.support.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The file that an export adds to each bare repository: the API's description of it, for a later import. */
+record ExportMetadata(int formatVersion, JsonNode repository) {
+    private static final int FORMAT_VERSION = 1;
+    private static final String FILE_NAME = "packtable.json";
+
+    static Optional<ExportMetadata> read(Path gitDirectory) throws IOException {
+        Path file = gitDirectory.resolve(FILE_NAME);
+        return Files.exists(file)
+                ? Optional.of(Json.readVersionedFile(file, FORMAT_VERSION, ExportMetadata.class))
+                : Optional.empty();
+    }
+
+    static void write(Path gitDirectory, JsonNode repository) throws IOException {
+        PrivateFiles.writeString(
+                gitDirectory.resolve(FILE_NAME), Json.format(new ExportMetadata(FORMAT_VERSION, repository)));
+    }
+
+    String getPoolId() {
+        return repository.requiredAt("/pool/id").asText();
+    }
+
+    /** Returns the settings that Git itself does not record. */
+    Map<String, JsonNode> getSettings() {
+        return Stream.of("public", "allow_force_push", "hidden_ref_prefixes", "protected_ref_prefixes")
+                .collect(Collectors.toMap(key -> key, repository::required));
+    }
+}
