@@ -59,10 +59,12 @@ class RefsTest {
 
     @Test
     void forkSharesALargeSnapshot() throws IOException {
+        ObjectId tip = fixture.history.createCommit(Map.of("b", "b"), base);
+        byte[] pack = fixture.history.createThinPack(List.of(tip), List.of(base));
         List<RefCommand> commands = IntStream.range(0, 5000)
-                .mapToObj(i -> new RefCommand("refs/tags/v" + i, ObjectId.zeroId(), base))
+                .mapToObj(i -> new RefCommand("refs/tags/v" + i, ObjectId.zeroId(), tip))
                 .toList();
-        assertThat(StoreFixture.pushCommands(fixture.store.open(UPSTREAM), commands, null))
+        assertThat(StoreFixture.pushCommands(fixture.store.open(UPSTREAM), commands, pack))
                 .containsOnly(UPDATED);
         int chunkCount = fixture.chunks.getValues().size();
 

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** Git's delta encoding. JGit applies deltas only to heap arrays, and an object can be larger than the heap. */
 public final class Deltas {
     /** The largest object for which {@link #create} tries a delta. */
-public static final int MAX_ENCODABLE_BYTES = ScratchSpace.MAX_HEAP_BUFFER_BYTES;
+    public static final int MAX_ENCODABLE_BYTES = ScratchSpace.MAX_HEAP_BUFFER_BYTES;
 
-private static final int COPY_BIT = 0x80;
+    private static final int COPY_BIT = 0x80;
     private static final int DEFAULT_COPY_LENGTH = 0x10000;
 
     /** Stock git refuses a shorter delta, so storing one would break clones. */

@@ -5,6 +5,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.graph.Graph;
 import dev.packtable.store.graph.GraphBuilder;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SegmentContent;
@@ -66,6 +67,11 @@ final class NumberedHistory {
         return handle >= 0
                 ? new NumberedObject(numbers[handle], pack.getType(handle))
                 : requireNonNull(history.getReferences().findExternal(handle));
+    }
+
+    /** Returns the pool's graph, extended by this history. */
+    Graph getGraph() {
+        return graph.getGraph();
     }
 
     boolean isReachableFrom(ObjectId tipId, int number) {

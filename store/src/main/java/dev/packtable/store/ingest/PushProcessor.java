@@ -180,7 +180,7 @@ public final class PushProcessor {
                         : new RefEntry(command.name(), prepared.history().createRefRecord(command.newId())))
                 .toList();
         PoolWrite write = state.startWrite().rescue(prepared.history()::computeReachable);
-        refTransaction.addTo(write, state, updates);
+        refTransaction.addTo(write, state, updates, prepared.history().getGraph());
         RefLog.append(write, state, commands.getPending(), request.actor());
         prepared.segment().ifPresent(segment -> segment.addTo(write, state.getPool()));
         if (hasDroppedHistory()) {

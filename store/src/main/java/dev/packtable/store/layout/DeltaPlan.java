@@ -1,7 +1,7 @@
 package dev.packtable.store.layout;
 
-import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.format.Deltas;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;

@@ -5,6 +5,7 @@ import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.RepositoryId;
 import dev.packtable.store.pool.StoreContext;
@@ -74,7 +75,7 @@ public final class Maintenance implements AutoCloseable {
                     Duration.ZERO,
                     () -> RepositoryState.read(context, id)
                             .filter(current -> current.getRecordVersion() == state.getRecordVersion())
-                            .ifPresent(current -> RefFold.write(current, List.of())
+                            .ifPresent(current -> RefFold.write(current, List.of(), new Graph(current.getPool()))
                                     .addTo(current.startWrite())
                                     .tryCommit()));
         }

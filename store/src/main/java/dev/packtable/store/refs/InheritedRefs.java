@@ -4,6 +4,7 @@ import static org.eclipse.jgit.lib.Constants.R_HEADS;
 import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
 import dev.packtable.store.chunk.ChunkWriter;
+import dev.packtable.store.graph.Graph;
 import dev.packtable.store.proto.RefSnapshot;
 import java.util.List;
 
@@ -21,7 +22,7 @@ public record InheritedRefs(RefSnapshot snapshot, List<RefEntry> overlay) {
             return new InheritedRefs(shared.snapshot(), shared.changes());
         }
         ChunkWriter writer = parent.getPool().createChunkWriter();
-        RefSnapshot snapshot = shared.writeSnapshot(writer);
+        RefSnapshot snapshot = shared.writeSnapshot(new Graph(parent.getPool()), writer);
         writer.flush();
         return new InheritedRefs(snapshot, List.of());
     }

@@ -1,6 +1,7 @@
 package dev.packtable.store.refs;
 
 import dev.packtable.store.chunk.ChunkWriter;
+import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.proto.RepositoryRecord;
@@ -18,11 +19,12 @@ public record RefFold(RepositoryState base, RepositoryRecord record, Set<String>
     /** The overlay size beyond which maintenance folds it. */
     public static final int MAX_OVERLAY_SIZE = 32;
 
-    public static RefFold write(RepositoryState base, List<RefEntry> updates) {
+    /** {@code graph} must hold the targets of {@code updates}. */
+    public static RefFold write(RepositoryState base, List<RefEntry> updates, Graph graph) {
         ChunkWriter writer = base.getPool().createChunkWriter();
         RepositoryRecord record = base.getRecord().toBuilder()
-                .setSharedRefs(base.getNamespace(true, updates).writeSnapshot(writer))
-                .setPrivateRefs(base.getNamespace(false, updates).writeSnapshot(writer))
+                .setSharedRefs(base.getNamespace(true, updates).writeSnapshot(graph, writer))
+                .setPrivateRefs(base.getNamespace(false, updates).writeSnapshot(graph, writer))
                 .build();
         writer.flush();
         return new RefFold(base, record, updates.stream().map(RefEntry::name).collect(Collectors.toSet()));

@@ -34,8 +34,7 @@ record RefNamespace(Pool pool, RefSnapshot snapshot, List<RefEntry> changes) {
     }
 
     /** Returns exactly what the refs reach. The cost follows the changes, unless they dropped history. */
-    RoaringBitmap computeReachable() {
-        Graph graph = new Graph(pool);
+    RoaringBitmap computeReachable(Graph graph) {
         RoaringBitmap reachable = graph.computeReachable(changes.stream()
                 .filter(entry -> !entry.isDeletion())
                 .map(RefEntry::getTarget)
@@ -55,7 +54,7 @@ record RefNamespace(Pool pool, RefSnapshot snapshot, List<RefEntry> changes) {
     }
 
     /** Stores the changes as a layer. It absorbs only layers of similar size, so forks go on sharing the large ones. */
-    RefSnapshot writeSnapshot(ChunkWriter writer) {
+    RefSnapshot writeSnapshot(Graph graph, ChunkWriter writer) {
         if (changes.isEmpty()) {
             return snapshot;
         }
@@ -73,7 +72,7 @@ record RefNamespace(Pool pool, RefSnapshot snapshot, List<RefEntry> changes) {
         return RefSnapshot.newBuilder()
                 .addLayers(writer.writeValue(UnsafeByteOperations.unsafeWrap(merged.getBytes())))
                 .addAllLayers(snapshot.getLayersList().subList(mergedCount - 1, snapshot.getLayersCount()))
-                .setReachable(writer.writeValue(Codecs.encodeBitmap(computeReachable())))
+                .setReachable(writer.writeValue(Codecs.encodeBitmap(computeReachable(graph))))
                 .build();
     }
 }

@@ -1,6 +1,7 @@
 package dev.packtable.store.refs;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.table.KeyRange;
@@ -15,14 +16,14 @@ public final class RefTransaction {
     private @Nullable RefFold fold;
 
     /** Adds {@code updates} to {@code write}, on the condition that they do not collide with a change since {@code state}. */
-    public void addTo(PoolWrite write, RepositoryState state, List<RefEntry> updates) {
+    public void addTo(PoolWrite write, RepositoryState state, List<RefEntry> updates, Graph graph) {
         if (updates.size() <= MAX_OVERLAY_UPDATE_COUNT
                 && updates.stream().allMatch(update -> update.name().length() <= MAX_OVERLAY_NAME_BYTES)) {
             updates.forEach(update -> addOverlayCell(write, state, update));
             return;
         }
         if (fold == null || fold.updatedNames().size() != updates.size() || !fold.isApplicableTo(state)) {
-            fold = RefFold.write(state, updates);
+            fold = RefFold.write(state, updates, graph);
         }
         fold.addTo(write).requireNoneNewer(PoolCell.REF.getRange(state.getId().member()));
     }

@@ -6,6 +6,7 @@ import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryVersion;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
@@ -223,8 +224,9 @@ public final class RepositoryState {
     }
 
     private RoaringBitmap computeReachable() {
-        RoaringBitmap result = getNamespace(true, List.of()).computeReachable();
-        result.or(getNamespace(false, List.of()).computeReachable());
+        Graph graph = new Graph(pool);
+        RoaringBitmap result = getNamespace(true, List.of()).computeReachable(graph);
+        result.or(getNamespace(false, List.of()).computeReachable(graph));
         return result;
     }
 
