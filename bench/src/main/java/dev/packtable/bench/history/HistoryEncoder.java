@@ -56,7 +56,7 @@ final class HistoryEncoder {
     private static void encodeFile(FileHistory file) {
         RandomGenerator random = new SplittableRandom(file.seed());
         SourceText text = new SourceText(random);
-        int size = (int) Math.min(400_000, 200 + StrictMath.exp(random.nextGaussian(8.6, 1.1)));
+        int size = (int) Math.min(400_000, 200 + StrictMath.exp(random.nextGaussian(8.7, 1.1)));
         byte[][] contents = new byte[file.versions().size()][];
         for (int i = 0; i < contents.length; i++) {
             if (file.binary()) {

@@ -71,8 +71,8 @@ public final class SourceText {
         byte[] result = content;
         for (int hunkCount = 1 + random.nextInt(3); hunkCount > 0; hunkCount--) {
             int start = findLineStart(result, random.nextInt(result.length + 1));
-            int end = findLineStart(result, start + (int) (random.nextExponential() * 170));
-            byte[] inserted = createLines((int) (random.nextExponential() * 160));
+            int end = findLineStart(result, start + (int) (random.nextExponential() * 220));
+            byte[] inserted = createLines((int) (random.nextExponential() * 215));
             result = ByteBuffer.allocate(result.length - (end - start) + inserted.length)
                     .put(result, 0, start)
                     .put(inserted)

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** Runs blocking tasks on platform threads. Each method waits for the tasks that started, then throws any failure. */
 public final class Parallel {
     /** Enough concurrent requests to keep the servers busy while each waits for an fsync. */
-    public static final int DEFAULT_THREAD_COUNT = 4 * Runtime.getRuntime().availableProcessors();
+    public static final int DEFAULT_THREAD_COUNT = 64;
 
     public interface Task {
         void run() throws IOException;

@@ -40,6 +40,9 @@ public final class Testbed implements Closeable {
 
     private static final int PEER_PORT_COUNT = 100;
 
+    /** taskset fails if one of this JVM's threads exits while it runs. */
+    private static final int MAX_PIN_ATTEMPTS = 10;
+
     private final Settings settings;
     private final Report report;
     private final Sources sources;
@@ -71,14 +74,7 @@ public final class Testbed implements Closeable {
                         settings.clientCpus,
                         settings.useTls ? "; TLS" : ""));
         sources.loadBigHistory();
-        Subprocess.of(
-                        "taskset",
-                        "--all-tasks",
-                        "--cpu-list",
-                        "--pid",
-                        settings.clientCpus,
-                        ProcessHandle.current().pid())
-                .run();
+        pinClients();
         if (settings.systems.contains(SystemName.PACKTABLE)) {
             hosts.add(startPacktable());
         }
@@ -202,6 +198,22 @@ public final class Testbed implements Closeable {
                 Progress.log("cannot stop a server: %s", e);
             }
         }
+    }
+
+    private void pinClients() throws IOException {
+        Subprocess taskset = Subprocess.of(
+                "taskset",
+                "--all-tasks",
+                "--cpu-list",
+                "--pid",
+                settings.clientCpus,
+                ProcessHandle.current().pid());
+        for (int attempt = 1; attempt < MAX_PIN_ATTEMPTS; attempt++) {
+            if (taskset.runUnchecked(new byte[0]).exitCode() == 0) {
+                return;
+            }
+        }
+        taskset.run();
     }
 
     private static void warmUp(Target target, List<RequestKind> kinds, Duration duration) throws IOException {

@@ -128,7 +128,7 @@ final class Branch {
 
     /** Sends the pending pack, and returns its size. */
     int sendPush(GitClient client) throws IOException {
-        byte[] pack = requireNonNull(pendingPack, "no push is prepared");
+        byte[] pack = getPendingPack();
         Revision current = findAdvertised(client.listRefsForPush(), acknowledged);
         Revision last = getLastRevision();
         if (current.index() < last.index()) {
@@ -138,9 +138,17 @@ final class Branch {
                 throw new RefusedException(200, rejections.toString());
             }
         }
-        acknowledged = last;
-        pendingPack = null;
+        acknowledgePush();
         return pack.length;
+    }
+
+    byte[] getPendingPack() {
+        return requireNonNull(pendingPack, "no push is prepared");
+    }
+
+    void acknowledgePush() {
+        acknowledged = getLastRevision();
+        pendingPack = null;
     }
 
     private ObjectId getRefValue(Revision revision) {
