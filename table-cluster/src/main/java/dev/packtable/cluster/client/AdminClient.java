@@ -79,8 +79,21 @@ public final class AdminClient {
             RecoverTablet.Builder request =
                     RecoverTablet.newBuilder().setTabletId(tabletId).setSurvivorId(recovery.survivorId());
             return updateMap(scheduler, Request.newBuilder().setRecoverTablet(request))
+                    .thenCompose(_ -> awaitReplica(cluster.startDeadline(scheduler), tabletId))
                     .thenApply(_ -> recovery);
         });
+    }
+
+    private CompletableFuture<Done> awaitReplica(Deadline deadline, long tabletId) {
+        Scheduler scheduler = deadline.getScheduler();
+        return scheduler
+                .sleep(deadline.getRetryDelay())
+                .thenCompose(_ -> surveyCluster(scheduler))
+                .thenCompose(survey -> {
+                    boolean serving =
+                            survey.reports().countCaughtUp(survey.map().getTablet(tabletId)) > 0;
+                    return serving || deadline.isExpired() ? Done.asFuture() : awaitReplica(deadline, tabletId);
+                });
     }
 
     /** Returns whether a replica has kept what it acknowledged. */
@@ -100,7 +113,7 @@ public final class AdminClient {
                             || !reports.getNodeReport(nodeId).getAdmitted();
                 })
                 .toList();
-        return tablet.isReadQuorum(reachableIds, intactIds);
+        return tablet.isReadQuorum(tablet.getHosts(), intactIds);
     }
 
     private static Recovery selectSurvivor(Tablet tablet, ClusterReports reports) {

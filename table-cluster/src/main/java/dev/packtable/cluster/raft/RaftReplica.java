@@ -16,6 +16,7 @@ import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.exception.CannotReplicateException;
+import io.microraft.impl.RaftNodeImpl;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
@@ -209,6 +210,10 @@ final class RaftReplica implements Transport {
         switch (envelope.getKind()) {
             case APPEND_SUCCESS -> log.runWhenDurable(envelope.getLogIndex(), () -> deliver(envelope));
             case APPEND_FAILURE -> deliverAppendFailure(envelope);
+            case PRE_VOTE_RESPONSE -> {
+                timing.execute(() -> adoptTermOfRefusal(envelope));
+                deliver(envelope);
+            }
             case APPEND -> {
                 catchUpIndex = Math.min(catchUpIndex, envelope.getCommitIndex());
                 deliver(envelope);
@@ -231,6 +236,16 @@ final class RaftReplica implements Transport {
                     .build());
         }
         deliver(failure.toBuilder().setLogIndex(index).build());
+    }
+
+    /**
+     * MicroRaft ignores the term of a refused pre-vote. With one voter down, the voter with the higher term and the voter
+     * with the longer log would then refuse each other forever. A response may also just echo the proposed term.
+     */
+    private void adoptTermOfRefusal(RaftEnvelope response) {
+        if (response.getTerm() > getTerm() + 1 && node.getStatus() != RaftNodeStatus.TERMINATED) {
+            ((RaftNodeImpl) node).toFollower(response.getTerm());
+        }
     }
 
     private void deliver(RaftEnvelope envelope) {

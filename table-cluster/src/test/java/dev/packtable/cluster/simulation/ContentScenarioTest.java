@@ -1,0 +1,245 @@
+package dev.packtable.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.placement.ContentKeys;
+import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.proto.KeyList;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.Status;
+import dev.packtable.cluster.proto.WriteCells;
+import dev.packtable.cluster.rpc.Transport;
+import dev.packtable.cluster.runtime.Done;
+import dev.packtable.table.Cell;
+import dev.packtable.table.DataLossException;
+import dev.packtable.table.RepairReport;
+import dev.packtable.table.TestCells;
+import dev.packtable.table.UnavailableException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Chosen fault sequences for content tablets. */
+class ContentScenarioTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(2, 3);
+    private final Simulation simulation = cluster.simulation;
+    private final SimulatedClient client = cluster.client;
+    private final SimulatedNode first = cluster.nodes.get(0);
+    private final SimulatedNode second = cluster.nodes.get(1);
+    private final SimulatedNode third = cluster.nodes.get(2);
+
+    private List<Cell> writeToAllReplicas(int count) {
+        List<Cell> cells = client.writeNewCells(count);
+        simulation.runFor(Duration.ofSeconds(5));
+        return cells;
+    }
+
+    private static void corruptCell(SimulatedNode node, Cell cell) {
+        byte[] stored = node.contentStore.get(SimulatedNode.encodeKey(cell));
+        stored[stored.length - 1] ^= 1;
+    }
+
+    private boolean areCopiesEqual(List<Cell> cells) {
+        return cells.stream()
+                .map(SimulatedNode::encodeKey)
+                .allMatch(key -> cluster.nodes.stream()
+                        .allMatch(node -> Arrays.equals(node.contentStore.get(key), first.contentStore.get(key))));
+    }
+
+    @Test
+    void antiEntropyComparesOnlyTheMissedKeys() {
+        writeToAllReplicas(5000);
+        first.kill();
+        List<Cell> missed = client.writeNewCells(10);
+        AtomicInteger fetchedKeyCount = new AtomicInteger();
+        cluster.network.interceptor = (_, request) -> {
+            fetchedKeyCount.addAndGet(request.getReadCells().getKeysCount()
+                    + request.getScanKeys().getLimit());
+            return Duration.ZERO;
+        };
+        first.start();
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(missed).allMatch(first::hasCell);
+        assertThat(fetchedKeyCount).hasValue(10);
+        assertThat(second.contentStore.entries.headMap(new byte[] {1}))
+                .as("no hints beside two records")
+                .hasSize(2);
+    }
+
+    @Test
+    void missedDeleteIsAppliedLater() {
+        List<Cell> cells = writeToAllReplicas(10);
+        first.kill();
+        client.await(client.content.delete(client.process, TestCells.getKeys(cells)));
+        first.start();
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(cells).noneMatch(first::hasCell);
+    }
+
+    @Test
+    void emptiedReplicaAndStaleReplicaDoNotFormReadQuorum() {
+        third.kill();
+        List<Cell> cells = client.writeNewCells(10);
+        first.kill();
+        second.emptyDisk();
+        second.start();
+        third.start();
+        assertThatThrownBy(() -> client.assertRowsReadable(cells)).isInstanceOf(UnavailableException.class);
+        assertThatThrownBy(() -> client.assertCellsReadable(cells)).isInstanceOf(UnavailableException.class);
+        first.start();
+        client.assertRowsReadable(cells);
+        cluster.assertFullyReplicated(cells);
+    }
+
+    @Test
+    void replicaThatIsCatchingUpDoesNotCountTowardReadQuorum() {
+        cluster.network.interceptor = (_, request) -> request.getBackground() ? Duration.ofDays(1) : Duration.ZERO;
+        cluster.network.cutOneWay(client.id, third.id);
+        List<Cell> cells = client.writeNewCells(10);
+        second.emptyDisk();
+        second.start();
+        simulation.runFor(Duration.ofSeconds(10));
+        cluster.network.heal();
+        first.kill();
+        client.writeNewCells(1);
+        assertThatThrownBy(() -> client.assertRowsReadable(cells)).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void acknowledgementOfLostDiskDoesNotCountTowardLaterQuorum() {
+        client.writeNewCells(1);
+        List<Cell> cells = TestCells.createCells(simulation.random, 1, 8);
+        cluster.network.cutOneWay(client.id, third.id);
+        cluster.network.interceptor = (targetId, request) ->
+                request.hasWriteCells() && targetId.equals(first.id) ? Duration.ofMillis(4500) : Duration.ZERO;
+        CompletableFuture<Done> write = client.content.write(client.process, cells);
+        simulation.runFor(Duration.ofMillis(100));
+        cluster.network.interceptor = (_, _) -> Duration.ZERO;
+        second.emptyDisk();
+        second.start();
+        client.await(write);
+        assertThat(cells).allMatch(first::hasCell).allMatch(second::hasCell);
+    }
+
+    @Test
+    void oneGoodCopyIsEnoughToRead() {
+        List<Cell> cells = writeToAllReplicas(20);
+        cluster.nodes.forEach(SimulatedNode::kill);
+        third.start();
+        client.assertCellsReadable(cells);
+        assertThatThrownBy(() -> client.writeNewCells(1)).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void pausedReplicaDelaysAtMostOneRequestByOneHedge() {
+        List<Cell> cells = writeToAllReplicas(30);
+        first.process.pause();
+        List<Duration> latencies = new ArrayList<>();
+        for (Cell cell : cells) {
+            latencies.add(cluster.measureTime(() -> client.assertCellsReadable(List.of(cell))));
+            latencies.add(cluster.measureTime(() -> client.assertRowsReadable(List.of(cell))));
+            latencies.add(cluster.measureTime(() -> client.writeNewCells(1)));
+            simulation.runFor(Duration.ofMillis(200));
+        }
+        assertThat(latencies)
+                .allMatch(latency -> latency.toMillis() < 15)
+                .filteredOn(latency -> latency.toMillis() >= 10)
+                .hasSize(1);
+        assertThat(cluster.measureTime(
+                        () -> client.await(client.content.repair(client.process, TestCells.getKeys(cells)))))
+                .isLessThan(Duration.ofMillis(10));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsRewriteCorruptCopies(boolean wholeRows) {
+        List<Cell> cells = writeToAllReplicas(30);
+        for (Cell cell : cells) {
+            corruptCell(first, cell);
+            corruptCell(second, cell);
+            Consumer<List<Cell>> read = wholeRows ? client::assertRowsReadable : client::assertCellsReadable;
+            read.accept(List.of(cell));
+        }
+        simulation.runFor(Duration.ofMillis(100));
+        int readRepairCount =
+                (int) cluster.meters.counter("packtable.read.repairs").count();
+        assertThat(readRepairCount).isGreaterThan(10);
+        assertThat(client.await(client.content.repair(client.process, TestCells.getKeys(cells))))
+                .isEqualTo(new RepairReport(60 - readRepairCount, List.of()));
+        assertThat(areCopiesEqual(cells)).isTrue();
+    }
+
+    @Test
+    void scrubberRewritesCorruptCopiesThatNobodyReads() {
+        List<Cell> cells = writeToAllReplicas(3000);
+        cells.forEach(cell -> corruptCell(simulation.pickRandom(cluster.nodes), cell));
+        cluster.pollUntil("the copies are equal", () -> areCopiesEqual(cells));
+        client.assertCellsReadable(cells);
+    }
+
+    @Test
+    void cellWithoutGoodCopyIsReportedLost() {
+        List<Cell> cells = writeToAllReplicas(1);
+        cluster.nodes.forEach(node -> corruptCell(node, cells.getFirst()));
+        assertThatThrownBy(() -> client.assertCellsReadable(cells)).isInstanceOf(DataLossException.class);
+        assertThatThrownBy(() -> client.assertRowsReadable(cells)).isInstanceOf(DataLossException.class);
+        assertThat(client.await(client.content.repair(client.process, TestCells.getKeys(cells)))
+                        .lostKeys())
+                .isEqualTo(TestCells.getKeys(cells));
+    }
+
+    @Test
+    void fullDisksRefuseWritesButServeReadsAndDeletes() {
+        List<Cell> cells = writeToAllReplicas(10);
+        first.freeDiskBytes = 0;
+        List<Cell> missed = client.writeNewCells(10);
+        second.freeDiskBytes = 0;
+        assertThatThrownBy(() -> client.writeNewCells(1))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("disk is full");
+        client.assertRowsReadable(missed);
+        client.await(client.content.delete(client.process, TestCells.getKeys(cells)));
+        cluster.nodes.forEach(node -> node.freeDiskBytes = 1 << 30);
+        cluster.assertFullyReplicated(missed);
+    }
+
+    @Test
+    void overloadedNodeRefusesRepairTrafficBeforeUsers() {
+        first.contentStore.syncNanos = Duration.ofSeconds(2).toNanos();
+        Transport transport = cluster.network.createTransport("writer");
+        ByteString key = ContentKeys.encodeRow(1, ByteString.EMPTY);
+        Tablet tablet = cluster.initialMap.getContentTablet(key);
+        Request write = tablet.newRequest()
+                .setWriteCells(WriteCells.newBuilder()
+                        .addCells(ContentKeys.createCell(key, new byte[(int) SimulatedNode.REQUEST_BUDGET_BYTES / 2])))
+                .build();
+        Function<Boolean, Status> readStatus = background -> client.await(transport.call(
+                        first.record,
+                        tablet.newRequest()
+                                .setBackground(background)
+                                .setCheckCells(KeyList.getDefaultInstance())
+                                .build(),
+                        Duration.ofSeconds(1)))
+                .getStatus();
+
+        transport.send(first.record, write);
+        simulation.runFor(Duration.ofMillis(1));
+        assertThat(Stream.of(true, false).map(readStatus)).containsExactly(Status.REFUSED, Status.OK);
+        transport.send(first.record, write);
+        simulation.runFor(Duration.ofMillis(1));
+        assertThat(readStatus.apply(false)).isEqualTo(Status.REFUSED);
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(readStatus.apply(true)).isEqualTo(Status.OK);
+    }
+}

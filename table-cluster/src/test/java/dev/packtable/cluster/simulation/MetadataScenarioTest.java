@@ -1,0 +1,243 @@
+package dev.packtable.cluster.simulation;
+
+import static dev.packtable.cluster.simulation.SimulatedCluster.METADATA_GROUP_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.packtable.cluster.proto.RaftEnvelope;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.WriteResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Chosen fault sequences for one Raft group, including each known way in which MicroRaft alone goes wrong. */
+class MetadataScenarioTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    private final Simulation simulation = cluster.simulation;
+    private final SimulatedClient client = cluster.client;
+    private final SimulatedNode leader = cluster.findLeader(METADATA_GROUP_ID);
+    private final SimulatedNode follower = cluster.getNodesExcept(leader).getFirst();
+    private final SimulatedNode otherFollower = cluster.getNodesExcept(leader).getLast();
+
+    private void putManyValues(int count, int valueSize) {
+        for (int done = 0; done < count; done += 500) {
+            Stream.generate(() -> client.startPut("x".repeat(valueSize)))
+                    .limit(500)
+                    .toList()
+                    .forEach(client::await);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacesLeaderWithinThreeSeconds(boolean paused) {
+        client.putValue("old");
+        Runnable fault = paused ? leader.process::pause : leader::kill;
+        fault.run();
+        assertThat(cluster.measureTime(() -> client.putValue("new"))).isLessThan(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void pausedFormerLeaderNeverServesOldValue() {
+        SimulatedClient reader = new SimulatedClient(cluster, "reader");
+        reader.putValue("old");
+        leader.process.pause();
+        cluster.isolateFromNodes(leader);
+        cluster.getNodesExcept(leader).forEach(node -> cluster.network.cutBothWays(reader.id, node.id));
+        client.putValue("new");
+
+        CompletableFuture<String> read = reader.startGet();
+        simulation.runFor(Duration.ofMillis(10));
+        leader.process.resume();
+        assertThatThrownBy(() -> reader.await(read)).isInstanceOf(UnavailableException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"old disk", "old machine image", "empty disk", "new machine"})
+    void nodeThatLostWritesNeverHelpsElectLeaderThatLacksThem(String loss) {
+        client.putValue("old");
+        simulation.runFor(Duration.ofSeconds(1));
+        Runnable loseData = switch (loss) {
+            case "empty disk" -> follower::emptyDisk;
+            case "new machine" -> follower::replaceMachine;
+            default -> follower.takeImage(loss.equals("old machine image"));
+        };
+        cluster.network.cutBothWays(leader.id, otherFollower.id);
+        client.putValue("new");
+        simulation.runFor(Duration.ofSeconds(2));
+        leader.kill();
+        loseData.run();
+        follower.start();
+        cluster.network.heal();
+
+        simulation.runFor(Duration.ofSeconds(20));
+        assertThatThrownBy(client::getValue).isInstanceOf(UnavailableException.class);
+        assertThat(follower.getReport().getReady()).isFalse();
+        leader.start();
+        cluster.runUntilCaughtUp();
+        leader.kill();
+        assertThat(client.getValue()).isEqualTo("new");
+    }
+
+    @Test
+    void twoNewMachinesDoNotFoundAnEmptyCluster() {
+        client.putValue("value");
+        leader.kill();
+        for (SimulatedNode node : cluster.getNodesExcept(leader)) {
+            node.replaceMachine();
+            node.start();
+        }
+        simulation.runFor(Duration.ofSeconds(20));
+        assertThatThrownBy(client::getValue).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void twoOfThreeNodesServeAfterWholeClusterRestart() {
+        client.putValue("value");
+        cluster.nodes.forEach(SimulatedNode::kill);
+        cluster.getNodesExcept(leader).forEach(SimulatedNode::start);
+        assertThat(client.getValue()).isEqualTo("value");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writeWaitsForTwoDisksButReadWaitsForNone(boolean leaderIsSlow) {
+        client.putValue("old");
+        otherFollower.kill();
+        (leaderIsSlow ? leader : follower).raftStore.syncNanos =
+                Duration.ofMillis(400).toNanos();
+        CompletableFuture<WriteResult> write = client.startPut("new");
+        simulation.runFor(Duration.ofMillis(100));
+        assertThat(client.getValue()).isEqualTo("old");
+        assertThat(write).isNotDone();
+        assertThat(client.await(write).isApplied()).isTrue();
+    }
+
+    @Test
+    void readWaitsForQuorumUntilDeadline() {
+        client.putValue("value");
+        cluster.getNodesExcept(leader).forEach(SimulatedNode::kill);
+        Duration waited = cluster.measureTime(
+                () -> assertThatThrownBy(client::getValue).isInstanceOf(UnavailableException.class));
+        assertThat(waited).isBetween(SimulatedClient.DEADLINE, SimulatedClient.DEADLINE.plusMillis(500));
+        assertThatThrownBy(() -> client.putValue("refused")).isInstanceOf(UnavailableException.class);
+
+        simulation.schedule(Duration.ofSeconds(2).toNanos(), follower::start);
+        assertThat(client.getValue()).isEqualTo("value");
+    }
+
+    @Test
+    void retryOfAppliedWriteIsNotAppliedAgain() {
+        SimulatedClient writer = new SimulatedClient(cluster, "writer");
+        writer.putValue("first");
+        cluster.network.cutOneWay(leader.id, writer.id);
+        CompletableFuture<WriteResult> unanswered = writer.startPut("second");
+        simulation.runFor(Duration.ofMillis(100));
+        assertThat(client.getValue()).isEqualTo("second");
+        client.putValue("third");
+        cluster.network.heal();
+        assertThat(writer.await(unanswered).isApplied()).isTrue();
+        assertThat(client.getValue()).isEqualTo("third");
+    }
+
+    @Test
+    void leaderWithManyUncommittedWritesCanStartNewTerm() {
+        client.putValue("old");
+        cluster.getNodesExcept(leader).forEach(SimulatedNode::kill);
+        List<CompletableFuture<WriteResult>> writes =
+                Stream.generate(() -> client.startPut("x")).limit(5000).toList();
+        simulation.runFor(Duration.ofMillis(20));
+        client.process.kill();
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(writes).noneMatch(CompletableFuture::isDone);
+        assertThat(leader.getReport().getReplicas((int) METADATA_GROUP_ID).getLastLogIndex())
+                .isBetween(1000L, 1100L);
+        follower.start();
+        new SimulatedClient(cluster, "writer").putValue("new");
+    }
+
+    /** The larger log has snapshots, taken both by size and by entry count. */
+    @ParameterizedTest
+    @CsvSource({"2500, 1", "9000, 300"})
+    void emptiedReplicaCatchesUpOnLongLogInFewRoundTrips(int writeCount, int valueSize) {
+        putManyValues(writeCount, valueSize);
+        client.putValue("last");
+        AtomicInteger messageCount = new AtomicInteger();
+        cluster.network.interceptor = (targetId, request) -> {
+            messageCount.addAndGet(request.hasRaft() && targetId.equals(follower.id) ? 1 : 0);
+            return Duration.ZERO;
+        };
+        follower.emptyDisk();
+        follower.start();
+        cluster.runUntilCaughtUp();
+        assertThat(messageCount).hasValueLessThan(200);
+
+        cluster.nodes.forEach(SimulatedNode::kill);
+        cluster.getNodesExcept(leader).forEach(SimulatedNode::start);
+        assertThat(client.getValue()).isEqualTo("last");
+    }
+
+    @Test
+    void logOfLargeEntriesIsCompactedAcrossLeaderChanges() {
+        for (int round = 0; round < 12; round++) {
+            putManyValues(1000, 1000);
+            SimulatedNode current = cluster.findLeader(METADATA_GROUP_ID);
+            simulation.runFor(Duration.ofSeconds(1));
+            current.process.pause();
+            client.putValue("round " + round);
+            current.process.resume();
+            simulation.runFor(Duration.ofSeconds(2));
+            assertThat(current.raftStore.entries.size()).isLessThan(4000);
+        }
+        assertThat(client.getValue()).isEqualTo("round 11");
+    }
+
+    @Test
+    void voterWithLongerLogButLowerTermIsElected() {
+        client.putValue("old");
+        // The follower wins a pre-vote, but its vote requests do not arrive, so it raises its term again and again.
+        cluster.network.interceptor = (targetId, request) -> {
+            String senderId = request.getRaft().getSender().getNodeId();
+            if (senderId.equals(follower.id)
+                    && request.getRaft().getKind() == RaftEnvelope.Kind.VOTE
+                    && request.getTabletId() == METADATA_GROUP_ID) {
+                cluster.isolateFromNodes(follower);
+            }
+            boolean competes =
+                    senderId.equals(otherFollower.id) && request.getRaft().getKind() == RaftEnvelope.Kind.PRE_VOTE;
+            return competes ? Duration.ofDays(1) : Duration.ZERO;
+        };
+        simulation.runFor(Duration.ofSeconds(1));
+        leader.kill();
+        simulation.runFor(Duration.ofSeconds(5));
+        cluster.network.interceptor = (_, _) -> Duration.ZERO;
+        leader.start();
+        client.putValue("new");
+        leader.kill();
+        simulation.runFor(Duration.ofSeconds(3));
+        cluster.network.heal();
+        assertThat(client.getValue()).isEqualTo("new");
+    }
+
+    @Test
+    void replicaStopsWhenItsStateMachineFails() {
+        Request malformed = Request.newBuilder()
+                .setTabletId(METADATA_GROUP_ID)
+                .setMetadataWrite(ByteString.fromHex("ff"))
+                .build();
+        cluster.network.createTransport("writer").send(leader.record, malformed);
+        assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(1)))
+                .hasMessageContaining("NoNodeFailure")
+                .hasCauseInstanceOf(InvalidProtocolBufferException.class);
+    }
+}

@@ -1,0 +1,141 @@
+package dev.packtable.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.table.Cell;
+import dev.packtable.table.TestCells;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.WriteResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Growing, shrinking and recovering a cluster. */
+class PlacementScenarioTest {
+    private static void assertZonesDistinct(TabletMap map) {
+        assertThat(map.getTablets())
+                .allSatisfy(tablet -> assertThat(tablet.getReplicas())
+                        .extracting(nodeId -> map.findNode(nodeId).getZone())
+                        .doesNotHaveDuplicates());
+    }
+
+    @Test
+    void addedNodesShareTheLoadOfSplitTablets() {
+        SimulatedCluster cluster = new SimulatedCluster(3, 3);
+        List<Cell> cells =
+                TestCells.createCells(cluster.simulation.random, ByteString.copyFromUtf8("one pool"), 3000, 1);
+        cluster.client.await(cluster.client.content.write(cluster.client.process, cells));
+        IntStream.range(0, 6).forEach(_ -> cluster.addNode());
+        cluster.runUntilCaughtUp();
+        cluster.assertFullyReplicated(cells);
+        assertZonesDistinct(cluster.runUntilSteady(3));
+        List<Long> cellCounts = cluster.nodes.stream()
+                .map(node -> cells.stream().filter(node::hasCell).count())
+                .toList();
+        assertThat(cellCounts).allMatch(count -> count > 700 && count < 1300);
+        assertThat(cellCounts.stream().mapToLong(Long::longValue).sum())
+                .as("former replicas delete their cells")
+                .isEqualTo(9000);
+        cluster.client.assertRowsReadable(cells);
+    }
+
+    @Test
+    void hotTabletSplitsAlthoughItIsNotLarge() {
+        SimulatedCluster cluster = new SimulatedCluster(4, 6);
+        List<Cell> cells = cluster.client.writeNewCells(150);
+        int tabletCount = cluster.runUntilSteady(3).getTablets().size();
+        for (int count = 0; count < 800; count++) {
+            cluster.client.await(cluster.client.content.readRows(cluster.client.process, TestCells.getRows(cells)));
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.runUntilSteady(3).getTablets()).hasSizeGreaterThan(tabletCount);
+    }
+
+    @Test
+    void everyFounderCanBeReplacedWhileClientsWork() {
+        SimulatedCluster cluster = new SimulatedCluster(5, 3);
+        SimulatedClient client = cluster.client;
+        Workload workload = new Workload(cluster);
+        assertThatThrownBy(() -> client.await(client.admin.removeNode(client.process, "node-0")))
+                .hasMessageContaining("add a node first");
+        IntStream.range(0, 3).forEach(_ -> cluster.addNode());
+        cluster.runUntilCaughtUp();
+        cluster.nodes.getFirst().kill();
+        for (SimulatedNode founder : cluster.nodes.subList(0, 3)) {
+            client.await(client.admin.removeNode(client.process, founder.id));
+            founder.kill();
+        }
+        workload.stop();
+        assertThat(cluster.runUntilSteady(3).getNodes())
+                .extracting(NodeRecord::getId)
+                .containsExactlyInAnyOrder("node-3", "node-4", "node-5");
+        cluster.assertFullyReplicated(workload.acknowledgedCells);
+    }
+
+    @Test
+    void lostZoneIsReplicatedElsewhereAndUsedAgainWhenItReturns() {
+        SimulatedCluster cluster = new SimulatedCluster(6, 6);
+        List<Cell> cells = cluster.client.writeNewCells(100);
+        List<SimulatedNode> zone = List.of(cluster.nodes.get(0), cluster.nodes.get(3));
+        zone.forEach(SimulatedNode::kill);
+        cluster.assertFullyReplicated(cells);
+        zone.forEach(SimulatedNode::start);
+        cluster.runUntilCaughtUp();
+        cluster.assertFullyReplicated(cells);
+        assertZonesDistinct(cluster.runUntilSteady(3));
+    }
+
+    @Test
+    void singleNodeGrowsToThreeReplicas() {
+        SimulatedCluster cluster = new SimulatedCluster(7, 1);
+        List<Cell> cells = cluster.client.writeNewCells(100);
+        cluster.client.putValue("value");
+        cluster.nodes.getFirst().kill();
+        cluster.nodes.getFirst().start();
+        cluster.addNode();
+        cluster.addNode();
+        cluster.assertFullyReplicated(cells);
+        cluster.nodes.getFirst().kill();
+        assertThat(cluster.client.getValue()).isEqualTo("value");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void operatorRecoversTabletsFromTheLastReplica(boolean lostNodesReturnEmpty) {
+        SimulatedCluster cluster = new SimulatedCluster(8, 3);
+        SimulatedClient client = cluster.client;
+        SimulatedNode survivor = cluster.nodes.get(1);
+        List<Cell> cells = client.writeNewCells(100);
+        client.putValue("kept");
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        survivor.kill();
+        long lostVersion = ((WriteResult.Applied) client.await(client.startPut("lost"))).version();
+        cluster.getNodesExcept(survivor).forEach(SimulatedNode::emptyDisk);
+        survivor.start();
+        cluster.getNodesExcept(survivor).forEach(lostNodesReturnEmpty ? SimulatedNode::start : _ -> cluster.addNode());
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        assertThatThrownBy(client::getValue).as("no recovery runs by itself").isInstanceOf(UnavailableException.class);
+        assertThatThrownBy(() -> client.await(client.admin.recoverTablet(client.process, 1)))
+                .hasMessageContaining("placement tablet 0 first");
+
+        for (Tablet tablet : cluster.initialMap.getTablets()) {
+            assertThat(client.await(client.admin.recoverTablet(client.process, tablet.getId()))
+                            .survivorId())
+                    .isEqualTo(survivor.id);
+        }
+        cluster.assertFullyReplicated(cells);
+        survivor.kill();
+        client.assertRowsReadable(cells);
+        assertThat(client.getValue()).isEqualTo("kept");
+        assertThat(((WriteResult.Applied) client.await(client.startPut("next"))).version())
+                .isGreaterThan(lostVersion);
+    }
+}

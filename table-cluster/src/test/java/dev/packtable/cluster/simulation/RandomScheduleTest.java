@@ -1,0 +1,51 @@
+package dev.packtable.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Runs the real replication code under seeded fault schedules. {@code -Dsimulation.seeds=FROM..TO} selects others. */
+class RandomScheduleTest {
+    private static final int FAULT_COUNT = 15;
+
+    static LongStream getSeeds() {
+        String[] bounds = System.getProperty("simulation.seeds", "1..200").split("\\.\\.", 2);
+        return LongStream.rangeClosed(Long.parseLong(bounds[0]), Long.parseLong(bounds[1]));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("getSeeds")
+    void invariantsHold(long seed) {
+        runSchedule(seed);
+    }
+
+    @Test
+    void seedDeterminesTheRun() {
+        assertThat(runSchedule(0)).isEqualTo(runSchedule(0));
+    }
+
+    private static long runSchedule(long seed) {
+        SimulatedCluster cluster = new SimulatedCluster(seed, 3 + (int) (seed % 3));
+        Simulation simulation = cluster.simulation;
+        Workload workload = new Workload(cluster);
+        FaultInjector faults = new FaultInjector(cluster);
+        simulation.runFor(Duration.ofSeconds(1));
+        for (int count = 0; count < FAULT_COUNT; count++) {
+            faults.injectFault();
+            simulation.runFor(Duration.ofMillis(simulation.random.nextInt(3000)));
+        }
+        workload.stop();
+        simulation.runFor(SimulatedNode.DEAD_NODE_TIMEOUT.multipliedBy(2));
+        cluster.runUntilCaughtUp();
+        cluster.assertFullyReplicated(workload.acknowledgedCells);
+        cluster.client.assertRowsReadable(workload.acknowledgedCells);
+        int countBefore = workload.getHighestCount();
+        cluster.client.await(workload.incrementCounter(cluster.client));
+        assertThat(countBefore).isGreaterThan(10).isLessThan(workload.getHighestCount());
+        return simulation.getEventCount();
+    }
+}

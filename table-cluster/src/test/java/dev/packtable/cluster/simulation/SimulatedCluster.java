@@ -1,0 +1,124 @@
+package dev.packtable.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.client.AdminClient;
+import dev.packtable.cluster.placement.InitialMap;
+import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.table.Cell;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** A founded cluster with one metadata group and two tablets per content table, and a client. */
+final class SimulatedCluster {
+    static final long METADATA_GROUP_ID = 1;
+
+    final Simulation simulation;
+    final SimulatedNetwork network;
+    final MeterRegistry meters = new SimpleMeterRegistry();
+    final List<SimulatedNode> nodes = new ArrayList<>();
+    final TabletMap initialMap;
+    final SimulatedClient client;
+
+    SimulatedCluster(long seed, int nodeCount) {
+        simulation = new Simulation(seed);
+        network = new SimulatedNetwork(simulation);
+        IntStream.range(0, nodeCount).forEach(index -> nodes.add(new SimulatedNode(this, index)));
+        initialMap = InitialMap.create(nodes.stream().map(node -> node.record).toList(), 1, 2);
+        client = new SimulatedClient(this, "client");
+        nodes.forEach(SimulatedNode::start);
+        runUntilCaughtUp();
+        simulation.runFor(Duration.ofSeconds(3));
+    }
+
+    SimulatedNode addNode() {
+        SimulatedNode node = new SimulatedNode(this, nodes.size());
+        nodes.add(node);
+        node.start();
+        return node;
+    }
+
+    SimulatedNode getNode(String nodeId) {
+        return nodes.stream().filter(node -> node.id.equals(nodeId)).findFirst().orElseThrow();
+    }
+
+    List<SimulatedNode> getNodesExcept(SimulatedNode excluded) {
+        return nodes.stream().filter(node -> !node.equals(excluded)).toList();
+    }
+
+    SimulatedNode findLeader(long groupId) {
+        AdminClient.Survey survey = client.surveyCluster();
+        return getNode(
+                survey.reports().findLeaderId(survey.map().getTablet(groupId)).orElseThrow());
+    }
+
+    void isolateFromNodes(SimulatedNode isolated) {
+        getNodesExcept(isolated).forEach(other -> network.cutBothWays(isolated.id, other.id));
+    }
+
+    Duration measureTime(Runnable action) {
+        long startNanos = simulation.getNanoTime();
+        action.run();
+        return Duration.ofNanos(simulation.getNanoTime() - startNanos);
+    }
+
+    /** Checks {@code condition} once per simulated second, so it may be costly and may run the simulation itself. */
+    void pollUntil(String description, BooleanSupplier condition) {
+        for (int seconds = 0; !condition.getAsBoolean(); seconds++) {
+            assertThat(seconds)
+                    .as(() -> description + "; behind: " + describeLaggingReplicas())
+                    .isLessThan(120);
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    private List<String> describeLaggingReplicas() {
+        return nodes.stream()
+                .flatMap(node -> node.getReport().getReplicasList().stream()
+                        .filter(replica -> !replica.getCaughtUp())
+                        .map(replica -> node + " " + replica.toString().replace('\n', ' ')))
+                .toList();
+    }
+
+    void runUntilCaughtUp() {
+        pollUntil(
+                "RecoversByItself",
+                () -> nodes.stream().filter(SimulatedNode::isRunning).allMatch(SimulatedNode::isCaughtUp));
+    }
+
+    /** Waits until every tablet rests on {@code replicaCount} caught-up replicas, and returns the map. */
+    TabletMap runUntilSteady(int replicaCount) {
+        AtomicReference<TabletMap> map = new AtomicReference<>();
+        pollUntil("MovesFinish", () -> {
+            long previousEpoch = client.surveyCluster().map().getEpoch();
+            simulation.runFor(Duration.ofSeconds(4));
+            AdminClient.Survey survey = client.surveyCluster();
+            map.set(survey.map());
+            return survey.map().getEpoch() == previousEpoch
+                    && survey.map().getTablets().stream()
+                            .allMatch(tablet ->
+                                    !tablet.isMoving() && survey.reports().countCaughtUp(tablet) == replicaCount);
+        });
+        return map.get();
+    }
+
+    void assertFullyReplicated(List<Cell> cells) {
+        TabletMap map = runUntilSteady(TabletMap.REPLICATION_FACTOR);
+        pollUntil(
+                "EveryReplicaEndsWithEveryCell",
+                () -> cells.stream()
+                        .allMatch(
+                                cell -> map
+                                        .getContentTablet(ByteString.copyFrom(SimulatedNode.encodeKey(cell)))
+                                        .getReplicas()
+                                        .stream()
+                                        .allMatch(nodeId -> getNode(nodeId).hasCell(cell))));
+    }
+}

@@ -1,0 +1,107 @@
+package dev.packtable.cluster.simulation;
+
+import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.Status;
+import dev.packtable.cluster.rpc.Reply;
+import dev.packtable.cluster.rpc.RequestHandler;
+import dev.packtable.cluster.rpc.Transport;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Delivers messages with random delays, and so out of order. It can drop them and cut links in one direction. */
+final class SimulatedNetwork {
+    private static final long TYPICAL_LATENCY_NANOS = 200_000;
+
+    private record Listener(SimulatedProcess process, RequestHandler handler) {}
+
+    private record Link(String sourceId, String targetId) {}
+
+    /** Sees each request before it is sent. */
+    interface Interceptor {
+        Duration getExtraDelay(String targetId, Request request);
+    }
+
+    /** The probability that a message is lost, and also that it is delayed by up to a second. */
+    double faultProbability;
+
+    Interceptor interceptor = (_, _) -> Duration.ZERO;
+    private final Simulation simulation;
+    private final Map<String, Listener> listeners = new HashMap<>();
+    private final Set<Link> cutLinks = new HashSet<>();
+
+    SimulatedNetwork(Simulation simulation) {
+        this.simulation = simulation;
+    }
+
+    void listen(String nodeId, SimulatedProcess process, RequestHandler handler) {
+        listeners.put(nodeId, new Listener(process, handler));
+    }
+
+    void cutOneWay(String sourceId, String targetId) {
+        cutLinks.add(new Link(sourceId, targetId));
+    }
+
+    void cutBothWays(String firstId, String secondId) {
+        cutOneWay(firstId, secondId);
+        cutLinks.add(new Link(secondId, firstId));
+    }
+
+    void heal() {
+        cutLinks.clear();
+        faultProbability = 0;
+    }
+
+    Transport createTransport(String sourceId) {
+        return new Transport() {
+            @Override
+            public CompletableFuture<Reply> call(NodeRecord node, Request request, Duration timeout) {
+                CompletableFuture<Reply> result = new CompletableFuture<>();
+                simulation.schedule(timeout.toNanos(), () -> {
+                    if (!result.isDone()) {
+                        result.complete(Reply.ofError(Status.NO_RESPONSE, "timed out"));
+                    }
+                });
+                deliver(
+                        sourceId,
+                        node.getId(),
+                        request,
+                        reply -> transmit(
+                                new Link(node.getId(), sourceId), Duration.ZERO, () -> result.complete(reply)));
+                return result;
+            }
+
+            @Override
+            public void send(NodeRecord node, Request request) {
+                deliver(sourceId, node.getId(), request, _ -> {});
+            }
+        };
+    }
+
+    /** As with TCP, a request reaches only the process that was listening when it was sent. */
+    private void deliver(String sourceId, String targetId, Request request, Consumer<Reply> replyConsumer) {
+        Listener listener = listeners.get(targetId);
+        if (listener == null || listener.process().isKilled()) {
+            replyConsumer.accept(Reply.ofError(Status.NOT_SENT, "connection refused"));
+            return;
+        }
+        transmit(
+                new Link(sourceId, targetId),
+                interceptor.getExtraDelay(targetId, request),
+                () -> listener.process()
+                        .execute(() ->
+                                listener.process().onSuccess(listener.handler().handle(request), replyConsumer)));
+    }
+
+    private void transmit(Link link, Duration extraDelay, Runnable arrival) {
+        if (!cutLinks.contains(link) && simulation.random.nextDouble() >= faultProbability) {
+            simulation.schedule(
+                    extraDelay.toNanos() + simulation.drawLatency(TYPICAL_LATENCY_NANOS, faultProbability), arrival);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package dev.packtable.cluster.simulation;
+
+import dev.packtable.cluster.node.Node;
+import dev.packtable.cluster.node.NodeContext;
+import dev.packtable.cluster.node.RequestDispatcher;
+import dev.packtable.cluster.placement.ContentKeys;
+import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.proto.NodeReport;
+import dev.packtable.cluster.proto.ReplicaReport;
+import dev.packtable.cluster.storage.StorageException;
+import dev.packtable.table.Cell;
+import java.time.Duration;
+import java.util.List;
+
+/** A machine that runs the real {@link Node} on a simulated scheduler, network and disk. */
+final class SimulatedNode {
+    static final Duration DEAD_NODE_TIMEOUT = Duration.ofSeconds(8);
+    static final long REQUEST_BUDGET_BYTES = 4 << 20;
+    private static final long MIN_FREE_DISK_BYTES = 1 << 20;
+
+    final NodeRecord record;
+    final String id;
+    final SimulatedStore raftStore;
+    final SimulatedStore contentStore;
+    long freeDiskBytes = 1 << 30;
+    SimulatedProcess process;
+    private final SimulatedCluster cluster;
+    private final Runnable emptyDiskImage;
+    private final Runnable newMachineImage;
+    private Node node;
+
+    SimulatedNode(SimulatedCluster cluster, int index) {
+        this.cluster = cluster;
+        id = "node-" + index;
+        record = NodeRecord.newBuilder()
+                .setId(id)
+                .setZone("zone-" + index % 3)
+                .setHost(id)
+                .setPort(1)
+                .build();
+        raftStore = new SimulatedStore(cluster.simulation);
+        contentStore = new SimulatedStore(cluster.simulation);
+        emptyDiskImage = takeImage(false);
+        newMachineImage = takeImage(true);
+    }
+
+    boolean isRunning() {
+        return process != null && !process.isKilled();
+    }
+
+    void start() {
+        if (isRunning()) {
+            return;
+        }
+        SimulatedProcess started = new SimulatedProcess(cluster.simulation);
+        process = started;
+        node = new Node(new NodeContext(
+                new NodeContext.Settings(
+                        record, cluster.initialMap, DEAD_NODE_TIMEOUT, MIN_FREE_DISK_BYTES, REQUEST_BUDGET_BYTES),
+                process,
+                process,
+                cluster.network.createTransport(id),
+                new NodeContext.Disk(raftStore.open(id, process), contentStore.open(id, process), () -> freeDiskBytes),
+                cluster.simulation.random.split(),
+                cluster.meters,
+                failure -> handleFailure(started, failure)));
+        cluster.network.listen(id, process, new RequestDispatcher(node));
+        node.start();
+    }
+
+    /** A node boots again when it learns that it has lost writes. Any other failure is a bug. */
+    private void handleFailure(SimulatedProcess failed, Throwable failure) {
+        failed.schedule(Duration.ofMillis(cluster.simulation.random.nextInt(500)), () -> {
+            if (!(failure instanceof StorageException)) {
+                throw new AssertionError("NoNodeFailure: " + id, failure);
+            }
+            kill();
+            start();
+        });
+    }
+
+    void kill() {
+        process.kill();
+    }
+
+    /** Returns an action that kills the node and restores its present data, or the whole machine with its watermarks. */
+    Runnable takeImage(boolean wholeMachine) {
+        List<Runnable> steps =
+                List.of(this::kill, raftStore.takeImage(wholeMachine), contentStore.takeImage(wholeMachine));
+        return () -> steps.forEach(Runnable::run);
+    }
+
+    void emptyDisk() {
+        emptyDiskImage.run();
+    }
+
+    void replaceMachine() {
+        newMachineImage.run();
+    }
+
+    NodeReport getReport() {
+        return isRunning() ? node.getLastReport() : NodeReport.getDefaultInstance();
+    }
+
+    boolean isCaughtUp() {
+        return getReport().getReady() && getReport().getReplicasList().stream().allMatch(ReplicaReport::getCaughtUp);
+    }
+
+    static byte[] encodeKey(Cell cell) {
+        return ContentKeys.encode(ContentKeys.getTableId(SimulatedClient.TABLE_NAME), cell.key())
+                .toByteArray();
+    }
+
+    boolean hasCell(Cell cell) {
+        return contentStore.get(encodeKey(cell)) != null;
+    }
+
+    @Override
+    public String toString() {
+        return id;
+    }
+}

@@ -1,0 +1,117 @@
+package dev.packtable.cluster.simulation;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.runtime.Done;
+import dev.packtable.cluster.storage.Batch;
+import dev.packtable.cluster.storage.KeyValueStore;
+import dev.packtable.cluster.storage.SequencedStore;
+import dev.packtable.cluster.storage.Watermark;
+import dev.packtable.table.KeyRange;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+
+/** A store whose writes become durable after a delay. Those still pending when its process is killed are lost. */
+final class SimulatedStore implements KeyValueStore {
+    /** Each entry counts as this much, so that tablets of a few hundred cells split. */
+    private static final long ENTRY_BYTES = 128 << 10;
+
+    NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+    long syncNanos = 2_000_000;
+    private final Simulation simulation;
+    private final AtomicLong watermark = new AtomicLong();
+    private SimulatedProcess process;
+    private long lastSyncNanos;
+
+    SimulatedStore(Simulation simulation) {
+        this.simulation = simulation;
+    }
+
+    SequencedStore open(String nodeId, SimulatedProcess owner) {
+        process = owner;
+        lastSyncNanos = 0;
+        return new SequencedStore(
+                this,
+                new Watermark() {
+                    @Override
+                    public long get() {
+                        return watermark.get();
+                    }
+
+                    @Override
+                    public void raise(long sequence) {
+                        watermark.accumulateAndGet(sequence, Math::max);
+                    }
+                },
+                nodeId);
+    }
+
+    /** Returns an action that restores the present entries and, if {@code includeWatermark}, the present watermark. */
+    Runnable takeImage(boolean includeWatermark) {
+        NavigableMap<byte[], byte[]> savedEntries = new TreeMap<>(entries);
+        long savedWatermark = watermark.get();
+        return () -> {
+            entries = new TreeMap<>(savedEntries);
+            if (includeWatermark) {
+                watermark.set(savedWatermark);
+            }
+        };
+    }
+
+    @Override
+    public byte[] get(byte[] key) {
+        return entries.get(key);
+    }
+
+    @Override
+    public void scan(byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
+        for (Map.Entry<byte[], byte[]> entry : entries.tailMap(start).entrySet()) {
+            if (Arrays.compareUnsigned(entry.getKey(), end) >= 0 || !visitor.test(entry.getKey(), entry.getValue())) {
+                return;
+            }
+        }
+    }
+
+    @Override
+    public void scanPrefixes(List<ByteString> prefixes, PrefixVisitor visitor) {
+        IntStream.range(0, prefixes.size()).forEach(index -> {
+            KeyRange range = KeyRange.ofPrefix(prefixes.get(index));
+            entries.subMap(range.start().toByteArray(), range.end().toByteArray())
+                    .forEach((key, value) -> visitor.visit(index, key, value));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Done> write(Batch batch) {
+        SimulatedProcess writer = process;
+        CompletableFuture<Done> durable = new CompletableFuture<>();
+        lastSyncNanos = Math.max(lastSyncNanos, simulation.getNanoTime() + simulation.drawLatency(syncNanos, 0));
+        simulation.schedule(lastSyncNanos - simulation.getNanoTime(), () -> {
+            if (!writer.isKilled()) {
+                batch.getChanges().forEach(this::apply);
+                writer.execute(() -> durable.complete(Done.DONE));
+            }
+        });
+        return durable;
+    }
+
+    private void apply(Batch.Change change) {
+        switch (change) {
+            case Batch.Put put -> entries.put(put.key(), put.value());
+            case Batch.Delete delete -> entries.remove(delete.key());
+            case Batch.DeleteRange range ->
+                entries.subMap(range.start(), range.end()).clear();
+        }
+    }
+
+    @Override
+    public long estimateBytes(byte[] start, byte[] end) {
+        return entries.subMap(start, end).size() * ENTRY_BYTES;
+    }
+}
