@@ -9,6 +9,9 @@ public interface PackResponse {
 
     int getObjectCount();
 
+    /** Returns the approximate stored size of the objects, without reading them. */
+    long getEstimatedBytes();
+
     /**
      * Streams the pack, from header to trailer. Writes range from a few bytes to a whole chunk, so {@code output} should
      * buffer. Blocking in {@code output} is backpressure, and an exception from it ends the prefetch.

@@ -97,7 +97,7 @@ class RefsTest {
     void automaticMaintenanceKeepsRefsLogAndObjects() throws IOException {
         Random random = new Random(1);
         List<String> expectedLog = new ArrayList<>(List.of(MAIN));
-        StoreContext context = fixture.createContext(fixture.tables, true, ObjectHasher.PLAIN);
+        StoreContext context = fixture.createContext(fixture.tables, true, ObjectHasher.SHA_1);
         try (RepositoryStore store = new TableRepositoryStore(context)) {
             RepositoryVersion version = store.open(UPSTREAM).getVersion();
             RepositoryId id = new RepositoryId(new PoolId(version.poolId()), version.repositoryId());

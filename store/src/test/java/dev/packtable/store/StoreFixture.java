@@ -58,7 +58,7 @@ public final class StoreFixture {
     }
 
     public RepositoryStore createColdStore() {
-        return new TableRepositoryStore(createContext(tables, false, ObjectHasher.COLLISION_DETECTING));
+        return new TableRepositoryStore(createContext(tables, false, ObjectHasher.SHA_1));
     }
 
     /** Returns a store that runs {@code hook} before each call to a table. */
@@ -67,7 +67,7 @@ public final class StoreFixture {
                 addHook(ContentTable.class, chunks, hook),
                 addHook(ContentTable.class, objectIndex, hook),
                 addHook(MetadataTable.class, tables.metadata(), hook));
-        return new TableRepositoryStore(createContext(hooked, false, ObjectHasher.PLAIN));
+        return new TableRepositoryStore(createContext(hooked, false, ObjectHasher.SHA_1));
     }
 
     /** Pushes a thin pack as a client that has all of the repository's refs, and expects success. */

@@ -15,22 +15,20 @@ import org.eclipse.jgit.util.sha1.Sha1CollisionException;
 /** Computes object IDs. Thread-safe. */
 @FunctionalInterface
 public interface ObjectHasher {
-    /** For pushed objects: refuses content that shows a SHA-1 collision attack. */
-    ObjectHasher COLLISION_DETECTING = ObjectHasher::hashDetectingCollisions;
-
-    /** For stored objects, which have passed that check. Uses the processor's SHA-1 instructions. */
-    ObjectHasher PLAIN = ObjectHasher::hashPlain;
+    /** Uses the processor's SHA-1 instructions, and does not detect collision attacks. */
+    ObjectHasher SHA_1 = ObjectHasher::computeSha1;
 
     ObjectId computeId(int type, ByteBuffer content);
 
-    private static ObjectId hashPlain(int type, ByteBuffer content) {
+    private static ObjectId computeSha1(int type, ByteBuffer content) {
         MessageDigest digest = Codecs.createDigest("SHA-1");
         digest.update(encodeHeader(type, content));
         digest.update(content.duplicate());
         return ObjectId.fromRaw(digest.digest());
     }
 
-    private static ObjectId hashDetectingCollisions(int type, ByteBuffer content) {
+    /** Refuses content that shows a SHA-1 collision attack. This takes about 7 times as long as {@link #SHA_1}. */
+    static void checkForCollisionAttack(int type, ByteBuffer content) {
         SHA1 digest = SHA1.newInstance();
         digest.update(encodeHeader(type, content));
         for (int offset = content.position(); offset < content.limit(); offset += ScratchSpace.MAX_HEAP_BUFFER_BYTES) {
@@ -38,7 +36,7 @@ public interface ObjectHasher {
             digest.update(ScratchSpace.toArray(content.slice(offset, length)));
         }
         try {
-            return digest.toObjectId();
+            digest.digest();
         } catch (Sha1CollisionException e) {
             throw new InvalidRequestException("an object is part of a SHA-1 collision attack", e);
         }

@@ -14,10 +14,14 @@ public record Payload(ByteBuffer deflated, int inflatedSize) {
     private static final Queue<Inflater> IDLE_INFLATERS = new ConcurrentLinkedQueue<>();
 
     public static Payload deflate(ByteBuffer content, ScratchSpace scratch) {
+        return deflate(content, Deflater.DEFAULT_COMPRESSION, scratch);
+    }
+
+    public static Payload deflate(ByteBuffer content, int level, ScratchSpace scratch) {
         int size = content.remaining();
         // More than zlib's compressBound.
         ByteBuffer output = scratch.allocate(size + (size >> 10) + 64);
-        try (Deflater deflater = new Deflater()) {
+        try (Deflater deflater = new Deflater(level)) {
             deflater.setInput(content.duplicate());
             deflater.finish();
             while (!deflater.finished()) {

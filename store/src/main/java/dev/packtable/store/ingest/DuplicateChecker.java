@@ -8,7 +8,7 @@ import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
-import dev.packtable.store.segment.ChunkFiles;
+import dev.packtable.store.segment.DataChunkAddress;
 import dev.packtable.store.segment.ObjectLocation;
 import dev.packtable.store.support.Parallel;
 import dev.packtable.table.CellKey;
@@ -35,7 +35,7 @@ final class DuplicateChecker {
     private final int[] numbers;
 
     /** Whether each chunk that a comparison has used is durable on a write quorum. */
-    private final Map<ChunkFiles, FutureTask<Boolean>> confirmations =
+    private final Map<DataChunkAddress, FutureTask<Boolean>> confirmations =
             Collections.synchronizedMap(new IdentityHashMap<>());
 
     DuplicateChecker(Pool pool, SpooledPack pack, int[] numbers) {
@@ -74,7 +74,7 @@ final class DuplicateChecker {
         private final ContentReader pushedReader = pack.createReader();
         private final ContentReader storedReader =
                 new ContentReader(this, pool.getContext().scratch());
-        private final Set<ChunkFiles> confirmedChunks = Collections.newSetFromMap(new IdentityHashMap<>());
+        private final Set<DataChunkAddress> confirmedChunks = Collections.newSetFromMap(new IdentityHashMap<>());
 
         boolean isLinkable(int entry) {
             return hasEqualPayload(entry) || hasEqualContent(entry);
@@ -131,7 +131,7 @@ final class DuplicateChecker {
             return null;
         }
 
-        private void confirmChunk(ChunkFiles chunk, int number) {
+        private void confirmChunk(DataChunkAddress chunk, int number) {
             FutureTask<Boolean> confirmation = confirmations.computeIfAbsent(
                     chunk,
                     _ -> new FutureTask<>(() -> {

@@ -41,6 +41,7 @@ final class ObjectReferences {
         synchronized (this) {
             return externalHandles.computeIfAbsent(new Reference(id, expectedType), reference -> {
                 externalReferences.add(reference);
+                state.getPool().getContext().memory().checkLimit(externalReferences.size());
                 return -externalReferences.size();
             });
         }

@@ -120,7 +120,7 @@ final class PackScanner {
         }
     }
 
-    /** Inflates a payload to find its end. Its first bytes remain at the start of {@code inflated}. */
+    /** Inflates a payload to find its end. Its first bytes remain at the start of the output buffer. */
     private void skipPayload(Inflater inflater, int expectedSize) throws DataFormatException {
         inflater.reset();
         long size = 0;

@@ -3,8 +3,10 @@ package dev.packtable.store.ingest;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.OwnerId;
+import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.layout.SegmentBuilder;
 import dev.packtable.store.layout.SegmentContent;
+import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolRead;
@@ -13,9 +15,9 @@ import dev.packtable.store.support.Parallel;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -51,9 +53,9 @@ final class PendingSegment {
         this.packIndex = packIndex;
         this.history = history;
         owner = pool.createOwner();
-        Future<?> indexWrite = Parallel.start(Executors.callable(() -> writeIndexCells(pool)));
-        stored = SegmentBuilder.writeSegment(pool, owner, content, progress);
-        Parallel.getResult(indexWrite);
+        var segmentWrite = new FutureTask<>(() -> SegmentBuilder.writeSegment(pool, owner, content, progress));
+        Parallel.runAll(List.of(() -> writeIndexCells(pool), segmentWrite, () -> checkForCollisionAttacks(content)));
+        stored = Parallel.getResult(segmentWrite);
     }
 
     RoaringBitmap getExternalBases() {
@@ -103,6 +105,14 @@ final class PendingSegment {
                             .index()
                             .addToCache(pool.getId(), packIndex.getPack().getId(entry), history.getObject(entry)));
         }
+    }
+
+    /** Duplicates need no such check, since they are equal to objects that have passed it. */
+    private static void checkForCollisionAttacks(SegmentContent content) {
+        SpooledPack pack = content.pack();
+        pack.forEachContent(
+                content.storedEntries()::get,
+                (object, entry) -> ObjectHasher.checkForCollisionAttack(pack.getType(entry), object));
     }
 
     private boolean isExclusiveImport(Pool pool) {

@@ -62,7 +62,7 @@ final class DeltaPlan {
     /** Returns whether the entry's spooled payload is valid for its planned base. */
     boolean isPayloadReusable(int entry) {
         int spooledBase = pack.getBaseKey(entry);
-        return spooledBase == NO_BASE || baseKeys[entry] == NO_BASE
+        return (spooledBase == NO_BASE || baseKeys[entry] == NO_BASE)
                 ? spooledBase == baseKeys[entry]
                 : content.getNumber(spooledBase) == content.getNumber(baseKeys[entry]);
     }

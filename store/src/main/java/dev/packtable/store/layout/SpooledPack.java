@@ -8,7 +8,11 @@ import dev.packtable.store.format.Payload;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.store.support.Parallel;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.util.NB;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A key is the index of an entry, {@link #NO_BASE}, or a lower value that stands for an object of the pool.
  */
 public final class SpooledPack implements DeltaSource, AutoCloseable {
+
+    private static final int CONTENT_BATCH_SIZE = 1024;
 
     private final MemoryBudget.Reservation reservation;
     private final Spool spool;
@@ -116,6 +122,17 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
 
     public ContentReader createReader() {
         return new ContentReader(this, poolObjects.pool().getContext().scratch());
+    }
+
+    /** Passes the content of each selected entry to {@code visitor}, in parallel and along the delta chains. */
+    public void forEachContent(IntPredicate isSelected, ObjIntConsumer<ByteBuffer> visitor) {
+        int[] order = Arrays.stream(DeltaForest.computePreorder(getEntryCount(), this::getBaseKey))
+                .filter(isSelected)
+                .toArray();
+        Parallel.forEachIndex(order.length, CONTENT_BATCH_SIZE, () -> {
+            ContentReader reader = createReader();
+            return i -> visitor.accept(reader.read(order[i]), order[i]);
+        });
     }
 
     @Override

@@ -1,10 +1,8 @@
 package dev.packtable.store.maintenance;
 
 import dev.packtable.store.ProgressListener;
-import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.format.Payload;
-import dev.packtable.store.layout.DeltaForest;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.Pool;
@@ -13,7 +11,6 @@ import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectInfo;
-import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.ProgressCounter;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -28,7 +25,6 @@ import org.roaringbitmap.RoaringBitmap;
 /** The stored entries that a compaction rewrites, copied to a spool and hashed again. */
 final class CompactionInput {
     private static final int CHUNK_BATCH_SIZE = 32;
-    private static final int HASH_BATCH_SIZE = 4096;
 
     private final Pool pool;
     private final SpooledPack pack;
@@ -116,17 +112,12 @@ final class CompactionInput {
     }
 
     private void verifyIds(ProgressCounter progress) {
-        int[] order = DeltaForest.computePreorder(entryCount, pack::getBaseKey);
-        Parallel.forEachIndex(entryCount, HASH_BATCH_SIZE, () -> {
-            ContentReader reader = pack.createReader();
-            return i -> {
-                int entry = order[i];
-                if (!pack.hasId(entry, ObjectHasher.PLAIN.computeId(pack.getType(entry), reader.read(entry)))) {
-                    throw new IllegalStateException(
-                            "stored object " + pack.getId(entry).name() + " does not hash to its ID; run verify");
-                }
-                progress.increment();
-            };
+        pack.forEachContent(_ -> true, (content, entry) -> {
+            if (!pack.hasId(entry, ObjectHasher.SHA_1.computeId(pack.getType(entry), content))) {
+                throw new IllegalStateException(
+                        "stored object " + pack.getId(entry).name() + " does not hash to its ID; run verify");
+            }
+            progress.increment();
         });
     }
 }

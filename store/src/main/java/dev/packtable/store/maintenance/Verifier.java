@@ -122,7 +122,7 @@ final class Verifier {
 
     private static boolean isIntact(Pool pool, ObjectInfo object, ContentReader reader) {
         boolean hasNode = object.type() == OBJ_COMMIT || object.type() == OBJ_TAG;
-        return ObjectHasher.PLAIN
+        return ObjectHasher.SHA_1
                         .computeId(object.type(), reader.read(object.number()))
                         .equals(object.id())
                 && (!hasNode

@@ -9,6 +9,8 @@ import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.DataLossException;
+import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -33,11 +35,14 @@ final class PackStreamer implements PackResponse {
     private final PackPlan plan;
     private final StoreContext context;
     private final ShallowUpdate shallowUpdate;
+    private final List<ChunkSelection> selections;
 
     PackStreamer(PackPlan plan, ShallowUpdate shallowUpdate) {
         this.plan = plan;
         this.shallowUpdate = shallowUpdate;
         context = plan.pool().getContext();
+        // The newest segments go first: compaction drops them soonest, and a slow client can outlast the grace period.
+        selections = plan.pool().selectEntries(plan.selected());
     }
 
     @Override
@@ -51,7 +56,24 @@ final class PackStreamer implements PackResponse {
     }
 
     @Override
+    public long getEstimatedBytes() {
+        return selections.stream().mapToLong(ChunkSelection::estimateBytes).sum();
+    }
+
+    @Override
     public void writeTo(OutputStream output) throws IOException {
+        try {
+            writePack(output);
+        } catch (DataLossException e) {
+            if (plan.pool().refresh().getManifest().getSegments().stream()
+                    .anyMatch(segment -> segment.getOwner().equals(e.getKey().column()))) {
+                throw e;
+            }
+            throw new UnavailableException("the fetch outlasted the grace period of a compacted segment", e);
+        }
+    }
+
+    private void writePack(OutputStream output) throws IOException {
         // The trailer's SHA-1 is most of the cost of a warm clone, and a repeated clone has the same one.
         TrailerKey key =
                 getObjectCount() < MIN_OBJECT_COUNT_TO_CACHE_TRAILER ? null : new TrailerKey(plan.computeFingerprint());
@@ -69,9 +91,9 @@ final class PackStreamer implements PackResponse {
         output.write(trailer);
     }
 
+    @SuppressWarnings("ThreadPriorityCheck") // a virtual thread with a fast client would never release its carrier
     private void writeContent(OutputStream output) throws IOException {
-        // The newest segments go first: compaction drops them soonest, and a slow client can outlast the grace period.
-        List<List<ChunkSelection>> batches = splitIntoBatches(plan.pool().selectEntries(plan.selected()));
+        List<List<ChunkSelection>> batches = splitIntoBatches(selections);
         byte[] header = new byte[HEADER_BYTES];
         ByteBuffer.wrap(header)
                 .put(Constants.PACK_SIGNATURE)

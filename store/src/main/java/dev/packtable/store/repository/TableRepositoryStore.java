@@ -46,7 +46,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     private final Maintenance maintenance;
 
     public TableRepositoryStore(Tables tables, StoreOptions options, MeterRegistry metrics) {
-        this(StoreContext.create(tables, options, metrics, ObjectHasher.COLLISION_DETECTING));
+        this(StoreContext.create(tables, options, metrics, ObjectHasher.SHA_1));
     }
 
     public TableRepositoryStore(StoreContext context) {

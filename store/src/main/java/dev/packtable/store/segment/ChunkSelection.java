@@ -1,6 +1,14 @@
 package dev.packtable.store.segment;
 
+import dev.packtable.store.chunk.ChunkAddress;
 import java.util.BitSet;
 
 /** Some entries of one data chunk. */
-public record ChunkSelection(ChunkFiles chunk, BitSet entries) {}
+public record ChunkSelection(DataChunkAddress chunk, BitSet entries) {
+    /** Returns the selected share of the chunk's bytes, as if its entries had equal sizes. */
+    public long estimateBytes() {
+        int entryCount = chunk.index().size() / ObjectInfo.BYTES;
+        return (long) chunk.data().size() * entries.cardinality() / entryCount
+                + chunk.continuations().stream().mapToLong(ChunkAddress::size).sum();
+    }
+}

@@ -1,4 +1,4 @@
 package dev.packtable.store.segment;
 
 /** Where an object is stored, and its type. */
-public record ObjectLocation(ChunkFiles chunk, int entry, int type) {}
+public record ObjectLocation(DataChunkAddress chunk, int entry, int type) {}

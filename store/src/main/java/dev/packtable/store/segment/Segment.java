@@ -27,7 +27,7 @@ public final class Segment {
     private final List<ChunkAddress> headerParts;
     private final RoaringBitmap numbers;
     private final ByteString externalBases;
-    private final List<ChunkFiles> dataChunks;
+    private final List<DataChunkAddress> dataChunks;
     private final PageDirectory locator;
     private final PageDirectory graph;
 
@@ -38,7 +38,7 @@ public final class Segment {
         numbers = Codecs.decodeBitmap(header.getNumbers());
         externalBases = header.getExternalBases();
         dataChunks = header.getDataChunksList().stream()
-                .map(chunk -> new ChunkFiles(
+                .map(chunk -> new DataChunkAddress(
                         ChunkAddress.of(owner, chunk.getData()),
                         ChunkAddress.of(owner, chunk.getIndex()),
                         chunk.getContinuationsList().stream()

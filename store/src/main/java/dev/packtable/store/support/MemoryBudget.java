@@ -20,11 +20,15 @@ public final class MemoryBudget {
         return maxObjectCount;
     }
 
-    public Reservation reserve(long objectCount) {
+    public void checkLimit(long objectCount) {
         if (objectCount > maxObjectCount) {
             throw new InvalidRequestException(objectCount + " objects exceed the limit of " + maxObjectCount
                     + " that this server's heap allows at once");
         }
+    }
+
+    public Reservation reserve(long objectCount) {
+        checkLimit(objectCount);
         if (!permits.tryAcquire((int) objectCount)) {
             throw new UnavailableException("other pushes hold the memory that " + objectCount + " objects need");
         }

@@ -34,7 +34,7 @@ class SweeperTest {
     @BeforeEach
     void pushBase(@TempDir Path directory) throws IOException {
         fixture = new StoreFixture(directory);
-        context = fixture.createContext(fixture.tables, false, ObjectHasher.PLAIN);
+        context = fixture.createContext(fixture.tables, false, ObjectHasher.SHA_1);
         base = fixture.history.createCommit(Map.of("a", "a"));
         topic = fixture.history.createCommit(Map.of("b", "b"), base);
         fixture.push(UPSTREAM, MAIN, base);

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * @param index its local index of {@link ObjectInfo} rows
  * @param continuations the payload of the only entry, if that exceeds a chunk
  */
-public record ChunkFiles(ChunkAddress data, ChunkAddress index, List<ChunkAddress> continuations) {
+public record DataChunkAddress(ChunkAddress data, ChunkAddress index, List<ChunkAddress> continuations) {
     public List<CellKey> listKeys() {
         return ChunkAddress.listKeys(
                 Stream.concat(Stream.of(data, index), continuations.stream()).toList());
