@@ -1,5 +1,6 @@
 package dev.packtable.bench;
 
+import dev.packtable.bench.chaos.ChaosCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -12,7 +13,7 @@ import picocli.CommandLine.ScopeType;
         showDefaultValues = true,
         sortOptions = false,
         scope = ScopeType.INHERIT,
-        subcommands = {GenerateCommand.class, RunCommand.class, PlotCommand.class})
+        subcommands = {GenerateCommand.class, RunCommand.class, PlotCommand.class, ChaosCommand.class})
 public final class BenchCommand {
     private BenchCommand() {}
 

@@ -1,0 +1,198 @@
+package dev.packtable.bench.chaos;
+
+import dev.packtable.bench.chaos.check.Coverage;
+import dev.packtable.bench.chaos.check.HistoryChecker;
+import dev.packtable.bench.chaos.check.Violation;
+import dev.packtable.bench.chaos.fault.Fault;
+import dev.packtable.bench.chaos.record.HistoryFile;
+import dev.packtable.bench.chaos.record.Operation;
+import dev.packtable.bench.process.Directories;
+import dev.packtable.bench.process.Parallel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code packtable-bench chaos}. */
+@Command(
+        name = "chaos",
+        description =
+                "Runs clients on a local cluster under faults, and checks their history. Exits with 1 if any seed fails.")
+public final class ChaosCommand implements Callable<Integer> {
+    private static final int PORTS_PER_SEED = 80;
+    private static final int MAX_PRINTED_VIOLATIONS_PER_INVARIANT = 3;
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec spec;
+
+    @Option(names = "--output-dir", description = "Gets seed-N/history.jsonl and seed-N/report.txt.")
+    private Path outputDirectory = Path.of("local", "chaos");
+
+    @Option(
+            names = "--cluster-dir",
+            description = "Gets seed-N/cluster, which is kept only if the seed fails. Default: --output-dir.")
+    private @Nullable Path clusterDirectory;
+
+    @Option(names = "--scenario", description = "One of ${COMPLETION-CANDIDATES}.")
+    ChaosScenario scenario = ChaosScenario.FAULTS;
+
+    @Option(names = "--seed", description = "The first seed. A seed fixes the faults, but not the timing of requests.")
+    private long firstSeed = 1;
+
+    @Option(names = "--seed-count", description = "The number of consecutive seeds, each on a new cluster.")
+    private int seedCount = 1;
+
+    @Option(names = "--parallel", description = "The number of seeds that run at once.")
+    private int parallelSeedCount = 1;
+
+    @Option(names = "--faults", split = ",", paramLabel = "FAULT", description = "The faults of a round.")
+    List<Fault> faults = List.of(Fault.values());
+
+    @Option(names = "--rounds", description = "How often each fault is injected.")
+    int roundCount = 1;
+
+    @Option(
+            names = "--storage-nodes",
+            description = "From 3 to 9. Default: 3 + seed %% 4 for the scenario FAULTS, otherwise 3.")
+    private @Nullable Integer storageNodeCount;
+
+    @Option(names = "--frontends", description = "From 1 to 8.")
+    private int frontendCount = 3;
+
+    @Option(names = "--clients", description = "The number of clients of each front end.")
+    int clientsPerFrontend = 4;
+
+    @Option(
+            names = "--min-pushes",
+            description =
+                    "A seed of FAULTS fails with fewer acknowledged pushes, or with under a tenth as many races or clones.")
+    private int minPushCount = 500;
+
+    @Option(names = "--base-port", description = "Each seed uses the next " + PORTS_PER_SEED + " loopback ports.")
+    private int basePort = 21000;
+
+    @Option(names = "--jvm-option", description = "An extra JVM option for every node.")
+    private List<String> jvmOptions = List.of();
+
+    @Override
+    public Integer call() throws IOException {
+        checkOptions();
+        AtomicInteger failedCount = new AtomicInteger();
+        Parallel.forEachIndex(parallelSeedCount, seedCount, index -> {
+            if (!runSeed(firstSeed + index)) {
+                failedCount.incrementAndGet();
+            }
+        });
+        System.out.println((seedCount - failedCount.get()) + " of " + seedCount + " seeds passed");
+        return failedCount.get() == 0 ? 0 : 1;
+    }
+
+    Path getHistoryFile(long seed) {
+        return outputDirectory.resolve("seed-" + seed, "history.jsonl");
+    }
+
+    Path getClusterDirectory(long seed) {
+        return Objects.requireNonNullElse(clusterDirectory, outputDirectory)
+                .toAbsolutePath()
+                .resolve("seed-" + seed, "cluster");
+    }
+
+    List<String> listLauncherOptions(long seed) {
+        int defaultNodeCount = scenario == ChaosScenario.FAULTS ? 3 + Math.floorMod(seed, 4) : 3;
+        List<String> options = new ArrayList<>(List.of(
+                "--storage-nodes=" + Objects.requireNonNullElse(storageNodeCount, defaultNodeCount),
+                "--frontends=" + frontendCount,
+                "--base-port=" + (basePort + (seed - firstSeed) * PORTS_PER_SEED)));
+        Stream.concat(Stream.of("-Xms64m", "-Xmx512m"), jvmOptions.stream())
+                .forEach(option -> options.add("--jvm-option=" + option));
+        return options;
+    }
+
+    private void checkOptions() {
+        checkRange("--seed-count", seedCount, 1, 100);
+        checkRange("--parallel", parallelSeedCount, 1, 100);
+        checkRange("--storage-nodes", Objects.requireNonNullElse(storageNodeCount, 3), 3, 9);
+        checkRange("--frontends", frontendCount, 1, 8);
+        boolean needsHistory = scenario == ChaosScenario.RESUME || scenario == ChaosScenario.CHECK;
+        for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
+            checkExistence(getHistoryFile(seed), needsHistory);
+            if (scenario != ChaosScenario.CHECK) {
+                checkExistence(getClusterDirectory(seed), needsHistory);
+            }
+        }
+    }
+
+    private void checkRange(String option, int value, int min, int max) {
+        if (value < min || value > max) {
+            throw new ParameterException(
+                    spec.commandLine(), option + " must be from " + min + " to " + max + ": " + value);
+        }
+    }
+
+    private void checkExistence(Path path, boolean isExpected) {
+        if (Files.exists(path) != isExpected) {
+            throw new ParameterException(
+                    spec.commandLine(), path + (isExpected ? " does not exist" : " already exists"));
+        }
+    }
+
+    /** A seed that cannot run fails without stopping the others, and its partial history is still checked. */
+    private boolean runSeed(long seed) throws IOException {
+        List<String> problems = new ArrayList<>();
+        if (scenario != ChaosScenario.CHECK) {
+            Files.createDirectories(getHistoryFile(seed).getParent());
+            try {
+                ChaosRun.recordHistory(this, seed);
+            } catch (IOException | RuntimeException e) {
+                LoggerFactory.getLogger(ChaosCommand.class).error("seed {} was aborted", seed, e);
+                problems.add("the run was aborted: " + e);
+            }
+        }
+        List<Operation> history = HistoryFile.readOperations(getHistoryFile(seed));
+        Coverage coverage = Coverage.measureHistory(history);
+        if (scenario == ChaosScenario.FAULTS
+                && Math.min(coverage.pushCount(), 10 * Math.min(coverage.raceCount(), coverage.cloneCount()))
+                        < minPushCount) {
+            problems.add("too few pushes, races or clones for --min-pushes " + minPushCount);
+        }
+        problems.addAll(describeViolations(HistoryChecker.findViolations(history)));
+        String report = "seed " + seed + (problems.isEmpty() ? " passed: " : " FAILED: ") + coverage + "\n"
+                + problems.stream().map(problem -> problem.indent(2)).collect(Collectors.joining());
+        System.out.print(report);
+        if (scenario != ChaosScenario.CHECK) {
+            Files.writeString(getHistoryFile(seed).resolveSibling("report.txt"), report);
+            if (problems.isEmpty()) {
+                Directories.deleteRecursively(getClusterDirectory(seed));
+            }
+        }
+        return problems.isEmpty();
+    }
+
+    private static List<String> describeViolations(List<Violation> violations) {
+        List<String> lines = new ArrayList<>();
+        violations.stream()
+                .collect(Collectors.groupingBy(Violation::invariant, TreeMap::new, Collectors.toList()))
+                .forEach((invariant, group) -> {
+                    lines.add(group.size() + " violations of " + invariant);
+                    group.stream()
+                            .limit(MAX_PRINTED_VIOLATIONS_PER_INVARIANT)
+                            .forEach(violation -> lines.add(violation.toString().indent(2)));
+                });
+        return lines;
+    }
+}

@@ -1,0 +1,79 @@
+package dev.packtable.bench.chaos.fault;
+
+import dev.packtable.bench.chaos.record.HistoryFile;
+import dev.packtable.bench.chaos.record.Request;
+import dev.packtable.bench.chaos.record.Response;
+import dev.packtable.bench.chaos.workload.Probes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Injects one fault at a time, and keeps the schedule within the fault model. Not thread-safe. */
+public final class FaultInjector {
+    static final Duration DEAD_NODE_TIMEOUT = Duration.ofSeconds(20);
+
+    private final ProxiedCluster cluster;
+    private final Probes probes;
+    private final HistoryFile history;
+    private final SplittableRandom seeds;
+
+    /** Flipped bits can stay undetected, so no other disk is damaged until this node's is replaced. */
+    private @Nullable String corruptNodeId;
+
+    public FaultInjector(ProxiedCluster cluster, Probes probes, HistoryFile history, SplittableRandom seeds) {
+        this.cluster = cluster;
+        this.probes = probes;
+        this.history = history;
+        this.seeds = seeds;
+    }
+
+    /** Injects {@code fault} and removes it again. On return every node has been started, but need not be ready. */
+    public void injectFault(Fault fault) throws IOException {
+        SplittableRandom random = seeds.split();
+        List<String> storageIds = new ArrayList<>(cluster.listStorageIds());
+        Collections.shuffle(storageIds, random);
+        if (fault.damagesDisk() && corruptNodeId != null) {
+            Collections.swap(storageIds, 0, storageIds.indexOf(corruptNodeId));
+        }
+        corruptNodeId = switch (fault) {
+            case FLIP_BITS -> storageIds.getFirst();
+            case EMPTY_DISK, LOSE_ONLY_REACHABLE_NODE, REPLACE_NODE -> null;
+            default -> corruptNodeId;
+        };
+        String frontendId = cluster.listFrontendIds()
+                .get(random.nextInt(cluster.getFrontends().size()));
+        Injection injection = new Injection(cluster, probes, history, random, storageIds, frontendId);
+        List<String> nodeIds =
+                Stream.concat(storageIds.stream(), Stream.of(frontendId)).toList();
+        try {
+            history.recordOperation("test", new Request.InjectFault(fault.name(), nodeIds), () -> {
+                try {
+                    injection.runFault(fault);
+                    return Response.OK;
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        } catch (UncheckedIOException e) {
+            throw new IOException(fault + " failed: " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns whether the push was acknowledged before its front end had exchanged {@code transferCount} messages. */
+    public boolean killFrontendInPush(int transferCount) throws IOException {
+        return new Injection(
+                        cluster,
+                        probes,
+                        history,
+                        seeds.split(),
+                        cluster.listStorageIds(),
+                        cluster.listFrontendIds().getFirst())
+                .killFrontendInPush(transferCount);
+    }
+}

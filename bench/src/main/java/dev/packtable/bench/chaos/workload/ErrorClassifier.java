@@ -1,0 +1,47 @@
+package dev.packtable.bench.chaos.workload;
+
+import dev.packtable.bench.chaos.record.Outcome;
+import dev.packtable.bench.chaos.record.Response;
+import dev.packtable.bench.client.RefusedException;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Maps errors to outcomes. An error message that is not listed here is a violation. */
+final class ErrorClassifier {
+    private static final List<Map.Entry<Pattern, Outcome>> RULES = List.of(
+            createRule("data loss|did not send all necessary objects", Outcome.MISSING_OBJECTS),
+            createRule("outcome unknown", Outcome.UNKNOWN),
+            createRule("HTTP 503|retry later|not in the same fork network", Outcome.REFUSED),
+            createRule("repository \\S+ not found", Outcome.NOT_FOUND),
+            createRule("it has changed|refname conflict|already exists|stale info", Outcome.CONFLICT),
+            createRule(
+                    "not our ref|missing necessary objects|unresolved deltas: base|'\\p{XDigit}{40}' not found",
+                    Outcome.UNREACHABLE),
+            createRule("non-fast-forward", Outcome.NON_FAST_FORWARD));
+
+    private ErrorClassifier() {}
+
+    static Response classifyMessage(String message) {
+        Outcome outcome = RULES.stream()
+                .filter(rule -> rule.getKey().matcher(message).find())
+                .map(Map.Entry::getValue)
+                .findFirst()
+                .orElse(Outcome.UNEXPECTED_ERROR);
+        return Response.of(outcome, message);
+    }
+
+    static Response classifyException(IOException exception) {
+        return switch (exception) {
+            case RefusedException _ -> classifyMessage(String.valueOf(exception.getMessage()));
+            case ConnectException _ -> Response.of(Outcome.REFUSED, exception.toString());
+            default -> Response.of(Outcome.UNKNOWN, exception.toString());
+        };
+    }
+
+    private static Map.Entry<Pattern, Outcome> createRule(String regex, Outcome outcome) {
+        return Map.entry(Pattern.compile(regex), outcome);
+    }
+}

@@ -1,0 +1,235 @@
+package dev.packtable.bench.chaos.workload;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.packtable.bench.chaos.record.HistoryFile;
+import dev.packtable.bench.chaos.record.Outcome;
+import dev.packtable.bench.chaos.record.RefChange;
+import dev.packtable.bench.chaos.record.Request;
+import dev.packtable.bench.chaos.record.Response;
+import dev.packtable.bench.client.Endpoint;
+import dev.packtable.bench.client.GitClient;
+import dev.packtable.bench.client.HttpConnection;
+import dev.packtable.bench.client.RefUpdate;
+import dev.packtable.bench.client.RefusedException;
+import dev.packtable.bench.client.WrongAnswerException;
+import dev.packtable.bench.cluster.RestClient;
+import dev.packtable.bench.process.Parallel;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** Sends requests to one front end, and records each in the history. Thread-safe. No method retries. */
+final class RecordingClient {
+    private static final ObjectMapper JSON =
+            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+    /** The interfaces that list refs. */
+    enum Listing {
+        LS_REFS,
+        RECEIVE_PACK,
+        REST
+    }
+
+    interface Call {
+        Response sendRequest() throws IOException;
+    }
+
+    private final String frontendId;
+    private final Endpoint endpoint;
+    private final RestClient rest;
+    private final HistoryFile history;
+
+    RecordingClient(String frontendId, Endpoint endpoint, HistoryFile history) {
+        this.frontendId = frontendId;
+        this.endpoint = endpoint;
+        this.rest = new RestClient(endpoint);
+        this.history = history;
+    }
+
+    String getFrontendId() {
+        return frontendId;
+    }
+
+    Endpoint getEndpoint() {
+        return endpoint;
+    }
+
+    Response createRepository(String name) {
+        return recordRest(new Request.CreateRepository(name), () -> postRepository(JSON.createObjectNode(), name));
+    }
+
+    Response forkRepository(String source, String name) {
+        return recordRest(
+                new Request.CopyRepository(name, source, false),
+                () -> postRepository(JSON.createObjectNode().put("fork_of", source), name));
+    }
+
+    Response renameRepository(String source, String name) {
+        return recordRest(
+                new Request.CopyRepository(name, source, true),
+                () -> rest.updateRepository(source, Map.of("name", name)));
+    }
+
+    Response deleteRepository(String name) {
+        return recordRest(new Request.DeleteRepository(name), () -> rest.deleteRepository(name));
+    }
+
+    /** Passes the report to {@code reportConsumer} if there is one. */
+    Response runMaintenance(String name, List<String> tasks, Consumer<JsonNode> reportConsumer) {
+        return recordCall("rest", new Request.RunMaintenance(name, tasks), () -> {
+            JsonNode report = rest.runMaintenance(name, tasks.toArray(String[]::new));
+            reportConsumer.accept(report);
+            boolean hasLoss = report.required("lost_object_count").asLong() > 0
+                    || !report.required("affected_repositories").isEmpty();
+            return Response.of(hasLoss ? Outcome.MISSING_OBJECTS : Outcome.OK, report.toString());
+        });
+    }
+
+    Response listRefs(String name, Listing listing) {
+        return recordCall(listing.name().toLowerCase(Locale.ROOT), new Request.ListRefs(name), () -> {
+            Map<String, String> refs = new TreeMap<>();
+            if (listing == Listing.REST) {
+                getJson(name, "refs?page_size=1000")
+                        .required("refs")
+                        .forEach(ref -> refs.put(
+                                ref.required("name").asText(),
+                                ref.required("id").asText()));
+            } else {
+                try (GitClient git = new GitClient(endpoint, name)) {
+                    (listing == Listing.LS_REFS ? git.listRefs("refs/") : git.listRefsForPush())
+                            .forEach((refName, id) -> refs.put(refName, id.name()));
+                }
+            }
+            return Response.ofRefs(refs);
+        });
+    }
+
+    Response sendPush(String name, Push push) {
+        RefChange change = push.change();
+        RefUpdate update =
+                new RefUpdate(change.name(), ObjectId.fromString(change.oldId()), ObjectId.fromString(change.newId()));
+        return recordCall("push", push.toRequest(name), () -> {
+            try (GitClient git = new GitClient(endpoint, name)) {
+                String reason =
+                        git.pushPack(List.of(update), push.pack().toByteArray()).get(change.name());
+                return reason == null ? Response.OK : ErrorClassifier.classifyMessage(reason);
+            }
+        });
+    }
+
+    /** Sets refs through REST. All {@code changes} have the same new ID, which {@code source} must reach. */
+    Response updateRefs(String name, List<RefChange> changes, String source) {
+        boolean isLocal = source.equals(name);
+        String baseId = isLocal ? changes.getFirst().newId() : RefChange.ZERO_ID;
+        ObjectNode body = JSON.createObjectNode().put("source", isLocal ? null : source);
+        body.set("updates", JSON.valueToTree(changes));
+        return recordCall(
+                "rest", new Request.UpdateRefs(name, changes, Map.of(), baseId, Catalog.allowsForcePush(name)), () -> {
+                    try {
+                        rest.sendRequest("POST", getPath(name, "refs"), body);
+                        return Response.OK;
+                    } catch (RefusedException e) {
+                        Response response = ErrorClassifier.classifyException(e);
+                        boolean mayDescribeSource =
+                                response.outcome() == Outcome.NOT_FOUND || response.outcome() == Outcome.UNREACHABLE;
+                        return mayDescribeSource && !isLocal
+                                ? Response.of(Outcome.REFUSED, response.detail())
+                                : response;
+                    }
+                });
+    }
+
+    Response cloneRepository(String name, Map<String, String> refs) {
+        Request.ReadObjects request = new Request.ReadObjects(name, Set.copyOf(refs.values()), true);
+        return fetchPack(
+                request, request.commitIds().stream().map(ObjectId::fromString).toList(), GeneratedCommit.NONE, false);
+    }
+
+    Response fetchPack(Request.ReadObjects request, List<ObjectId> wants, GeneratedCommit have, boolean isShallow) {
+        List<ObjectId> haves = have == GeneratedCommit.NONE ? List.of() : List.of(ObjectId.fromString(have.id));
+        return recordCall(isShallow ? "shallow fetch" : "fetch", request, () -> {
+            ByteArrayOutputStream pack = new ByteArrayOutputStream();
+            try (GitClient git = new GitClient(endpoint, request.repository())) {
+                git.fetchPack(wants, haves, isShallow ? List.of("deepen 1") : List.of(), Channels.newChannel(pack));
+            }
+            return PackInspector.inspectPack(pack.toByteArray(), wants, have, isShallow);
+        });
+    }
+
+    Response readFile(String name, GeneratedCommit commit, Map.Entry<String, RawObject> file) {
+        return recordCall("rest", new Request.ReadObjects(name, Set.of(commit.id), false), () -> {
+            try (HttpConnection connection = new HttpConnection(endpoint)) {
+                String path = getPath(name, "raw?revision=" + commit.id + "&path=" + file.getKey());
+                byte[] content =
+                        connection.sendRequest("GET", path, Map.of(), null).readAllBytes();
+                return Arrays.equals(content, file.getValue().content)
+                        ? Response.OK
+                        : Response.of(
+                                Outcome.CORRUPT_OBJECTS,
+                                "wrong content for blob " + file.getValue().id.name());
+            }
+        });
+    }
+
+    Response readRefLog(String name) {
+        return recordCall("rest", new Request.ReadRefLog(name), () -> {
+            List<List<RefChange>> entries = new ArrayList<>();
+            String cursor = "";
+            for (String nextCursor = "0"; !nextCursor.equals(cursor); ) {
+                cursor = nextCursor;
+                JsonNode page = getJson(name, "ref-log?page_size=1000&cursor=" + cursor);
+                for (JsonNode entry : page.required("entries")) {
+                    entries.add(List.of(JSON.treeToValue(entry.required("updates"), RefChange[].class)));
+                }
+                nextCursor = page.required("next_cursor").asText();
+            }
+            return Response.ofLog(entries);
+        });
+    }
+
+    Response recordCall(String protocol, Request request, Call call) {
+        return history.recordOperation(frontendId + " " + protocol, request, () -> {
+            try {
+                return call.sendRequest();
+            } catch (IOException e) {
+                return ErrorClassifier.classifyException(e);
+            } catch (WrongAnswerException e) {
+                return Response.of(Outcome.CORRUPT_OBJECTS, String.valueOf(e.getMessage()));
+            }
+        });
+    }
+
+    private Response recordRest(Request request, Parallel.Task call) {
+        return recordCall("rest", request, () -> {
+            call.run();
+            return Response.OK;
+        });
+    }
+
+    private void postRepository(ObjectNode body, String name) throws IOException {
+        rest.sendRequest(
+                "POST",
+                "/api/v1/repositories",
+                body.put("name", name).put("allow_force_push", Catalog.allowsForcePush(name)));
+    }
+
+    private JsonNode getJson(String name, String resource) throws IOException {
+        return JSON.readTree(rest.sendRequest("GET", getPath(name, resource), null));
+    }
+
+    private static String getPath(String name, String resource) {
+        return "/api/v1/repositories/" + name + "/-/" + resource;
+    }
+}

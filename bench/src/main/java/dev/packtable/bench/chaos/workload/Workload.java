@@ -1,0 +1,115 @@
+package dev.packtable.bench.chaos.workload;
+
+import dev.packtable.bench.chaos.record.HistoryFile;
+import dev.packtable.bench.cluster.LocalCluster;
+import dev.packtable.bench.process.Parallel;
+import dev.packtable.bench.process.Timing;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Closed-loop clients. Each is bound to one front end, so a front end that hangs does not stop the load on the others. */
+public final class Workload implements AutoCloseable {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+    private static final int MAX_THINK_TIME_MILLIS = 300;
+    private static final int MAX_CONCURRENT_REQUEST_COUNT = 8;
+
+    private final Catalog catalog = new Catalog();
+    private final List<RecordingClient> clients;
+    private final SplittableRandom seeds;
+    private final ExecutorService executor = Executors.newCachedThreadPool();
+    private final Map<RecordingClient, Semaphore> concurrentRequests = new ConcurrentHashMap<>();
+    private final Queue<Exception> failures = new ConcurrentLinkedQueue<>();
+    private volatile boolean isStopped;
+
+    public Workload(List<LocalCluster.Node> frontends, HistoryFile history, SplittableRandom seeds) {
+        this.seeds = seeds;
+        clients = frontends.stream()
+                .map(node -> new RecordingClient(node.id(), node.endpoint().withTimeout(REQUEST_TIMEOUT), history))
+                .toList();
+    }
+
+    /** Returns requests for the thread that injects faults. */
+    public Probes createProbes() {
+        return new Probes(clients, catalog, seeds.split());
+    }
+
+    /** Requires {@link Probes#createRepositories}. */
+    public void startClients(int clientsPerFrontend) {
+        for (RecordingClient client : clients) {
+            for (int index = 0; index < clientsPerFrontend; index++) {
+                SplittableRandom random = seeds.split();
+                startTask(() -> {
+                    while (!isStopped) {
+                        ClientRound.runRound(this, client, random);
+                        Timing.sleep(Duration.ofMillis(random.nextInt(MAX_THINK_TIME_MILLIS)));
+                    }
+                });
+            }
+        }
+    }
+
+    /** Waits for the requests in progress. Throws if a client has crashed, which invalidates the run. */
+    public void stopClients() {
+        isStopped = true;
+        executor.close();
+        Exception failure = failures.poll();
+        if (failure != null) {
+            throw new IllegalStateException("a client failed", failure);
+        }
+    }
+
+    @Override
+    public void close() {
+        stopClients();
+    }
+
+    Catalog getCatalog() {
+        return catalog;
+    }
+
+    /** Starts a request on a random front end, unless too many are waiting for that one. */
+    void sendConcurrently(RandomGenerator random, Consumer<RecordingClient> request) {
+        RecordingClient client = clients.get(random.nextInt(clients.size()));
+        Semaphore permits =
+                concurrentRequests.computeIfAbsent(client, _ -> new Semaphore(MAX_CONCURRENT_REQUEST_COUNT));
+        if (permits.tryAcquire()) {
+            startTask(() -> {
+                request.accept(client);
+                permits.release();
+            });
+        }
+    }
+
+    /** Lists a fork or renamed repository before any client can change it, so that the history has its first refs. */
+    void publishCopy(String name, RecordingClient client) {
+        if (client.listRefs(name, RecordingClient.Listing.LS_REFS).hasSucceeded()) {
+            catalog.addName(name);
+        }
+    }
+
+    private void startTask(Parallel.Task task) {
+        try {
+            executor.execute(() -> {
+                try {
+                    task.run();
+                } catch (IOException | RuntimeException e) {
+                    failures.add(e);
+                }
+            });
+        } catch (RejectedExecutionException e) {
+            // The clients are stopping, so the task is not needed.
+        }
+    }
+}
