@@ -94,13 +94,22 @@ final class LinearizationSearch {
         List<Configuration> successors = new ArrayList<>();
         for (Integer index : configuration.pendingIndexes()) {
             Step step = steps.get(index);
-            if (step.effect() != null && step.precondition().test(configuration.state())) {
+            if (step.effect() != null
+                    && step.precondition().test(configuration.state())
+                    && !awaitsOwnRead(index, configuration)) {
                 Set<Integer> pending = new HashSet<>(configuration.pendingIndexes());
                 pending.remove(index);
                 successors.add(orderReads(step.effect().apply(configuration.state()), pending));
             }
         }
         return successors;
+    }
+
+    /** A push must find its base reachable before its own write makes it so. That read is the preceding step. */
+    private boolean awaitsOwnRead(int writeIndex, Configuration configuration) {
+        return configuration.pendingIndexes().contains(writeIndex - 1)
+                && steps.get(writeIndex - 1).operation().index()
+                        == steps.get(writeIndex).operation().index();
     }
 
     private Configuration orderReads(RepositoryState state, Set<Integer> pending) {

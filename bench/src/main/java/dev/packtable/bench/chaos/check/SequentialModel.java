@@ -61,10 +61,7 @@ final class SequentialModel {
                     operation,
                     Invariant.REACHABLE_HISTORY_READABLE,
                     state -> !graph.reachesAll(state.refs().values(), getRequiredIds(request)));
-        } else if (outcome.mayHaveEffect()) {
-            addEffect(operation, request);
-        }
-        if (outcome == Outcome.OK && request instanceof Request.ListRefs) {
+        } else if (outcome == Outcome.OK && request instanceof Request.ListRefs) {
             RepositoryState listed =
                     new RepositoryState(true, operation.response().refs());
             addRead(name, operation, Invariant.REFS_LINEARIZABLE, listed::equals);
@@ -74,6 +71,9 @@ final class SequentialModel {
                     operation,
                     Invariant.FORKS_ISOLATED,
                     state -> graph.reachesAll(state.refs().values(), getRequiredIds(request)));
+        }
+        if (outcome.mayHaveEffect()) {
+            addEffect(operation, request);
         }
     }
 

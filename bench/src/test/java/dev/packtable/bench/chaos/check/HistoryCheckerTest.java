@@ -94,7 +94,7 @@ class HistoryCheckerTest {
     void refusedPushTakesEffect() {
         history.addPush(10, 11, "a", "b", Outcome.REFUSED)
                 .addListing(12, 13, "b")
-                .assertViolations(FAILURES_ARE_REFUSALS, REFS_LINEARIZABLE);
+                .assertViolations(FAILURES_ARE_REFUSALS, NO_ACKNOWLEDGED_PUSH_LOST, REFS_LINEARIZABLE);
     }
 
     @Test
