@@ -205,7 +205,7 @@ paths:
         - $ref: "#/components/parameters/PageToken"
       responses:
         "200":
-          description: One page, children before parents.
+          description: One page in the order of git log.
           content:
             application/json:
               schema:

@@ -98,6 +98,16 @@ final class ReadApiTest extends FrontendTestBase {
         assertThat(read("diff?base=" + rootId).getJson().get("files")).hasSize(4);
     }
 
+    @Test
+    void refusesCommitThatExceedsRequestMemory() throws Exception {
+        Files.writeString(directory.resolve("message"), "x".repeat(500_000));
+        runGit("-C work commit -q --allow-empty -F ../message");
+        runGit("-C work push " + frontend.getGitUrl() + " main");
+
+        frontend.callApi("GET", APP + "/-/log", "").assertStatus(413);
+        read("log?revision=v1");
+    }
+
     @ParameterizedTest
     @CsvSource({"tar,tar -xf", "tar.gz,tar -xzf", "zip,unzip -q"})
     void archivesSameTree(String format, String extractCommand) throws Exception {

@@ -87,7 +87,7 @@ public final class AdmissionController {
         if (additionalBytes > requestMemoryBytes - reservedBytes) {
             throw new ProblemException(
                     Problem.CONTENT_TOO_LARGE,
-                    "the request exceeds this front end's limit of " + requestMemoryBytes + " bytes of pkt-lines");
+                    "the request exceeds this front end's limit of " + requestMemoryBytes + " bytes of request memory");
         }
         if (!requestMemory.tryAcquire(additionalBytes)) {
             throw createRefusal("memory", "request memory is exhausted");

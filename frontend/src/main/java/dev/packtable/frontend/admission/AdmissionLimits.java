@@ -5,7 +5,7 @@ package dev.packtable.frontend.admission;
  *
  * @param slowClientSlots how many requests that wait for their client can be set aside, to free their slots
  * @param maxQueuedRequests the queue length of small requests; each other workload's queue is a quarter as long
- * @param requestMemoryBytes the total size of the wants, haves and ref commands of all requests in progress
+ * @param requestMemoryBytes what all requests together may hold of wants, haves, ref commands and parsed objects
  */
 public record AdmissionLimits(
         int smallSlots,

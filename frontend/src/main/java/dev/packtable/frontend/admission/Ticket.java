@@ -51,7 +51,7 @@ public final class Ticket implements AutoCloseable {
         currentClaim = null;
     }
 
-    /** Accounts for {@code byteCount} more bytes of parsed input, or throws if there is no room for them. */
+    /** Accounts for {@code byteCount} more bytes on the heap, or throws if there is no room for them. */
     public void reserveMemory(int byteCount) {
         controller.reserveMemory(reservedBytes, byteCount);
         reservedBytes += byteCount;

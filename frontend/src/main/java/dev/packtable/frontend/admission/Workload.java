@@ -7,7 +7,7 @@ import java.util.Locale;
 public enum Workload {
     /** Polls, negotiation, pack planning, small packs and API calls. The timeout outlasts a leader election. */
     SMALL(Duration.ofSeconds(10)),
-    /** Clones, other large packs, and archives. The timeout is well below the store's grace period. */
+    /** Clones, other large responses, and maintenance. The timeout is well below the store's grace period. */
     LARGE(Duration.ofMinutes(5)),
     PUSH(Duration.ofSeconds(10));
 

@@ -111,7 +111,10 @@ final class BrowseEndpoints {
     }
 
     private RepositoryBrowser openBrowser(ApiCall call) {
-        return new RepositoryBrowser(access.openReadable(call.grant(), call.getRepositoryName()), call.grant());
+        return new RepositoryBrowser(
+                access.openReadable(call.grant(), call.getRepositoryName()),
+                call.grant(),
+                call.ticket()::reserveMemory);
     }
 
     private static String getRevision(ApiCall call) {

@@ -2,6 +2,7 @@ package dev.packtable.frontend.api;
 
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.http.Exchange;
 import dev.packtable.frontend.http.ProblemJson;
 import dev.packtable.frontend.request.Heartbeats;
@@ -69,6 +70,7 @@ final class MaintenanceEndpoint {
         if (tasks == null || tasks.isEmpty()) {
             throw new InvalidRequestException("tasks must have at least one of compact, gc, verify and detach");
         }
+        call.ticket().acquireSlot(Workload.LARGE);
         Function<ProgressListener, ReportJson> maintenance =
                 progress -> ReportJson.from(store.runMaintenance(name, tasks, progress), call.grant());
         if (String.valueOf(call.exchange().getHeader(HttpHeaderNames.ACCEPT)).contains(STREAM_TYPE)) {

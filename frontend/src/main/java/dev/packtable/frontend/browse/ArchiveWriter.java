@@ -1,10 +1,13 @@
 package dev.packtable.frontend.browse;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import dev.packtable.store.GitObject;
 import dev.packtable.store.InvalidRequestException;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,37 +21,36 @@ import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipArchiveOutputStream;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.ObjectLoader;
 import org.eclipse.jgit.revwalk.RevCommit;
-import org.eclipse.jgit.treewalk.TreeWalk;
+import org.jspecify.annotations.Nullable;
 
 /** Streams one commit's files as an archive. A submodule is an empty directory. After a failure there is no trailer. */
 final class ArchiveWriter {
     /** A few small trees can describe billions of files. */
-    private static final int MAX_TAR_ENTRY_COUNT = 2_000_000;
-    /** A zip file's directory stays in memory until the end. */
-    private static final int MAX_ZIP_ENTRY_COUNT = 200_000;
+    private static final int MAX_ENTRY_COUNT = 2_000_000;
+    /** What each entry of a zip file keeps on the heap until the central directory is written, besides its path. */
+    private static final int ZIP_ENTRY_BYTES = 512;
 
     private static final int DIRECTORY_MODE = FileMode.TYPE_TREE | 0755;
     private static final int SYMLINK_MODE = FileMode.TYPE_SYMLINK | 0777;
     private static final int BUFFER_BYTES = 64 << 10;
-    private static final ObjectLoader NO_CONTENT = new ObjectLoader.SmallObject(OBJ_BLOB, new byte[0]);
+    private static final int MAX_LINK_BYTES = 4_096;
 
     @FunctionalInterface
     private interface EntryWriter {
-        void writeEntry(String path, int mode, ObjectLoader content) throws IOException;
+        void writeEntry(String path, int mode, @Nullable GitObject content) throws IOException;
     }
 
     private final StoreObjectReader reader;
     private final ObjectId treeId;
     private final FileTime time;
-    private final String pathPrefix;
+    private final String directoryName;
 
     ArchiveWriter(StoreObjectReader reader, RevCommit commit, String directoryName) {
         this.reader = reader;
         treeId = commit.getTree();
         time = FileTime.from(Integer.toUnsignedLong(commit.getCommitTime()), TimeUnit.SECONDS);
-        pathPrefix = directoryName + "/";
+        this.directoryName = directoryName;
     }
 
     /** Closes {@code output} on success. */
@@ -65,15 +67,15 @@ final class ArchiveWriter {
         TarArchiveOutputStream tar = new TarArchiveOutputStream(output, UTF_8.name());
         tar.setLongFileMode(TarArchiveOutputStream.LONGFILE_POSIX);
         tar.setBigNumberMode(TarArchiveOutputStream.BIGNUMBER_POSIX);
-        walkEntries(MAX_TAR_ENTRY_COUNT, (path, mode, content) -> {
+        walkEntries((path, mode, content) -> {
             boolean isSymlink = mode == SYMLINK_MODE;
             TarArchiveEntry entry =
                     isSymlink ? new TarArchiveEntry(path, TarConstants.LF_SYMLINK) : new TarArchiveEntry(path);
             entry.setMode(mode & ~FileMode.TYPE_MASK);
             entry.setModTime(time);
-            entry.setLinkName(isSymlink ? new String(content.getCachedBytes(), UTF_8) : "");
-            ObjectLoader body = isSymlink ? NO_CONTENT : content;
-            entry.setSize(body.getSize());
+            entry.setLinkName(isSymlink ? readLinkTarget(requireNonNull(content)) : "");
+            GitObject body = isSymlink ? null : content;
+            entry.setSize(body == null ? 0 : body.getSize());
             tar.putArchiveEntry(entry);
             copyContent(body, tar);
             tar.closeArchiveEntry();
@@ -83,11 +85,12 @@ final class ArchiveWriter {
 
     private void writeZip(OutputStream output) throws IOException {
         ZipArchiveOutputStream zip = new ZipArchiveOutputStream(output);
-        walkEntries(MAX_ZIP_ENTRY_COUNT, (path, mode, content) -> {
+        walkEntries((path, mode, content) -> {
+            reader.reserveMemory(ZIP_ENTRY_BYTES + path.length());
             ZipArchiveEntry entry = new ZipArchiveEntry(path);
             entry.setUnixMode(mode);
             entry.setTime(time);
-            entry.setSize(content.getSize());
+            entry.setSize(content == null ? 0 : content.getSize());
             zip.putArchiveEntry(entry);
             copyContent(content, zip);
             zip.closeArchiveEntry();
@@ -95,34 +98,36 @@ final class ArchiveWriter {
         zip.close();
     }
 
-    private void walkEntries(int maxEntryCount, EntryWriter writer) throws IOException {
-        writer.writeEntry(pathPrefix, DIRECTORY_MODE, NO_CONTENT);
-        TreeWalk walk = new TreeWalk(reader);
-        walk.addTree(treeId);
-        for (int entryCount = 1; walk.next(); entryCount++) {
-            if (entryCount > maxEntryCount) {
-                throw new InvalidRequestException(
-                        "an archive of this format may have at most " + maxEntryCount + " entries");
+    private void walkEntries(EntryWriter writer) throws IOException {
+        BatchedTreeWalk walk = new BatchedTreeWalk(reader, directoryName, treeId);
+        int entryCount = 0;
+        for (var entry = walk.readNextEntry(); entry != null; entry = walk.readNextEntry()) {
+            if (++entryCount > MAX_ENTRY_COUNT) {
+                throw new InvalidRequestException("an archive may have at most " + MAX_ENTRY_COUNT + " entries");
             }
-            String path = pathPrefix + walk.getPathString();
-            FileMode mode = walk.getFileMode();
-            if (mode.getObjectType() == OBJ_BLOB) {
-                writer.writeEntry(
-                        path,
-                        mode.getBits() == FileMode.TYPE_SYMLINK ? SYMLINK_MODE : mode.getBits(),
-                        reader.open(walk.getObjectId(0)));
+            int mode = entry.mode().getBits();
+            if (entry.mode().getObjectType() == OBJ_BLOB) {
+                writer.writeEntry(entry.path(), mode == FileMode.TYPE_SYMLINK ? SYMLINK_MODE : mode, entry.object());
             } else {
-                writer.writeEntry(path + "/", DIRECTORY_MODE, NO_CONTENT);
-            }
-            if (walk.isSubtree()) {
-                walk.enterSubtree();
+                writer.writeEntry(entry.path() + "/", DIRECTORY_MODE, null);
             }
         }
     }
 
-    private static void copyContent(ObjectLoader content, OutputStream output) throws IOException {
-        try (InputStream input = content.openStream()) {
-            input.transferTo(output);
+    private static String readLinkTarget(GitObject link) throws IOException {
+        if (link.getSize() > MAX_LINK_BYTES) {
+            throw new InvalidRequestException("a symbolic link's target exceeds " + MAX_LINK_BYTES + " bytes");
+        }
+        ByteArrayOutputStream target = new ByteArrayOutputStream();
+        copyContent(link, target);
+        return target.toString(UTF_8);
+    }
+
+    private static void copyContent(@Nullable GitObject content, OutputStream output) throws IOException {
+        if (content != null) {
+            try (InputStream input = content.openStream()) {
+                input.transferTo(output);
+            }
         }
     }
 }

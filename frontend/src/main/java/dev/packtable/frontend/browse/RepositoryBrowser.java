@@ -17,7 +17,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.StreamSupport;
+import java.util.function.IntConsumer;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
@@ -28,13 +28,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one repository's commits, trees and blobs for one request. Revisions and paths are byte strings. Not thread-safe. */
 public final class RepositoryBrowser {
+    private final Repository repository;
     private final VisibleRefs refs;
     private final StoreObjectReader reader;
     private final RevWalk walk;
 
-    public RepositoryBrowser(Repository repository, Grant grant) {
+    /** {@code memoryReserver} is told of the bytes that the request keeps on the heap, and throws to refuse them. */
+    public RepositoryBrowser(Repository repository, Grant grant, IntConsumer memoryReserver) {
+        this.repository = repository;
         refs = new VisibleRefs(repository, grant);
-        reader = new StoreObjectReader(repository);
+        reader = new StoreObjectReader(repository, memoryReserver);
         walk = new RevWalk(reader);
     }
 
@@ -56,12 +59,13 @@ public final class RepositoryBrowser {
 
     /** Returns a part of the history of {@code start}, newest first. */
     public List<CommitInfo> listCommits(RevCommit start, int skipCount, int limit) throws IOException {
-        walk.markStart(start);
-        return StreamSupport.stream(walk.spliterator(), false)
-                .skip(skipCount)
-                .limit(limit)
-                .map(CommitInfo::from)
-                .toList();
+        List<ObjectId> ids = repository.listAncestors(start.copy(), skipCount, limit);
+        reader.prefetchObjects(ids.stream());
+        List<CommitInfo> commits = new ArrayList<>();
+        for (ObjectId id : ids) {
+            commits.add(describeCommit(id));
+        }
+        return commits;
     }
 
     /** Returns a part of the directory at {@code path}, in Git's order. The root's path is empty. */

@@ -1,15 +1,21 @@
 package dev.packtable.frontend.browse;
 
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+
+import dev.packtable.frontend.request.TimeSlice;
 import dev.packtable.store.GitObject;
-import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.Repository;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.eclipse.jgit.errors.IncorrectObjectTypeException;
 import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.AbbreviatedObjectId;
@@ -21,31 +27,54 @@ import org.eclipse.jgit.lib.ObjectStream;
 
 /** Presents a {@link Repository} to JGit. Holds no resources. Not thread-safe. */
 final class StoreObjectReader extends ObjectReader {
-    /** The limit for an object that JGit parses in memory. Blobs are streamed, and have none. */
-    private static final int MAX_PARSED_BYTES = 16 << 20;
-
     private final Repository repository;
+    private final IntConsumer memoryReserver;
+    private final Map<ObjectId, GitObject> knownObjects = new HashMap<>();
+    private final TimeSlice timeSlice = new TimeSlice();
 
-    StoreObjectReader(Repository repository) {
+    StoreObjectReader(Repository repository, IntConsumer memoryReserver) {
         this.repository = repository;
+        this.memoryReserver = memoryReserver;
     }
 
-    Optional<GitObject> findObject(AnyObjectId id) {
-        return repository.findObject(id.copy());
+    /** Looks up objects that are about to be opened, which saves a storage round trip for each. */
+    void prefetchObjects(Stream<ObjectId> ids) {
+        knownObjects.putAll(findObjects(ids.filter(id -> !knownObjects.containsKey(id) && !id.equals(ObjectId.zeroId()))
+                .toList()));
+    }
+
+    Optional<GitObject> findObject(ObjectId id) {
+        prefetchObjects(Stream.of(id));
+        return Optional.ofNullable(knownObjects.get(id));
+    }
+
+    /** Passes plain IDs, because the store's caches would keep a JGit subclass and all that it refers to. */
+    Map<ObjectId, GitObject> findObjects(List<ObjectId> ids) {
+        return repository.findObjects(
+                ids.stream().map(ObjectId::copy).distinct().toList());
+    }
+
+    void reserveMemory(int byteCount) {
+        memoryReserver.accept(byteCount);
     }
 
     @Override
     public ObjectLoader open(AnyObjectId id, int typeHint) throws IOException {
-        GitObject object = findObject(id).orElseThrow(() -> new MissingObjectException(id.copy(), "object"));
+        timeSlice.yieldIfExpired();
+        GitObject object = findObject(id.copy()).orElseThrow(() -> new MissingObjectException(id.copy(), "object"));
         if (typeHint != OBJ_ANY && typeHint != object.getType()) {
             throw new IncorrectObjectTypeException(id.copy(), typeHint);
+        }
+        if (object.getType() != OBJ_BLOB) {
+            // JGit keeps the bytes until the request ends, and their decoded text takes twice as much.
+            reserveMemory(Math.clamp(3 * object.getSize(), 0, Integer.MAX_VALUE));
         }
         return new Loader(object);
     }
 
     @Override
     public ObjectReader newReader() {
-        return new StoreObjectReader(repository);
+        return new StoreObjectReader(repository, memoryReserver);
     }
 
     @Override
@@ -85,10 +114,7 @@ final class StoreObjectReader extends ObjectReader {
 
         @Override
         public byte[] getCachedBytes() {
-            if (getSize() > MAX_PARSED_BYTES) {
-                throw new InvalidRequestException(
-                        "the read API does not parse an object of over " + MAX_PARSED_BYTES + " bytes");
-            }
+
             try (InputStream content = object.openStream()) {
                 return content.readAllBytes();
             } catch (IOException e) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import org.eclipse.jgit.api.errors.CanceledException;
@@ -30,6 +32,7 @@ public final class TreeDiff {
     /** Directories count too, since a few small trees can describe billions of them. */
     private static final int MAX_PATH_COUNT = 10_000;
 
+    private static final int PATH_OVERHEAD_BYTES = 512;
     private static final int MAX_TEXT_BYTES = 1 << 20;
 
     /** One side of a changed file. */
@@ -44,17 +47,32 @@ public final class TreeDiff {
             @Nullable FileVersion newFile,
             String patch) {}
 
+    /** Two versions of a directory. The zero ID stands for an absent one. */
+    private record TreePair(ObjectId oldId, ObjectId newId) {
+        TreeWalk startWalk(StoreObjectReader reader) throws IOException {
+            TreeWalk walk = new TreeWalk(reader);
+            for (ObjectId id : List.of(oldId, newId)) {
+                walk.addTree(
+                        id.equals(ObjectId.zeroId())
+                                ? new EmptyTreeIterator()
+                                : new CanonicalTreeParser(null, reader, id));
+            }
+            walk.setFilter(TreeFilter.ANY_DIFF);
+            return walk;
+        }
+    }
+
     private final ByteArrayOutputStream patchBuffer = new ByteArrayOutputStream();
     private final DiffFormatter formatter = new DiffFormatter(patchBuffer);
     private final List<DiffEntry> entries;
     private int pathCount;
 
     TreeDiff(StoreObjectReader reader, @Nullable ObjectId oldTree, ObjectId newTree) throws IOException {
-        TreeWalk walk = new TreeWalk(reader);
-        walk.addTree(oldTree == null ? new EmptyTreeIterator() : new CanonicalTreeParser(null, reader, oldTree));
-        walk.addTree(newTree);
+        TreePair roots = new TreePair(oldTree == null ? ObjectId.zeroId() : oldTree, newTree);
+        prefetchChangedObjects(reader, roots);
+        TreeWalk walk = roots.startWalk(reader);
         walk.setRecursive(true);
-        walk.setFilter(AndTreeFilter.create(TreeFilter.ANY_DIFF, new PathLimit()));
+        walk.setFilter(AndTreeFilter.create(TreeFilter.ANY_DIFF, new PathLimit(reader)));
         entries = detectRenames(reader, DiffEntry.scan(walk));
         formatter.setReader(reader, new Config());
         formatter.setAbbreviationLength(Constants.OBJECT_ID_STRING_LENGTH);
@@ -69,6 +87,25 @@ public final class TreeDiff {
     /** Computes each patch as it is consumed, so that only one is in memory. */
     public Iterator<FileChange> iterateFiles() {
         return entries.stream().map(this::describeChange).iterator();
+    }
+
+    /** Makes one lookup per directory level, where JGit's depth-first walk would make one per object. */
+    private static void prefetchChangedObjects(StoreObjectReader reader, TreePair roots) throws IOException {
+        List<ObjectId> ids = new ArrayList<>(List.of(roots.oldId(), roots.newId()));
+        for (List<TreePair> level = List.of(roots); !level.isEmpty() && ids.size() < 2 * MAX_PATH_COUNT; ) {
+            reader.prefetchObjects(ids.stream());
+            List<TreePair> nextLevel = new ArrayList<>();
+            for (TreePair trees : level) {
+                for (TreeWalk walk = trees.startWalk(reader); ids.size() < 2 * MAX_PATH_COUNT && walk.next(); ) {
+                    Collections.addAll(ids, walk.getObjectId(0), walk.getObjectId(1));
+                    if (walk.isSubtree()) {
+                        nextLevel.add(new TreePair(walk.getObjectId(0), walk.getObjectId(1)));
+                    }
+                }
+            }
+            level = nextLevel;
+        }
+        reader.prefetchObjects(ids.stream());
     }
 
     private static List<DiffEntry> detectRenames(StoreObjectReader reader, List<DiffEntry> changes) throws IOException {
@@ -107,11 +144,18 @@ public final class TreeDiff {
     }
 
     private final class PathLimit extends TreeFilter {
+        private final StoreObjectReader reader;
+
+        PathLimit(StoreObjectReader reader) {
+            this.reader = reader;
+        }
+
         @Override
         public boolean include(TreeWalk walker) {
             if (++pathCount > MAX_PATH_COUNT) {
                 throw StopWalkException.INSTANCE;
             }
+            reader.reserveMemory(PATH_OVERHEAD_BYTES + 2 * walker.getPathLength());
             return true;
         }
 

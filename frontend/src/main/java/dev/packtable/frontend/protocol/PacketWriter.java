@@ -93,7 +93,8 @@ final class PacketWriter {
     }
 
     void writeError(String message) throws IOException {
-        writeLine((hasSideBand() ? ERROR_BAND + "error: " : "ERR ") + Lines.sanitize(message, MAX_MESSAGE_LENGTH));
+        String text = Lines.sanitize(message, MAX_MESSAGE_LENGTH);
+        writePacket(hasSideBand() ? ERROR_BAND + "error: " + text : "ERR " + text + "\n");
     }
 
     void flush() throws IOException {

@@ -14,11 +14,10 @@ import org.jspecify.annotations.Nullable;
 public abstract class ResponseStream extends OutputStream {
     protected static final int INITIAL_BUFFER_BYTES = 16 << 10;
     private static final int MAX_BUFFER_BYTES = 256 << 10;
-    private static final long TIME_SLICE_NANOS = 2_000_000;
 
+    private final TimeSlice timeSlice = new TimeSlice();
     private @Nullable ByteBuf buffer;
     private int nextBufferBytes = INITIAL_BUFFER_BYTES;
-    private long lastYieldNanos = System.nanoTime();
 
     /** Sends and releases {@code content}. Blocks while the client is behind. */
     protected abstract void send(ByteBuf content) throws IOException;
@@ -30,7 +29,7 @@ public abstract class ResponseStream extends OutputStream {
     public final ByteBuf reserve(int byteCount) throws IOException {
         if (buffer != null && buffer.maxWritableBytes() < byteCount) {
             flush();
-            yieldAfterTimeSlice();
+            timeSlice.yieldIfExpired();
         }
         if (buffer == null) {
             buffer = ByteBufAllocator.DEFAULT.directBuffer(nextBufferBytes, MAX_BUFFER_BYTES);
@@ -73,13 +72,5 @@ public abstract class ResponseStream extends OutputStream {
         ByteBuf content = buffer == null ? Unpooled.EMPTY_BUFFER : buffer;
         buffer = null;
         return content;
-    }
-
-    /** Virtual threads are not preempted, so a clone to a fast client would otherwise keep its core from polls. */
-    private void yieldAfterTimeSlice() {
-        if (System.nanoTime() - lastYieldNanos > TIME_SLICE_NANOS) {
-            Thread.yield();
-            lastYieldNanos = System.nanoTime();
-        }
     }
 }

@@ -1,0 +1,58 @@
+package dev.packtable.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.frontend.admission.AdmissionLimits;
+import java.nio.file.Files;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Trees that repeat one subtree ten times on each level, so that a few objects describe very many paths. */
+final class LargeTreeTest extends FrontendTestBase {
+    @BeforeEach
+    void startFrontend() throws Exception {
+        frontend.admission = AdmissionLimits.createFor(128 << 20, 1);
+        startWithOneCommit();
+    }
+
+    @Test
+    void archiveKeepsGitOrderAcrossBatches() throws Exception {
+        String commitId = pushNestedTree(3);
+
+        Files.write(
+                directory.resolve("actual.tar"),
+                frontend.callApi("GET", APP + "/-/archive?format=tar", "")
+                        .http()
+                        .body());
+
+        runGit("-C work archive -o ../expected.tar --prefix=app-" + commitId.substring(0, 12) + "/ " + commitId);
+        assertThat(runSuccessfully("tar -tf actual.tar"))
+                .hasLineCount(2_111)
+                .isEqualTo(runSuccessfully("tar -tf expected.tar"));
+    }
+
+    @Test
+    void truncatesDiffOfBillionFiles() throws Exception {
+        pushNestedTree(9);
+
+        var diff =
+                frontend.callApi("GET", APP + "/-/diff", "").assertStatus(200).getJson();
+
+        assertThat(diff.get("truncated").asBoolean()).isTrue();
+        assertThat(diff.get("files").size()).isBetween(1_000, 10_000);
+    }
+
+    private String pushNestedTree(int depth) throws Exception {
+        String treeId = runGit("-C work write-tree");
+        for (int level = 0; level < depth; level++) {
+            treeId = runProcess(
+                            "sh",
+                            "-c",
+                            "printf '040000 tree " + treeId + "\\t%s\\n' 0 1 2 3 4 5 6 7 8 9 | git -C work mktree")
+                    .output();
+        }
+        String commitId = runGit("-C work commit-tree -p main -m nested " + treeId);
+        runGit("-C work push " + frontend.getGitUrl() + " " + commitId + ":main");
+        return commitId;
+    }
+}
