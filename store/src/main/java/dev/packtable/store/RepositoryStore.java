@@ -21,7 +21,12 @@ public interface RepositoryStore extends AutoCloseable {
     Repository create(RepositorySettings settings);
 
     /** Creates a private repository in the pool of {@code parent}, with its branches, tags and default branch. */
-    Repository fork(RepositoryName parent, RepositoryName name);
+    default Repository fork(RepositoryName parent, RepositoryName name) {
+        return fork(parent, name, settings -> settings);
+    }
+
+    /** Forks, and applies {@code change} to the fork's initial settings in the same write. */
+    Repository fork(RepositoryName parent, RepositoryName name, UnaryOperator<RepositorySettings> change);
 
     /** Changes settings, the name included. {@code change} runs again after a conflict. */
     Repository updateSettings(RepositoryName name, UnaryOperator<RepositorySettings> change);

@@ -76,20 +76,19 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     @Override
-    public Repository fork(RepositoryName parentName, RepositoryName name) {
+    public Repository fork(RepositoryName parentName, RepositoryName name, UnaryOperator<RepositorySettings> change) {
         RepositoryId id = null;
         for (Backoff backoff = new Backoff("creating " + name); ; backoff.awaitRetry()) {
             RepositoryState parent = names.getState(parentName);
             if (id == null || !id.pool().equals(parent.getId().pool())) {
                 id = RepositoryId.createRandom(parent.getId().pool());
             }
-            Condition reserved = names.reserve(name, id).requireUnfenced();
+            RepositorySettings settings = change.apply(new RepositorySettings(
+                    name, parent.getSettings().defaultBranch(), false, false, List.of(), List.of()));
             InheritedRefs refs = InheritedRefs.create(parent);
-            RepositoryRecord record = RepositoryRecord.newBuilder()
-                    .setName(name.value())
-                    .setDefaultBranch(parent.getRecord().getDefaultBranch())
-                    .setSharedRefs(refs.snapshot())
-                    .build();
+            RepositoryRecord record =
+                    applySettings(RepositoryRecord.newBuilder().setSharedRefs(refs.snapshot()), settings);
+            Condition reserved = names.reserve(settings.name(), id).requireUnfenced();
             PoolWrite write = parent.startWrite()
                     .require(reserved)
                     .rescue(parent::getReachable)
