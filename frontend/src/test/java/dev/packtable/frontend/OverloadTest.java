@@ -168,6 +168,11 @@ final class OverloadTest extends FrontendTestBase {
         }
 
         @Override
+        public long getEstimatedBytes() {
+            return 1 << 30;
+        }
+
+        @Override
         public void writeTo(OutputStream output) throws IOException {
             start.join();
             byte[] chunk = new byte[1 << 20];

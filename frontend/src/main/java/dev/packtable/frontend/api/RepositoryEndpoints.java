@@ -4,14 +4,11 @@ import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.request.Json;
-import dev.packtable.frontend.request.Problem;
-import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
-import dev.packtable.table.UnavailableException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -84,15 +81,7 @@ final class RepositoryEndpoints {
         if (!grant.allows(Permission.READ, parent)) {
             access.openReadable(grant, parent);
         }
-        Repository fork = store.fork(parent, name);
-        try {
-            return change.applyTo(fork.getSettings()).equals(fork.getSettings())
-                    ? fork
-                    : store.updateSettings(name, change::applyTo);
-        } catch (UnavailableException e) {
-            throw new ProblemException(
-                    Problem.UNKNOWN_OUTCOME, "the fork exists, but its settings were not applied: " + e.getMessage());
-        }
+        return store.fork(parent, name, change::applyTo);
     }
 
     private List<RepositorySettings> listMatches(String pattern, String prefix, String after, int limit) {

@@ -10,8 +10,8 @@ import org.eclipse.jgit.lib.ObjectId;
 
 /** Plans one pack, queues it if it is large, and streams it. The client gets keep-alives until the pack starts. */
 final class PackSender {
-    /** About 2.5 MB of typical history, which takes a few milliseconds to send. */
-    private static final int MAX_SMALL_OBJECT_COUNT = 10_000;
+    /** A pack of this size takes a few milliseconds to send, and bounds the heap that a small request prefetches. */
+    private static final long MAX_SMALL_PACK_BYTES = 2 << 20;
 
     private final GitSession session;
     private final PacketWriter writer;
@@ -45,7 +45,7 @@ final class PackSender {
         PackResponse pack;
         try (var _ = session.startHeartbeat(() -> writeProgress(phase + "...\r"))) {
             pack = planner.get();
-            if (pack.getObjectCount() > MAX_SMALL_OBJECT_COUNT) {
+            if (pack.getEstimatedBytes() > MAX_SMALL_PACK_BYTES) {
                 session.getRequest().setKind("large_fetch");
                 phase = "Queued behind other clones";
                 session.getTicket().acquireSlot(Workload.LARGE);
