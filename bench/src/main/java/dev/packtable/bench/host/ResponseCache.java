@@ -33,7 +33,7 @@ final class ResponseCache implements Closeable {
     ResponseCache(Path hook) throws IOException {
         this.hook = hook;
         Subprocess.of("cc", "-O2", "-static", "-x", "c", "-o", hook, "-")
-                .runWithInput(StockGitHost.readResource("pack-objects-cache.c").getBytes(UTF_8));
+                .runWithInput(StockGitHost.readResource("pack-objects-hook.c").getBytes(UTF_8));
         directory = Files.createTempDirectory(Path.of("/dev/shm"), "packtable-bench");
         var _ = scheduler.scheduleWithFixedDelay(() -> evictResponses(MAX_BYTES), 1, 1, TimeUnit.SECONDS);
     }

@@ -74,7 +74,7 @@ public final class StockGitHost implements GitHost, Closeable {
         }
         repositories = new StockGitRepositories(
                 git, Files.createDirectories(options.directory().resolve("repositories")));
-        cache = new ResponseCache(options.directory().resolve("pack-objects-cache"));
+        cache = new ResponseCache(options.directory().resolve("pack-objects-hook"));
     }
 
     public void startListeners() throws IOException {
@@ -98,7 +98,7 @@ public final class StockGitHost implements GitHost, Closeable {
         Subprocess lighttpd = Subprocess.of(options.lighttpd(), "-D", "-f", configFile)
                 .withVariable("PEER_DIRECTORY", options.directory())
                 .withVariable("PEER_GIT_EXEC_PATH", git.run("--exec-path").strip())
-                .withVariable("PEER_CACHE_HOOK", cache.getHook())
+                .withVariable("PEER_HOOK", cache.getHook())
                 .withVariable("PEER_CACHE_DIRECTORY", cache.getDirectory())
                 .withAffinity(options.cpuList());
         for (int port = options.basePort(); port < options.basePort() + options.listenerCount(); port++) {

@@ -18,6 +18,12 @@ import java.util.List;
 record StockGitRepositories(Subprocess stockGit, Path root) {
     private static final String ALTERNATES = "objects/info/alternates";
 
+    /**
+     * Git picks one bitmap per 5,000 commits. Preferring every fork's tips would leave the imported history's tip
+     * without one, so only it and the most popular members are preferred.
+     */
+    private static final int BITMAPPED_MEMBER_COUNT = 50;
+
     Path getGitDirectory(String name) {
         return root.resolve(name + ".git");
     }
@@ -76,6 +82,9 @@ record StockGitRepositories(Subprocess stockGit, Path root) {
         });
         Files.writeString(
                 pool.resolve("packed-refs"), Files.readString(pool.resolve("core-refs")) + String.join("", refs));
+        for (int island = 0; island <= BITMAPPED_MEMBER_COUNT; island++) {
+            runGit(pool, "config", "--add", "pack.preferBitmapTips", "refs/virtual/" + island + "/");
+        }
         // Without this index, the repack would search thousands of packs for each object.
         runGit(pool, "multi-pack-index", "write");
     }

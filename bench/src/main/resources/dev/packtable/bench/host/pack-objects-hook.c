@@ -1,8 +1,11 @@
 /*
- * A response cache for uploadpack.packObjectsHook, with the behavior of Gitaly's: identical requests to one repository
- * share one pack-objects process, also while it is still running. It is in C so that the peer pays for no interpreter.
+ * The peer's uploadpack.packObjectsHook. It is in C so that the peer pays for no interpreter.
  *
- * A response is a file in $PACK_OBJECTS_CACHE. Its writer holds an exclusive lock until the file is complete.
+ * It turns bitmaps off for a request with haves, because a walk of a few commits is cheaper than loading them.
+ *
+ * If $PACK_OBJECTS_CACHE names a directory, it also caches responses as Gitaly does: identical requests to one
+ * repository share one pack-objects process, also while that is still running. A response is a file, and its writer
+ * holds an exclusive lock until the file is complete.
  */
 #define _GNU_SOURCE
 #include <err.h>
@@ -50,6 +53,24 @@ static uint64_t read_request(char **arguments, int request_fd) {
     return hash;
 }
 
+/* upload-pack writes the wants, "--not", the haves and an empty line. */
+static bool has_haves(int request_fd) {
+    static const char no_haves[] = "--not\n\n";
+    char ending[sizeof no_haves] = "";
+    struct stat request;
+    check_result(fstat(request_fd, &request), "fstat");
+    check_result(pread(request_fd, ending, strlen(no_haves), request.st_size - strlen(no_haves)), "pread");
+    return strcmp(ending, no_haves) != 0;
+}
+
+static _Noreturn void execute_pack_objects(char **arguments, int request_fd) {
+    if (has_haves(request_fd))
+        setenv("GIT_CONFIG_PARAMETERS", "'pack.useBitmaps=false'", 1);
+    dup2(request_fd, STDIN_FILENO);
+    execvp(arguments[0], arguments);
+    err(1, "execvp");
+}
+
 /* Publishes a locked, empty response and starts pack-objects on it, unless another request published it first. */
 static void start_writer(char **arguments, int request_fd, const char *directory, const char *path) {
     char unnamed_path[64];
@@ -60,9 +81,8 @@ static void start_writer(char **arguments, int request_fd, const char *directory
         if (errno != EEXIST)
             err(1, "linkat");
     } else if (check_result(fork(), "fork") == 0) {
-        dup2(request_fd, STDIN_FILENO);
         dup2(response_fd, STDOUT_FILENO);
-        check_result(execvp(arguments[0], arguments), "execvp");
+        execute_pack_objects(arguments, request_fd);
     }
     close(response_fd);
 }
@@ -82,11 +102,14 @@ static void stream_response(int response_fd) {
 
 int main(int argument_count, char **arguments) {
     const char *directory = getenv("PACK_OBJECTS_CACHE");
-    if (argument_count < 2 || !directory)
-        errx(2, "usage: PACK_OBJECTS_CACHE=DIRECTORY %s git pack-objects ARGUMENT...", arguments[0]);
+    if (argument_count < 2)
+        errx(2, "usage: [PACK_OBJECTS_CACHE=DIRECTORY] %s git pack-objects ARGUMENT...", arguments[0]);
     int request_fd = check_result(memfd_create("request", MFD_CLOEXEC), "memfd_create");
+    uint64_t request_hash = read_request(arguments + 1, request_fd);
+    if (!directory)
+        execute_pack_objects(arguments + 1, request_fd);
     char path[PATH_MAX];
-    snprintf(path, sizeof path, "%s/%016" PRIx64, directory, read_request(arguments + 1, request_fd));
+    snprintf(path, sizeof path, "%s/%016" PRIx64, directory, request_hash);
     int response_fd;
     while ((response_fd = open(path, O_RDONLY)) < 0 && errno == ENOENT)
         start_writer(arguments + 1, request_fd, directory, path);
