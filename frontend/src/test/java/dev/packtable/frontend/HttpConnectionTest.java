@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.store.RefResult;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
+import java.net.URI;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -93,6 +96,31 @@ final class HttpConnectionTest extends FrontendTestBase {
                 .isEqualTo("proxy-1");
         assertThat(frontend.sendGet(null, "/healthz", "X-Request-Id", "<b>").getHeader("x-request-id"))
                 .matches("[0-9a-f]{16}");
+    }
+
+    @Test
+    void framesLongResponseForStalledHeadAndHttp10Clients() throws Exception {
+        startWithOneCommit();
+        commitFile("large", generateRandomContent(12 << 20));
+        runGit("-C work push " + frontend.getGitUrl() + " main");
+        frontend.callApi("PATCH", APP, "{'public':true}");
+        String path = "/api/v1" + APP + "/-/archive?format=tar";
+        String unchunkedResponse = readUntilClosed("GET " + path + " HTTP/1.0\r\n\r\n");
+        byte[] expected = unchunkedResponse
+                .substring(unchunkedResponse.indexOf("\r\n\r\n") + 4)
+                .getBytes(ISO_8859_1);
+
+        try (InputStream chunked = URI.create("http://127.0.0.1:" + frontend.server.getHttpPort() + path)
+                .toURL()
+                .openStream()) {
+            // The socket buffers fill meanwhile, so some writes are partial.
+            Thread.sleep(500);
+            assertThat(Arrays.mismatch(chunked.readAllBytes(), expected)).isEqualTo(-1);
+        }
+        assertThat(expected.length).isGreaterThan(12 << 20);
+        assertThat(readUntilClosed("HEAD " + path + " HTTP/1.1\r\nConnection: close\r\n\r\n")
+                        .length())
+                .isBetween(100, 1_000);
     }
 
     @Test

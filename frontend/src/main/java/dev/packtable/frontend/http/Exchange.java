@@ -60,7 +60,8 @@ public final class Exchange {
                 .set(REQUEST_ID, request.getId())
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set(CONTENT_TYPE_OPTIONS, "nosniff");
-        responseBody = new ResponseBody(connection, request, responseHead);
+        responseBody = new ResponseBody(
+                connection, request, responseHead, !requestHead.method().equals(HttpMethod.HEAD));
     }
 
     public ActiveRequest getRequest() {

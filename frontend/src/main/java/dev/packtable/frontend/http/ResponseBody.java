@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +27,15 @@ final class ResponseBody extends ResponseStream {
     private final Channel channel;
     private final ActiveRequest request;
     private final HttpResponse head;
+    private final boolean hasBody;
     private @Nullable ChannelFuture lastWrite;
 
-    ResponseBody(HttpConnection connection, ActiveRequest request, HttpResponse head) {
+    ResponseBody(HttpConnection connection, ActiveRequest request, HttpResponse head, boolean hasBody) {
         this.connection = connection;
         this.channel = connection.getChannel();
         this.request = request;
         this.head = head;
+        this.hasBody = hasBody;
     }
 
     boolean isCommitted() {
@@ -41,19 +44,24 @@ final class ResponseBody extends ResponseStream {
 
     @Override
     protected void send(ByteBuf content) throws IOException {
-        ChannelFuture previousWrite = lastWrite;
-        if (previousWrite == null) {
-            boolean canChunk = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
-            HttpUtil.setTransferEncodingChunked(head, canChunk && !HttpUtil.isContentLengthSet(head));
-            channel.write(head);
-        }
-        lastWrite = channel.writeAndFlush(new DefaultHttpContent(content));
-        if (previousWrite != null) {
-            awaitWrite(previousWrite);
+        try {
+            if (lastWrite == null) {
+                lastWrite = writeHead(content.retain());
+            } else {
+                awaitWrite(lastWrite);
+                lastWrite = canWriteDirectly() && content.isReadable()
+                        ? DirectChunkWriter.writeChunk(channel, content.retain())
+                        : channel.writeAndFlush(new DefaultHttpContent(content.retain()));
+            }
+        } finally {
+            content.release();
         }
     }
 
     void finish() throws IOException {
+        if (lastWrite != null) {
+            awaitWrite(lastWrite);
+        }
         ByteBuf content = takeBuffer();
         // A small response is not awaited, which saves a thread switch. The idle timeout bounds its buffer's life.
         boolean isSmall = !isCommitted() && content.capacity() <= INITIAL_BUFFER_BYTES;
@@ -67,6 +75,19 @@ final class ResponseBody extends ResponseStream {
         if (!isSmall) {
             awaitWrite(write);
         }
+    }
+
+    private ChannelFuture writeHead(ByteBuf firstContent) {
+        boolean canChunk = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+        HttpUtil.setTransferEncodingChunked(head, canChunk && !HttpUtil.isContentLengthSet(head));
+        channel.write(head);
+        return channel.writeAndFlush(new DefaultHttpContent(firstContent));
+    }
+
+    private boolean canWriteDirectly() {
+        return hasBody
+                && HttpUtil.isTransferEncodingChunked(head)
+                && channel.pipeline().get(SslHandler.class) == null;
     }
 
     private HttpResponse createFullResponse(ByteBuf content) {
