@@ -39,14 +39,14 @@ final class ObjectRules {
     }
 
     /** Refuses a file name that HFS+ or NTFS would take for {@code .git}. */
-    void checkFileName(byte[] name) {
+    void checkFileName(ObjectId treeId, byte[] name) {
         int start = 0;
         for (int end = 0; end <= name.length; end++) {
             if (end == name.length || name[end] == '\\' || name[end] == ':') {
                 try {
                     dotGitAliases.checkPathSegment(name, start, end);
                 } catch (CorruptObjectException e) {
-                    throw new InvalidRequestException("a tree fails fsck: " + e.getMessage(), e);
+                    throw new InvalidRequestException("tree " + treeId.name() + " fails fsck: " + e.getMessage(), e);
                 }
                 start = end < name.length && name[end] == '\\' ? end + 1 : start;
             }

@@ -52,7 +52,7 @@ final class TreeDiffer {
             if (skipIfInherited(cursor, parents)) {
                 continue;
             }
-            rules.checkFileName(cursor.getName());
+            rules.checkFileName(references.getId(tree), cursor.getName());
             if (!cursor.isGitlink()) {
                 int child = references.getHandle(cursor.getId(), cursor.isTree() ? OBJ_TREE : OBJ_BLOB);
                 if (introduced.add(child) && cursor.isTree()) {

@@ -1,7 +1,6 @@
 package dev.packtable.store.pack;
 
 import dev.packtable.store.chunk.ChunkAddress;
-import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.segment.ChunkSelection;
@@ -28,8 +27,8 @@ final class ChunkSlicer {
     private final DataChunk chunk;
     private final WholeObjectEncoder encoder;
     private final List<PackPart> parts;
-    private final long[] outputOffsets;
-    private long outputOffset;
+    private final int[] outputOffsets;
+    private int outputOffset;
     private int runStart;
     private int runEnd;
     private int reencodedBytes;
@@ -50,14 +49,21 @@ final class ChunkSlicer {
         this.chunk = chunk;
         this.encoder = encoder;
         this.parts = parts;
-        outputOffsets = new long[selection.entries().length()];
+        outputOffsets = new int[selection.entries().length()];
     }
 
     void appendParts() {
         BitSet entries = selection.entries();
-        for (int entry = entries.nextSetBit(0); entry >= 0; entry = entries.nextSetBit(entry + 1)) {
-            outputOffsets[entry] = outputOffset;
-            appendEntry(entry);
+        for (int start = entries.nextSetBit(0); start >= 0; ) {
+            int end = entries.nextClearBit(start);
+            while (start < end) {
+                start = copyUnchangedEntries(start, end);
+                if (start < end) {
+                    outputOffsets[start] = outputOffset;
+                    appendEntry(start++);
+                }
+            }
+            start = entries.nextSetBit(end);
         }
         flushRun();
         if (reencodedBytes == 0) {
@@ -67,6 +73,22 @@ final class ChunkSlicer {
         }
     }
 
+    /** Copies selected entries from {@code start} until one may need a change, and returns its index or {@code end}. */
+    private int copyUnchangedEntries(int start, int end) {
+        int firstUsableBase = plan.useOffsetDeltas() ? start : end;
+        int shift = outputOffset - chunk.getOffset(start);
+        int entry = start;
+        for (; entry < end; entry++) {
+            int localBase = chunk.getLocalBase(entry);
+            if (localBase >= 0 ? localBase < firstUsableBase : !plan.isUsableBase(chunk.getBaseNumber(entry))) {
+                break;
+            }
+            outputOffsets[entry] = chunk.getOffset(entry) + shift;
+        }
+        copyThrough(entry - 1, chunk.getOffset(start));
+        return entry;
+    }
+
     private void appendEntry(int entry) {
         int localBase = chunk.getLocalBase(entry);
         if (localBase >= firstMeasuredEntry
@@ -74,26 +96,25 @@ final class ChunkSlicer {
                 && selection.entries().get(localBase)) {
             long distance = outputOffset - outputOffsets[localBase];
             if (distance == chunk.getOffset(entry) - chunk.getOffset(localBase)) {
-                copyEntry(entry, chunk.getOffset(entry));
+                copyThrough(entry, chunk.getOffset(entry));
             } else {
                 replaceHeader(entry, size -> EntryHeader.ofOffsetDelta(size, distance));
             }
             return;
         }
-        int baseNumber = chunk.getBaseNumber(entry);
-        if (baseNumber != DeltaSource.NO_BASE && !plan.isUsableBase(baseNumber)) {
+        if (!plan.isUsableBase(chunk.getBaseNumber(entry))) {
             appendWholeObject(entry);
         } else if (localBase >= 0) {
             replaceHeader(entry, size -> EntryHeader.ofRefDelta(size, readId(localBase)));
         } else {
-            copyEntry(entry, chunk.getOffset(entry));
+            copyThrough(entry, chunk.getOffset(entry));
         }
     }
 
     private void replaceHeader(int entry, IntFunction<EntryHeader> headerForSize) {
         Payload payload = chunk.getPayload(entry);
         appendBytes(headerForSize.apply(payload.inflatedSize()).encode());
-        copyEntry(entry, payload.deflated().position());
+        copyThrough(entry, payload.deflated().position());
     }
 
     private void appendWholeObject(int entry) {
@@ -111,8 +132,8 @@ final class ChunkSlicer {
         }
     }
 
-    /** Copies the bytes of {@code entry} from {@code start} on. */
-    private void copyEntry(int entry, int start) {
+    /** Copies the bytes from offset {@code start} to the end of {@code entry}. */
+    private void copyThrough(int entry, int start) {
         if (start != runEnd) {
             flushRun();
             runStart = start;

@@ -1,6 +1,7 @@
 package dev.packtable.store.pack;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.support.Codecs;
 import java.security.MessageDigest;
@@ -14,7 +15,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 record PackPlan(Pool pool, RoaringBitmap selected, RoaringBitmap clientBases, boolean useOffsetDeltas) {
     boolean isUsableBase(int number) {
-        return selected.contains(number) || clientBases.contains(number);
+        return number == DeltaSource.NO_BASE || selected.contains(number) || clientBases.contains(number);
     }
 
     /** Returns a digest that is equal for two plans only if their packs are. */

@@ -15,7 +15,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
-import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
@@ -139,24 +138,27 @@ public final class Segment {
 
     private void visitLocations(RoaringBitmap subset, LocationVisitor visitor) {
         int[] pageIndexes = locator.findPages(subset);
-        PeekableIntIterator remaining = subset.getIntIterator();
+        int[] pageNumbers = new int[Math.min(subset.getCardinality(), LocatorPage.MAX_ROW_COUNT)];
         for (int start = 0; start < pageIndexes.length; start += PAGE_BATCH_SIZE) {
             int[] batch = Arrays.copyOfRange(pageIndexes, start, Math.min(pageIndexes.length, start + PAGE_BATCH_SIZE));
             List<byte[]> pages = chunks.readAll(
                     Arrays.stream(batch).mapToObj(locator.pages()::get).toList());
             for (int i = 0; i < batch.length; i++) {
-                visitPage(new LocatorPage(pages.get(i), locator.firstNumbers()[batch[i]]), remaining, visitor);
+                int firstNumber = locator.firstNumbers()[batch[i]];
+                LocatorPage page = new LocatorPage(pages.get(i), firstNumber);
+                int count = subset.selectRange(firstNumber, page.getLastNumber() + 1L)
+                        .getBatchIterator()
+                        .nextBatch(pageNumbers);
+                visitPage(page, pageNumbers, count, visitor);
             }
         }
     }
 
-    private static void visitPage(LocatorPage page, PeekableIntIterator remaining, LocationVisitor visitor) {
-        int lastNumber = page.getLastNumber();
+    private static void visitPage(LocatorPage page, int[] numbers, int count, LocationVisitor visitor) {
         int row = -1;
-        while (remaining.hasNext() && remaining.peekNext() <= lastNumber) {
-            int number = remaining.next();
-            row = page.findRow(number, row + 1);
-            visitor.visit(number, page.getLocation(row));
+        for (int i = 0; i < count; i++) {
+            row = page.findRow(numbers[i], row + 1);
+            visitor.visit(numbers[i], page.getLocation(row));
         }
     }
 
