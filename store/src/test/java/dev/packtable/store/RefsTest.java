@@ -5,6 +5,7 @@ import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ObjectHasher;
@@ -120,6 +121,16 @@ class RefsTest {
         fixture.assertCloneIsExact(UPSTREAM);
         assertThat(fixture.store.open(UPSTREAM).listRefs("", "")).hasSize(151);
         assertThat(readLoggedRefNames(UPSTREAM)).isEqualTo(expectedLog);
+    }
+
+    @Test
+    void pushToAnOldNameFailsAfterARename() {
+        Repository beforeRename = fixture.store.open(UPSTREAM);
+        fixture.store.updateSettings(UPSTREAM, _ -> RepositorySettings.createDefault(FORK));
+
+        assertThatThrownBy(() -> StoreFixture.pushPack(beforeRename, "refs/heads/late", base, null))
+                .isInstanceOf(RepositoryNotFoundException.class);
+        assertThat(fixture.store.open(FORK).findRef("refs/heads/late")).isEmpty();
     }
 
     @Test

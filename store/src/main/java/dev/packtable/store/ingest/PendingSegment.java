@@ -3,7 +3,7 @@ package dev.packtable.store.ingest;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.OwnerId;
-import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.format.CollisionDetector;
 import dev.packtable.store.layout.SegmentBuilder;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
@@ -112,7 +112,7 @@ final class PendingSegment {
         SpooledPack pack = content.pack();
         pack.forEachContent(
                 content.storedEntries()::get,
-                (object, entry) -> ObjectHasher.checkForCollisionAttack(pack.getType(entry), object));
+                (object, entry) -> CollisionDetector.checkObject(pack.getType(entry), object));
     }
 
     private boolean isExclusiveImport(Pool pool) {

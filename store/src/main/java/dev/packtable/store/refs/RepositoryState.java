@@ -91,9 +91,10 @@ public final class RepositoryState {
         return PoolCell.REF.getKey(id.member()).concat(Codecs.encodeRefName(refName));
     }
 
-    /** Reads the current state of this repository. */
+    /** Reads the current state of this repository, which must still have its name: access is granted by name. */
     public RepositoryState refresh() {
         RepositoryState current = read(pool.getContext(), id)
+                .filter(found -> found.record.getName().equals(record.getName()))
                 .orElseThrow(() -> new RepositoryNotFoundException(getSettings().name()));
         if (current.hasMoved()) {
             throw new UnavailableException("repository " + record.getName() + " has just moved to another pool");

@@ -1,0 +1,46 @@
+package dev.packtable.store.format;
+
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.support.ScratchSpace;
+import java.nio.ByteBuffer;
+import org.eclipse.jgit.lib.StoredConfig;
+import org.eclipse.jgit.util.SystemReader;
+import org.eclipse.jgit.util.sha1.SHA1;
+import org.eclipse.jgit.util.sha1.Sha1CollisionException;
+
+/** Finds the traces of a SHA-1 collision attack. It takes about 7 times as long as {@link ObjectHasher#SHA_1}. */
+public final class CollisionDetector {
+    static {
+        // JGit would otherwise run the git binary to find the host's configuration, which can turn detection off.
+        SystemReader.setInstance(new SystemReader.Delegate(SystemReader.getInstance()) {
+            @Override
+            public StoredConfig getUserConfig() {
+                return new EmptyConfig();
+            }
+        });
+    }
+
+    private CollisionDetector() {}
+
+    public static void checkObject(int type, ByteBuffer content) {
+        SHA1 digest = SHA1.newInstance().setDetectCollision(true);
+        digest.update(ObjectHasher.encodeHeader(type, content));
+        for (int offset = content.position(); offset < content.limit(); offset += ScratchSpace.MAX_HEAP_BUFFER_BYTES) {
+            int length = Math.min(ScratchSpace.MAX_HEAP_BUFFER_BYTES, content.limit() - offset);
+            digest.update(ScratchSpace.toArray(content.slice(offset, length)));
+        }
+        try {
+            digest.digest();
+        } catch (Sha1CollisionException e) {
+            throw new InvalidRequestException("an object is part of a SHA-1 collision attack", e);
+        }
+    }
+
+    private static final class EmptyConfig extends StoredConfig {
+        @Override
+        public void load() {}
+
+        @Override
+        public void save() {}
+    }
+}
