@@ -13,6 +13,7 @@ import dev.packtable.cluster.rpc.Transport;
 import dev.packtable.cluster.storage.Directories;
 import dev.packtable.cluster.storage.RocksStore;
 import dev.packtable.cluster.storage.SequencedStore;
+import dev.packtable.cluster.storage.ValueFiles;
 import dev.packtable.cluster.storage.Watermark;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -38,7 +39,7 @@ final class NodeBoot implements AutoCloseable {
     private static final long BUDGET_BYTES_PER_THREAD = 32 << 20;
 
     private final StorageNodeConfig config;
-    private final Deque<Runnable> closeActions = new ArrayDeque<>();
+    private final Deque<java.io.Closeable> closeActions = new ArrayDeque<>();
     private final Set<Path> corruptDirectories = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean failed = new AtomicBoolean();
     private volatile @Nullable Node node;
@@ -51,9 +52,13 @@ final class NodeBoot implements AutoCloseable {
     void start(StateDirectory state, LongSupplier freeDiskBytes, MeterRegistry meters) throws IOException {
         long budgetBytes = config.memoryBudgetBytes();
         Credentials credentials = config.network().loadCredentials();
+        ValueFiles valueFiles =
+                new ValueFiles(config.dataDirectory().resolve("content", "values"), this::reportFailure);
+        closeActions.push(valueFiles::close);
         NodeContext.Disk disk = new NodeContext.Disk(
-                openStore("raft", Math.min(budgetBytes / 4, 64 << 20), state.raftWatermark),
-                openStore("content", budgetBytes / 2, state.contentWatermark),
+                openStore("raft", Math.min(budgetBytes / 4, 64 << 20), state.raftWatermark, () -> {}),
+                openStore("content", budgetBytes / 2, state.contentWatermark, valueFiles::sync),
+                valueFiles,
                 freeDiskBytes);
         int threadCount = Math.clamp(
                 budgetBytes / BUDGET_BYTES_PER_THREAD, 1, Runtime.getRuntime().availableProcessors());
@@ -90,9 +95,10 @@ final class NodeBoot implements AutoCloseable {
         return Math.min(config.memoryBudgetBytes() / 4, Runtime.getRuntime().maxMemory() / 16);
     }
 
-    private SequencedStore openStore(String name, long memoryBytes, Watermark watermark) throws IOException {
+    private SequencedStore openStore(String name, long memoryBytes, Watermark watermark, Runnable beforeCommit)
+            throws IOException {
         Path directory = Directories.create(config.dataDirectory().resolve(name));
-        RocksStore rocks = new RocksStore(directory, memoryBytes, failure -> {
+        RocksStore rocks = new RocksStore(directory, memoryBytes, beforeCommit, failure -> {
             if (failure.isCorruption()) {
                 corruptDirectories.add(directory);
             }
@@ -134,7 +140,7 @@ final class NodeBoot implements AutoCloseable {
     public void close() throws IOException {
         node = null;
         while (!closeActions.isEmpty()) {
-            closeActions.pop().run();
+            closeActions.pop().close();
         }
         for (Path directory : corruptDirectories) {
             Path quarantine = directory.resolveSibling(directory.getFileName() + ".corrupt");

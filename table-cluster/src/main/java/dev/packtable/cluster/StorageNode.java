@@ -10,7 +10,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
-import org.rocksdb.RocksDB;
 
 /**
  * A running storage node. When a store fails or turns out to have lost writes, the node boots again within its process,
@@ -36,7 +35,7 @@ public final class StorageNode implements AutoCloseable {
 
     /** Returns once the node is listening. It does not wait for any other node. */
     public static StorageNode start(StorageNodeConfig config, MeterRegistry meters) throws IOException {
-        RocksDB.loadLibrary();
+
         StorageNode node = new StorageNode(config, meters);
         try {
             node.startBoot();

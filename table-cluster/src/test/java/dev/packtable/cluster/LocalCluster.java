@@ -66,10 +66,7 @@ final class LocalCluster implements AutoCloseable {
     }
 
     void startNode(int index) throws IOException {
-        startNode(index, 0);
-    }
 
-    void startNode(int index, long minFreeDiskBytes) throws IOException {
         Member self = getMember(index);
         nodes.put(
                 index,
@@ -82,7 +79,7 @@ final class LocalCluster implements AutoCloseable {
                                 directory.resolve("state-" + index),
                                 64 << 20,
                                 StorageNodeConfig.DEFAULT_DEAD_NODE_TIMEOUT,
-                                minFreeDiskBytes,
+                                0,
                                 network),
                         meters));
     }

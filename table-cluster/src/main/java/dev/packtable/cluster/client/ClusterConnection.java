@@ -39,9 +39,7 @@ public final class ClusterConnection implements NodeCaller {
     private static final long MAP_FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MAP_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long UNRESPONSIVE_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final long MAX_LATENCY_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long KEY_ALLOWANCE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
     private static final int MAP_SEARCH_NODE_COUNT = 3;
 
     /** {@code firstPingNanos} is absent until the node has been pinged. */
@@ -50,6 +48,7 @@ public final class ClusterConnection implements NodeCaller {
     /** By group ID, the node that last answered as leader. */
     final Map<Long, String> leaderIds = new ConcurrentHashMap<>();
 
+    final HedgeDelays hedgeDelays = new HedgeDelays();
     final Counter readRepairs;
     private final Counter requests;
     private final List<NodeRecord> seeds;
@@ -61,7 +60,7 @@ public final class ClusterConnection implements NodeCaller {
     private final Map<String, Suspicion> suspicions = new ConcurrentHashMap<>();
     private final AtomicLong lastMapFetchNanos;
     private final AtomicLong lastMapSearchNanos;
-    private final AtomicLong meanReadNanos = new AtomicLong();
+
     private volatile String lastPingError = "no seed has answered";
 
     /** {@code firstId} must be random, since IDs that count up from it have to be unique among all clients. */
@@ -199,16 +198,5 @@ public final class ClusterConnection implements NodeCaller {
         Suspicion suspicion = isSuspected(nodeId) ? suspicions.get(nodeId) : null;
         long now = nanoClock.getAsLong();
         return suspicion != null && now - suspicion.firstPingNanos().orElse(now) >= UNRESPONSIVE_NANOS;
-    }
-
-    void recordReadLatency(long nanos, int keyCount) {
-        long sample = Math.clamp(nanos - keyCount * KEY_ALLOWANCE_NANOS / 4, 0, MAX_LATENCY_SAMPLE_NANOS);
-        meanReadNanos.updateAndGet(mean -> mean + (sample - mean) / 16);
-    }
-
-    /** The delay follows recent latencies, so that hedging does not double the load of a cluster that is overloaded. */
-    Duration getHedgeDelay(int keyCount) {
-        return Duration.ofNanos(
-                Math.max(MIN_HEDGE_DELAY_NANOS, 4 * meanReadNanos.get()) + keyCount * KEY_ALLOWANCE_NANOS);
     }
 }

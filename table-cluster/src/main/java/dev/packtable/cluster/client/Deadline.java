@@ -8,7 +8,6 @@ import java.time.Duration;
 final class Deadline {
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(4);
     private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(150);
-    private static final Duration MAX_CALL_TIMEOUT = Duration.ofSeconds(5);
 
     private final Scheduler scheduler;
     private final Duration limit;
@@ -32,8 +31,9 @@ final class Deadline {
         return scheduler.hasElapsed(startNanos, limit);
     }
 
+    /** A call gets all the time that is left. Sending it again to a node that is only slow would add to the overload. */
     Duration getCallTimeout() {
-        return Duration.ofNanos(Math.clamp(limit.toNanos() - getElapsedNanos(), 0, MAX_CALL_TIMEOUT.toNanos()));
+        return limit.minusNanos(getElapsedNanos());
     }
 
     /** Half of the time spent so far. Operations that began at different times therefore retry at different times. */

@@ -84,7 +84,7 @@ abstract class ReplicaCall {
         if (unaskedIds.isEmpty()) {
             return;
         }
-        attempt.getScheduler().schedule(attempt.cluster().getHedgeDelay(hedgedKeyCount), () -> {
+        attempt.getScheduler().schedule(attempt.cluster().hedgeDelays.getDelay(hedgedKeyCount), () -> {
             if (!result.isDone()) {
                 outstandingIds.forEach(attempt.cluster()::suspect);
                 askNext();
@@ -108,7 +108,8 @@ abstract class ReplicaCall {
                 outstandingIds.remove(nodeId);
                 if (reply.isOk() && hedgedKeyCount > 0) {
                     attempt.cluster()
-                            .recordReadLatency(attempt.getScheduler().getNanoTime() - startNanos, hedgedKeyCount);
+                            .hedgeDelays
+                            .recordLatency(attempt.getScheduler().getNanoTime() - startNanos, hedgedKeyCount);
                 }
                 handleReply(nodeId, request, reply);
             }

@@ -9,75 +9,171 @@ import dev.packtable.cluster.proto.KeyList;
 import dev.packtable.cluster.proto.ScanKeys;
 import dev.packtable.cluster.proto.WriteCells;
 import dev.packtable.cluster.rpc.Attachment;
+import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.KeyValueStore;
-import java.math.BigInteger;
+import dev.packtable.cluster.storage.ValueFiles;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The cells of all content tablets on this node. A stored value is its 4-byte checksum and its bytes. Thread-safe. */
+/**
+ * The cells of all content tablets on this node. Thread-safe.
+ *
+ * <p>A cell's record is a kind byte, its checksum, and either its value or the value's location in {@link ValueFiles}.
+ * Each location is also stored under {@code 00 03} and the cell's key, so that {@link SpaceReclaimer} can list the live
+ * values without reading the small cells.
+ */
 public final class CellStore {
-    private static final int SPLIT_KEY_PRECISION_BYTES = 16;
+    /** A smaller value is stored in its record, so that writing it takes one fsync and not two. */
+    private static final int MIN_FILE_VALUE_BYTES = 16 << 10;
+
+    private static final byte INLINE = 0;
+    private static final byte IN_FILE = 1;
+    private static final int HEADER_BYTES = 1 + Integer.BYTES;
+    private static final short LOCATION_PREFIX = 3;
 
     /** A stored copy, which has not been checked against its checksum. */
-    record StoredValue(int checksum, Attachment value) {}
-
-    private final KeyValueStore store;
-
-    public CellStore(KeyValueStore store) {
-        this.store = store;
-    }
-
-    Batch prepareBatch(WriteCells write) {
-        Batch batch = new Batch();
-        for (ContentCell cell : write.getCellsList()) {
-            ByteBuffer stored =
-                    ByteBuffer.allocate(Integer.BYTES + cell.getValue().size()).putInt(cell.getChecksum());
-            cell.getValue().copyTo(stored);
-            batch.put(cell.getKey().toByteArray(), stored.array());
+    record StoredValue(int checksum, Attachment value) {
+        /** A value that cannot be read is returned empty, and so fails its checksum like any other corrupt copy. */
+        byte[] loadBytes() {
+            try {
+                return value.readBytes();
+            } catch (IOException _) {
+                return new byte[0];
+            }
         }
-        write.getDeletedKeysList().forEach(key -> batch.delete(key.toByteArray()));
-        return batch;
     }
 
-    private static StoredValue decode(byte[] stored) {
+    final KeyValueStore store;
+    final ValueFiles files;
+    final LongAdder deletedCellCount = new LongAdder();
+    /** Set when a value file may have gained garbage. A crash leaves some, so it starts out set. */
+    final AtomicBoolean mayHaveGarbage = new AtomicBoolean(true);
+
+    volatile SizeHistogram fileBytes = new SizeHistogram();
+
+    /** {@code store} must sync {@code files} before each commit. */
+    public CellStore(KeyValueStore store, ValueFiles files) {
+        this.store = store;
+        this.files = files;
+    }
+
+    private static byte[] toLocationKey(byte[] key) {
+        return ByteBuffer.allocate(Short.BYTES + key.length)
+                .putShort(LOCATION_PREFIX)
+                .put(key)
+                .array();
+    }
+
+    /** Turns {@code write} into a batch, which {@code committer} writes to the store or refuses by throwing. */
+    CompletableFuture<Done> write(WriteCells write, Function<Batch, CompletableFuture<Done>> committer) {
+        List<ValueFiles.Location> appended = new ArrayList<>();
+        return Done.asFuture()
+                .thenCompose(_ -> {
+                    Batch batch = new Batch();
+                    write.getCellsList().forEach(cell -> addPut(batch, cell, appended));
+                    write.getDeletedKeysList().forEach(key -> addDelete(batch, key.toByteArray()));
+                    return committer.apply(batch);
+                })
+                .whenComplete((_, failure) -> {
+                    appended.forEach(files::release);
+                    if (failure != null || write.getDeletedKeysCount() > 0) {
+                        deletedCellCount.add(write.getDeletedKeysCount());
+                        mayHaveGarbage.set(true);
+                    }
+                });
+    }
+
+    private void addPut(Batch batch, ContentCell cell, List<ValueFiles.Location> appended) {
+        byte[] key = cell.getKey().toByteArray();
+        ByteString value = cell.getValue();
+        if (key[0] != ContentKeys.LARGE_VALUE_TABLE_ID || value.size() < MIN_FILE_VALUE_BYTES) {
+            ByteBuffer record = startRecord(INLINE, cell, value.size());
+            value.copyTo(record);
+            batch.put(key, record.array());
+            return;
+        }
+        ValueFiles.Location location = files.append(value);
+        appended.add(location);
+        fileBytes.add(key, value.size());
+        byte[] record = location.writeTo(startRecord(IN_FILE, cell, ValueFiles.Location.BYTES))
+                .array();
+        batch.put(key, record).put(toLocationKey(key), record);
+    }
+
+    private static ByteBuffer startRecord(byte kind, ContentCell cell, int bodyBytes) {
+        return ByteBuffer.allocate(HEADER_BYTES + bodyBytes).put(kind).putInt(cell.getChecksum());
+    }
+
+    private static void addDelete(Batch batch, byte[] key) {
+        batch.delete(key);
+        if (key[0] == ContentKeys.LARGE_VALUE_TABLE_ID) {
+            batch.delete(toLocationKey(key));
+        }
+    }
+
+    static void addTabletDelete(Batch batch, Tablet tablet) {
+        byte[] start = tablet.getStartKey().toByteArray();
+        byte[] end = tablet.getEndKey().toByteArray();
+        batch.deleteRange(start, end).deleteRange(toLocationKey(start), toLocationKey(end));
+    }
+
+    private static ValueFiles.Location decodeLocation(byte[] record) {
+        return ValueFiles.Location.readFrom(ByteBuffer.wrap(record).position(HEADER_BYTES));
+    }
+
+    private StoredValue decode(byte[] record) {
+        int checksum = ByteBuffer.wrap(record).getInt(1);
+        if (record[0] == INLINE) {
+            return new StoredValue(
+                    checksum, new Attachment.Bytes(Arrays.copyOfRange(record, HEADER_BYTES, record.length)));
+        }
+        ValueFiles.Location location = decodeLocation(record);
+        FileChannel file = files.findFile(location);
         return new StoredValue(
-                ByteBuffer.wrap(stored).getInt(),
-                new Attachment.Bytes(Arrays.copyOfRange(stored, Integer.BYTES, stored.length)));
+                checksum,
+                file == null
+                        ? new Attachment.Bytes(new byte[0])
+                        : new Attachment.FileRange(file, location.offset(), location.size()));
     }
 
     @Nullable
     StoredValue find(ByteString key) {
-        byte[] stored = store.get(key.toByteArray());
-        return stored == null ? null : decode(stored);
+        byte[] record = store.get(key.toByteArray());
+        return record == null ? null : decode(record);
     }
 
     public boolean contains(ByteString key) {
         return store.get(key.toByteArray()) != null;
     }
 
-    /** Returns the size of the cell's value if this node has a copy that matches its checksum. */
-    public OptionalInt verify(ByteString key) {
+    /** Returns the cell if this node has a copy that matches its checksum. */
+    public Optional<ContentCell> findVerified(ByteString key) {
         StoredValue stored = find(key);
-        return stored != null && ContentKeys.computeChecksum(key, load(stored)) == stored.checksum()
-                ? OptionalInt.of(stored.value().size())
-                : OptionalInt.empty();
+        return stored == null
+                ? Optional.empty()
+                : Optional.of(ContentKeys.createCell(key, stored.loadBytes()))
+                        .filter(cell -> cell.getChecksum() == stored.checksum());
     }
 
-    private static byte[] load(StoredValue stored) {
-        return ((Attachment.Bytes) stored.value()).array();
-    }
-
-    void readRows(
-            List<ByteString> rowPrefixes, java.util.function.ObjIntConsumer<ContentCell> cellAndRowIndexConsumer) {
-        store.scanPrefixes(rowPrefixes, (rowIndex, key, encoded) -> {
-            StoredValue stored = decode(encoded);
+    void readRows(List<ByteString> rowPrefixes, ObjIntConsumer<ContentCell> cellAndRowIndexConsumer) {
+        store.scanPrefixes(rowPrefixes, (rowIndex, key, record) -> {
+            StoredValue stored = decode(record);
             ContentCell cell = ContentCell.newBuilder()
                     .setKey(UnsafeByteOperations.unsafeWrap(key))
-                    .setValue(UnsafeByteOperations.unsafeWrap(load(stored)))
+                    .setValue(UnsafeByteOperations.unsafeWrap(stored.loadBytes()))
                     .setChecksum(stored.checksum())
                     .build();
             cellAndRowIndexConsumer.accept(cell, rowIndex);
@@ -86,47 +182,26 @@ public final class CellStore {
 
     public KeyList scanKeys(ScanKeys scan) {
         KeyList.Builder keys = KeyList.newBuilder();
-        store.scan(scan.getStartKey().toByteArray(), scan.getEndKey().toByteArray(), (key, stored) -> {
-            keys.addKeys(UnsafeByteOperations.unsafeWrap(key)).addValueSizes(stored.length - Integer.BYTES);
+        store.scan(scan.getStartKey().toByteArray(), scan.getEndKey().toByteArray(), (key, record) -> {
+            keys.addKeys(UnsafeByteOperations.unsafeWrap(key))
+                    .addValueSizes(
+                            record[0] == INLINE
+                                    ? record.length - HEADER_BYTES
+                                    : decodeLocation(record).size());
             return keys.getKeysCount() < scan.getLimit();
         });
         return keys.build();
     }
 
-    long estimateBytes(Tablet tablet) {
-        return store.estimateBytes(
-                tablet.getStartKey().toByteArray(), tablet.getEndKey().toByteArray());
+    void forEachLocation(BiConsumer<byte[], ValueFiles.Location> keyAndLocationConsumer) {
+        store.scan(toLocationKey(new byte[0]), toLocationKey(new byte[] {Byte.MAX_VALUE}), (locationKey, record) -> {
+            keyAndLocationConsumer.accept(
+                    Arrays.copyOfRange(locationKey, Short.BYTES, locationKey.length), decodeLocation(record));
+            return true;
+        });
     }
 
-    /** Returns the start of a row near the middle of the tablet's cells, or no bytes if the tablet cannot be split. */
-    ByteString findSplitKey(Tablet tablet) {
-        byte[] start = tablet.getStartKey().toByteArray();
-        long halfBytes = store.estimateBytes(start, tablet.getEndKey().toByteArray()) / 2;
-        BigInteger low = toNumber(tablet.getStartKey()).add(BigInteger.ONE);
-        BigInteger high = toNumber(tablet.getEndKey());
-        while (low.compareTo(high) < 0) {
-            BigInteger middle = low.add(high).shiftRight(1);
-            if (store.estimateBytes(start, middle.toByteArray()) < halfBytes) {
-                low = middle.add(BigInteger.ONE);
-            } else {
-                high = middle;
-            }
-        }
-        ByteString middleRow = findFirstRow(ByteString.copyFrom(low.toByteArray()), tablet);
-        return middleRow.equals(findFirstRow(tablet.getStartKey(), tablet)) ? ByteString.EMPTY : middleRow;
-    }
-
-    private ByteString findFirstRow(ByteString startKey, Tablet tablet) {
-        KeyList first = scanKeys(ScanKeys.newBuilder()
-                .setStartKey(startKey)
-                .setEndKey(tablet.getEndKey())
-                .setLimit(1)
-                .build());
-        return first.getKeysCount() == 0 ? ByteString.EMPTY : ContentKeys.getRowPrefix(first.getKeys(0));
-    }
-
-    /** A key starts with a small positive table ID, so the number converts back to a key of the same length. */
-    private static BigInteger toNumber(ByteString key) {
-        return new BigInteger(Arrays.copyOf(key.toByteArray(), SPLIT_KEY_PRECISION_BYTES));
+    long estimateBytes(byte[] startKey, byte[] endKey) {
+        return store.estimateBytes(startKey, endKey) + fileBytes.sumBytes(startKey, endKey);
     }
 }

@@ -118,14 +118,17 @@ public final class ContentReplicas {
                             .getContentTablet(tablet.getStartKey())
                             .getHosts()
                             .contains(nodeId)) {
-                batch.deleteRange(
-                        tablet.getStartKey().toByteArray(), tablet.getEndKey().toByteArray());
+                CellStore.addTabletDelete(batch, tablet);
             }
         }
         Set<String> formerPeerIds = view.map().getPeerIds(nodeId);
         formerPeerIds.removeAll(next.getPeerIds(nodeId));
         formerPeerIds.forEach(peerId -> hints.deleteAll(batch, peerId));
+        boolean deletes = !batch.getChanges().isEmpty();
         publishMap(next, completeTabletIds, batch);
+        if (deletes) {
+            Futures.onSuccess(view.fence(), _ -> cells.mayHaveGarbage.set(true));
+        }
         return true;
     }
 
@@ -162,15 +165,16 @@ public final class ContentReplicas {
         if (write.getCellsCount() > 0 && diskFull.getAsBoolean()) {
             throw RpcException.ofRefusal("the disk is full");
         }
-        Batch batch = cells.prepareBatch(write);
+
         if (write.getBatchId() == 0) {
-            return commit(tabletId, tabletEpoch, batch, null);
+            return cells.write(write, batch -> commit(tabletId, tabletEpoch, batch, null));
         }
         long batchId = write.getBatchId();
-        return commit(tabletId, tabletEpoch, batch, HintLog.encodeHint(write)).thenApply(done -> {
-            hints.recordAppliedBatch(batchId);
-            return done;
-        });
+        return cells.write(write, batch -> commit(tabletId, tabletEpoch, batch, HintLog.encodeHint(write)))
+                .thenApply(done -> {
+                    hints.recordAppliedBatch(batchId);
+                    return done;
+                });
     }
 
     private synchronized CompletableFuture<Done> commit(

@@ -1,5 +1,6 @@
 package dev.packtable.cluster.content;
 
+import dev.packtable.cluster.proto.ContentCell;
 import dev.packtable.cluster.proto.FoundCells;
 import dev.packtable.cluster.proto.KeyList;
 import dev.packtable.cluster.proto.Request;
@@ -10,10 +11,12 @@ import dev.packtable.cluster.rpc.Attachment;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.runtime.Done;
+import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.ContentTable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +33,10 @@ public final class ContentService {
     /** Charged for each request beside its size, so that the budget also bounds the number of queued requests. */
     private static final int REQUEST_OVERHEAD_BYTES = 4 << 10;
 
+    /** A request that has waited longer is refused, so that no work is spent on callers that may have given up. */
+    private static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(3);
+
+    private final Scheduler scheduler;
     private final ContentReplicas replicas;
     private final CellStore cells;
     private final TabletStatistics statistics;
@@ -38,7 +45,13 @@ public final class ContentService {
     private final AtomicLong admittedBytes = new AtomicLong();
 
     /** {@code budgetBytes} bounds the serialized size of the requests in progress. */
-    public ContentService(ContentReplicas replicas, TabletStatistics statistics, Executor workers, long budgetBytes) {
+    public ContentService(
+            ContentReplicas replicas,
+            TabletStatistics statistics,
+            Scheduler scheduler,
+            Executor workers,
+            long budgetBytes) {
+        this.scheduler = scheduler;
         this.replicas = replicas;
         this.cells = replicas.getCells();
         this.statistics = statistics;
@@ -52,8 +65,9 @@ public final class ContentService {
         }
         long costBytes = (long) REQUEST_OVERHEAD_BYTES + request.getSerializedSize();
         admittedBytes.addAndGet(costBytes);
+        long arrivalNanos = scheduler.getNanoTime();
         return Done.asFuture()
-                .thenComposeAsync(_ -> execute(request), isSmall(request) ? Runnable::run : workers)
+                .thenComposeAsync(_ -> execute(request, arrivalNanos), isSmall(request) ? Runnable::run : workers)
                 .whenComplete((_, _) -> admittedBytes.addAndGet(-costBytes));
     }
 
@@ -67,7 +81,10 @@ public final class ContentService {
         return keyCount <= MAX_INLINE_KEYS;
     }
 
-    private CompletableFuture<Reply> execute(Request request) {
+    private CompletableFuture<Reply> execute(Request request, long arrivalNanos) {
+        if (scheduler.hasElapsed(arrivalNanos, MAX_QUEUE_DELAY)) {
+            throw RpcException.ofRefusal("the node is overloaded");
+        }
         return switch (request.getBodyCase()) {
             case WRITE_CELLS ->
                 replicas.write(request.getTabletId(), request.getTabletEpoch(), request.getWriteCells())
@@ -151,9 +168,9 @@ public final class ContentService {
     private FoundCells.Builder checkCells(KeyList keys) {
         FoundCells.Builder found = FoundCells.newBuilder();
         for (int index = 0; index < keys.getKeysCount(); index++) {
-            OptionalInt valueSize = cells.verify(keys.getKeys(index));
-            if (valueSize.isPresent()) {
-                found.addKeyIndexes(index).addValueSizes(valueSize.getAsInt());
+            Optional<ContentCell> cell = cells.findVerified(keys.getKeys(index));
+            if (cell.isPresent()) {
+                found.addKeyIndexes(index).addValueSizes(cell.get().getValue().size());
             }
         }
         return found;

@@ -32,13 +32,16 @@ public final class TabletStatistics {
         readKeyCounts.forEach(
                 (tabletId, count) -> readRates.put(tabletId, count.sumThenReset() * 1000 / period.toMillis()));
         for (Tablet tablet : replicas.getView().getContentTablets()) {
-            long storedBytes = replicas.getCells().estimateBytes(tablet);
+            long storedBytes = replicas.getCells()
+                    .estimateBytes(
+                            tablet.getStartKey().toByteArray(),
+                            tablet.getEndKey().toByteArray());
             Measurement last = findMeasurement(tablet);
             // Finding a split key takes a hundred size estimates, so it is kept until the size has changed by a tenth.
             if (last == null || Math.abs(storedBytes - last.storedBytes()) > last.storedBytes() / 10) {
                 ByteString splitKey = storedBytes < SplitPlanner.MIN_SPLIT_BYTES
                         ? ByteString.EMPTY
-                        : replicas.getCells().findSplitKey(tablet);
+                        : SplitKeys.findMiddle(replicas.getCells(), tablet, storedBytes);
                 measurements.put(tablet.getId(), new Measurement(tablet.getEndKey(), storedBytes, splitKey));
             }
         }

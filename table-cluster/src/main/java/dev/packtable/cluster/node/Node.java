@@ -3,6 +3,7 @@ package dev.packtable.cluster.node;
 import dev.packtable.cluster.content.CellStore;
 import dev.packtable.cluster.content.ContentReplicas;
 import dev.packtable.cluster.content.ReplicaView;
+import dev.packtable.cluster.content.SpaceReclaimer;
 import dev.packtable.cluster.content.TabletStatistics;
 import dev.packtable.cluster.placement.MapEditor;
 import dev.packtable.cluster.placement.Tablet;
@@ -68,7 +69,7 @@ public final class Node {
                 nodeId,
                 context.settings().initialMap(),
                 disk.contentStore(),
-                new CellStore(disk.contentStore()),
+                new CellStore(disk.contentStore(), disk.valueFiles()),
                 context::isDiskFull,
                 context.random());
         statistics = new TabletStatistics(content);
@@ -102,6 +103,7 @@ public final class Node {
             context.failureListener().accept(e);
         }
         scrubber.start();
+        new SpaceReclaimer(content.getCells(), context.scheduler(), context.workers()).start();
         context.scheduler().repeat(TICK_PERIOD, () -> {
             content.getHints().offerSettledHints();
             context.workers().execute(() -> statistics.refresh(TICK_PERIOD));

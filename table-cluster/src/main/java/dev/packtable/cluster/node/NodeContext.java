@@ -5,6 +5,7 @@ import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.rpc.Transport;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.cluster.storage.SequencedStore;
+import dev.packtable.cluster.storage.ValueFiles;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -37,7 +38,8 @@ public record NodeContext(
             long requestBudgetBytes) {}
 
     /** The stores are separate so that corrupt content never costs a Raft vote. {@code freeBytes} must not block. */
-    public record Disk(SequencedStore raftStore, SequencedStore contentStore, LongSupplier freeBytes) {}
+    public record Disk(
+            SequencedStore raftStore, SequencedStore contentStore, ValueFiles valueFiles, LongSupplier freeBytes) {}
 
     String getNodeId() {
         return settings.self().getId();

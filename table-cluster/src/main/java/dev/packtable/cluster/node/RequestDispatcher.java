@@ -41,6 +41,7 @@ public final class RequestDispatcher implements RequestHandler {
         contentService = new ContentService(
                 node.content,
                 node.statistics,
+                context.scheduler(),
                 context.workers(),
                 context.settings().requestBudgetBytes());
         for (Request.BodyCase kind : Request.BodyCase.values()) {

@@ -17,6 +17,9 @@ public final class ContentKeys {
     /** A table's ID is its index plus 1. Keys that start with 0 belong to the node. */
     public static final List<String> TABLE_NAMES = List.of("chunk", "object_index");
 
+    /** The table whose large values nodes keep in files of their own. */
+    public static final int LARGE_VALUE_TABLE_ID = 1;
+
     private ContentKeys() {}
 
     public static int getTableId(String name) {

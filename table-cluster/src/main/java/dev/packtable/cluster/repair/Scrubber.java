@@ -98,7 +98,7 @@ public final class Scrubber {
 
     private boolean isCorrupt(ByteString key) {
         CellStore cells = copier.replicas.getCells();
-        boolean corrupt = cells.verify(key).isEmpty() && cells.contains(key);
+        boolean corrupt = cells.findVerified(key).isEmpty() && cells.contains(key);
         if (corrupt) {
             LOG.warn("cell {} does not match its checksum; copying it from a peer", ContentKeys.decode(key));
             corruptCells.increment();

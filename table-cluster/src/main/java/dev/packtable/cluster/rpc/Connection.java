@@ -30,8 +30,10 @@ final class Connection {
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long TIMEOUT_CHECK_PERIOD_MILLIS = 250;
-    /** After this long with unanswered calls and no response, a new connection recovers sooner than TCP would. */
-    private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** After this long with unanswered calls and no response, a keepalive tells a busy node from a broken connection. */
+    private static final long KEEPALIVE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Counted in timeout checks and not in time, so that a pause of this process does not close its connections. */
+    private static final int MAX_CHECKS_WITHOUT_RESPONSE = 16;
 
     /** {@code reply} is null for a request that has no response. */
     record Call(Request request, @Nullable CompletableFuture<Reply> reply, long deadlineNanos) {
@@ -55,6 +57,7 @@ final class Connection {
     private boolean timeoutCheckScheduled;
     private long unsentBytes;
     private long lastCallId;
+    private int silentCheckCount;
     private long lastResponseNanos;
     private long nextConnectNanos = System.nanoTime();
     private String lastError = "connection closed";
@@ -139,7 +142,7 @@ final class Connection {
         FrameCodec.install(authenticated, new ResponseHandler());
         channel = authenticated;
         lastError = "connection closed";
-        lastResponseNanos = System.nanoTime();
+        recordResponse();
         takeUnsentCalls().forEach(this::start);
     }
 
@@ -162,11 +165,10 @@ final class Connection {
         failSentCalls(_ -> true, lastError);
     }
 
-    private boolean failSentCalls(Predicate<SentCall> filter, String error) {
+    private void failSentCalls(Predicate<SentCall> filter, String error) {
         List<SentCall> failed = sentCalls.values().stream().filter(filter).toList();
         sentCalls.values().removeIf(filter);
         failed.forEach(call -> call.reply().complete(Reply.ofError(Status.NO_RESPONSE, error)));
-        return !failed.isEmpty();
     }
 
     /** One periodic check costs less than a timer for each call, and an idle connection has none. */
@@ -186,19 +188,34 @@ final class Connection {
                 start(call);
             }
         }
-        boolean timedOut = failSentCalls(call -> now - call.deadlineNanos() >= 0, "timed out");
-        if (timedOut && channel != null && now - lastResponseNanos > MAX_SILENCE_NANOS) {
-            lastError = "timed out";
-            channel.close();
+        if (channel != null && !sentCalls.isEmpty() && now - lastResponseNanos > KEEPALIVE_DELAY_NANOS) {
+            handleSilence(channel);
         }
+        failSentCalls(call -> now - call.deadlineNanos() >= 0, "timed out");
         timeoutCheckScheduled = false;
         scheduleTimeoutCheck();
+    }
+
+    /** After a partition, a new connection recovers sooner than TCP's retransmission would. */
+    private void handleSilence(Channel silent) {
+        silentCheckCount++;
+        if (silentCheckCount == 1) {
+            FrameCodec.write(silent, Frame.KEEPALIVE);
+        } else if (silentCheckCount > MAX_CHECKS_WITHOUT_RESPONSE) {
+            lastError = "the node does not respond";
+            silent.close();
+        }
+    }
+
+    private void recordResponse() {
+        lastResponseNanos = System.nanoTime();
+        silentCheckCount = 0;
     }
 
     private final class ResponseHandler extends SimpleChannelInboundHandler<Frame> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, Frame frame) {
-            lastResponseNanos = System.nanoTime();
+            recordResponse();
             SentCall call = sentCalls.remove(frame.header().getCallId());
             if (call != null) {
                 call.reply().complete(new Reply(frame.header().getResponse(), frame.attachments()));

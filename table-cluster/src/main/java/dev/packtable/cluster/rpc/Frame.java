@@ -6,6 +6,9 @@ import java.util.List;
 
 /** One message on a connection: a 4-byte header size, the header, and the attachments whose sizes the header lists. */
 record Frame(FrameHeader header, List<Attachment> attachments) {
+    /** A server echoes this frame at once, however long its queues are. */
+    static final Frame KEEPALIVE = new Frame(FrameHeader.getDefaultInstance(), List.of());
+
     static Frame ofRequest(long callId, Request request) {
         return new Frame(
                 FrameHeader.newBuilder().setCallId(callId).setRequest(request).build(), List.of());

@@ -85,6 +85,10 @@ public final class RpcServer extends ChannelInitializer<Channel> {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, Frame frame) throws IOException {
+            if (!frame.header().hasRequest()) {
+                FrameCodec.write(context.channel(), Frame.KEEPALIVE);
+                return;
+            }
             Request request = frame.header().getRequest();
             if (Lane.of(request) != lane) {
                 throw new IOException("request " + request.getBodyCase() + " does not belong on lane " + lane);

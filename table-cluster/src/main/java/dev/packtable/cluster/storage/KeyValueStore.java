@@ -26,4 +26,7 @@ public interface KeyValueStore {
     CompletableFuture<Done> write(Batch batch);
 
     long estimateBytes(byte[] start, byte[] end);
+
+    /** Says that more entries were deleted. The store frees their space in the background once that is worthwhile. */
+    void reclaimSpace(long deletedCount);
 }

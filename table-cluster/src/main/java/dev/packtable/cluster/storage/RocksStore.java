@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -35,6 +36,10 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     /** Bloom filters cover this many leading key bytes, so they also answer scans of prefixes at least as long. */
     private static final int FILTER_PREFIX_BYTES = 24;
 
+    static {
+        RocksDB.loadLibrary();
+    }
+
     private final Deque<RocksObject> resources = new ArrayDeque<>();
     private final ReadOptions orderedRead = own(new ReadOptions().setTotalOrderSeek(true));
     private final ReadOptions filteredRead = own(new ReadOptions().setPrefixSameAsStart(true));
@@ -44,8 +49,20 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     private final RocksDB database;
     private final GroupCommitter<Batch> committer;
 
-    /** {@code failureListener} is told of each exception before it is thrown, including one from this constructor. */
-    public RocksStore(Path directory, long memoryBytes, Consumer<StorageException> failureListener) {
+    private final Runnable beforeCommit;
+    private final CompactRangeOptions fullCompaction = own(new CompactRangeOptions());
+    private CompletableFuture<?> runningCompaction = Done.asFuture();
+    private long unreclaimedCount;
+
+    /**
+     * Opens or creates the store.
+     *
+     * @param beforeCommit makes durable whatever the batches that have been submitted refer to
+     * @param failureListener told of each exception before it is thrown, including one from this constructor
+     */
+    public RocksStore(
+            Path directory, long memoryBytes, Runnable beforeCommit, Consumer<StorageException> failureListener) {
+        this.beforeCommit = beforeCommit;
         this.directory = directory;
         this.failureListener = failureListener;
         try {
@@ -78,9 +95,6 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setWriteBufferSize(Math.min(memoryBytes / 4, 64 << 20))
                 .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setEnableBlobFiles(true)
-                .setMinBlobSize(8 << 10)
-                .setEnableBlobGarbageCollection(true)
                 .setAllowFAllocate(false)
                 .setMaxFileOpeningThreads(1)
                 .setStatsDumpPeriodSec(0)
@@ -100,7 +114,9 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     @Override
     public void scan(byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
         try (Slice upperBound = new Slice(end);
-                ReadOptions options = new ReadOptions(orderedRead).setIterateUpperBound(upperBound);
+                ReadOptions options = new ReadOptions(orderedRead)
+                        .setIterateUpperBound(upperBound)
+                        .setFillCache(false);
                 RocksIterator iterator = database.newIterator(options)) {
             iterator.seek(start);
             while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
@@ -138,6 +154,7 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     }
 
     private void commit(List<Batch> batches) {
+        beforeCommit.run();
         try (WriteBatch combined = new WriteBatch()) {
             for (Batch batch : batches) {
                 for (Batch.Change change : batch.getChanges()) {
@@ -164,6 +181,33 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
         }
     }
 
+    /** RocksDB compacts only as new writes arrive, so an idle store would keep deleted data indefinitely. */
+    @Override
+    public synchronized void reclaimSpace(long deletedCount) {
+        unreclaimedCount += deletedCount;
+        try {
+            if (runningCompaction.isDone()
+                    && unreclaimedCount > database.getLongProperty("rocksdb.estimate-num-keys") / 2) {
+                unreclaimedCount = 0;
+                runningCompaction = CompletableFuture.runAsync(
+                        this::compactFully,
+                        Thread.ofPlatform().name("table-compaction").daemon()::start);
+            }
+        } catch (RocksDBException e) {
+            throw reportFailure(e);
+        }
+    }
+
+    private void compactFully() {
+        try {
+            database.compactRange(database.getDefaultColumnFamily(), null, null, fullCompaction);
+        } catch (RocksDBException e) {
+            if (!fullCompaction.canceled()) {
+                throw reportFailure(e);
+            }
+        }
+    }
+
     private StorageException reportFailure(RocksDBException cause) {
         String message = String.valueOf(cause.getMessage());
         // RocksDB reports a file that its manifest names but that is missing as an I/O error.
@@ -175,7 +219,9 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+        fullCompaction.setCanceled(true);
+        runningCompaction.handle((_, _) -> Done.DONE).join();
         committer.close();
         resources.forEach(RocksObject::close);
     }

@@ -139,4 +139,9 @@ public final class SequencedStore implements KeyValueStore {
     public long estimateBytes(byte[] start, byte[] end) {
         return store.estimateBytes(start, end);
     }
+
+    @Override
+    public void reclaimSpace(long deletedCount) {
+        store.reclaimSpace(deletedCount);
+    }
 }

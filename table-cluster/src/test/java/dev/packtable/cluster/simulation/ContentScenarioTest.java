@@ -218,7 +218,7 @@ class ContentScenarioTest {
     void overloadedNodeRefusesRepairTrafficBeforeUsers() {
         first.contentStore.syncNanos = Duration.ofSeconds(2).toNanos();
         Transport transport = cluster.network.createTransport("writer");
-        ByteString key = ContentKeys.encodeRow(1, ByteString.EMPTY);
+        ByteString key = ContentKeys.encodeRow(ContentKeys.getTableId("object_index"), ByteString.EMPTY);
         Tablet tablet = cluster.initialMap.getContentTablet(key);
         Request write = tablet.newRequest()
                 .setWriteCells(WriteCells.newBuilder()

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 /** Delivers messages with random delays, and so out of order. It can drop them and cut links in one direction. */
 final class SimulatedNetwork {
     private static final long TYPICAL_LATENCY_NANOS = 200_000;
+    private static final long KEEPALIVE_TIMEOUT_NANOS = 5_000_000_000L;
 
     private record Listener(SimulatedProcess process, RequestHandler handler) {}
 
@@ -62,7 +63,7 @@ final class SimulatedNetwork {
             @Override
             public CompletableFuture<Reply> call(NodeRecord node, Request request, Duration timeout) {
                 CompletableFuture<Reply> result = new CompletableFuture<>();
-                simulation.schedule(timeout.toNanos(), () -> {
+                simulation.schedule(Math.clamp(timeout.toNanos(), 0, KEEPALIVE_TIMEOUT_NANOS), () -> {
                     if (!result.isDone()) {
                         result.complete(Reply.ofError(Status.NO_RESPONSE, "timed out"));
                     }

@@ -8,7 +8,11 @@ import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.NodeReport;
 import dev.packtable.cluster.proto.ReplicaReport;
 import dev.packtable.cluster.storage.StorageException;
+import dev.packtable.cluster.storage.ValueFiles;
 import dev.packtable.table.Cell;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
@@ -60,12 +64,25 @@ final class SimulatedNode {
                 process,
                 process,
                 cluster.network.createTransport(id),
-                new NodeContext.Disk(raftStore.open(id, process), contentStore.open(id, process), () -> freeDiskBytes),
+                new NodeContext.Disk(
+                        raftStore.open(id, process),
+                        contentStore.open(id, process),
+                        createUnusedValueFiles(),
+                        () -> freeDiskBytes),
                 cluster.simulation.random.split(),
                 cluster.meters,
                 failure -> handleFailure(started, failure)));
         cluster.network.listen(id, process, new RequestDispatcher(node));
         node.start();
+    }
+
+    /** Simulated cells are small and so stay in the store. Any append would fail, since the path cannot be a directory. */
+    private static ValueFiles createUnusedValueFiles() {
+        try {
+            return new ValueFiles(Path.of("pom.xml", "values"), _ -> {});
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A node boots again when it learns that it has lost writes. Any other failure is a bug. */

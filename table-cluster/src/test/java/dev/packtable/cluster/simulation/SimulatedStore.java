@@ -114,4 +114,7 @@ final class SimulatedStore implements KeyValueStore {
     public long estimateBytes(byte[] start, byte[] end) {
         return entries.subMap(start, end).size() * ENTRY_BYTES;
     }
+
+    @Override
+    public void reclaimSpace(long deletedCount) {}
 }

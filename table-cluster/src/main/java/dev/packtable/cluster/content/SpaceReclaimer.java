@@ -1,0 +1,118 @@
+package dev.packtable.cluster.content;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.packtable.cluster.proto.WriteCells;
+import dev.packtable.cluster.runtime.Batches;
+import dev.packtable.cluster.runtime.Done;
+import dev.packtable.cluster.runtime.Scheduler;
+import dev.packtable.cluster.storage.ValueFiles;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Frees the disk space of deleted cells. It copies the live values out of files that are a quarter garbage. */
+public final class SpaceReclaimer {
+    private static final Logger LOG = LoggerFactory.getLogger(SpaceReclaimer.class);
+    private static final Duration MIN_PASS_INTERVAL = Duration.ofSeconds(3);
+    /** A retried write leaves garbage without any delete, so some passes run unprompted. */
+    private static final int MAX_SKIPPED_PASSES = 1000;
+
+    private static final long MAX_COPIED_BYTES_PER_PASS = 256 << 20;
+
+    private final CellStore cells;
+    private final Scheduler scheduler;
+    private final Executor workers;
+    /** Deleted one pass later, so that a read that has just found a location in them can finish. */
+    private final Set<Integer> emptiedFileIds = new HashSet<>();
+
+    private int skippedPassCount;
+
+    public SpaceReclaimer(CellStore cells, Scheduler scheduler, Executor workers) {
+        this.cells = cells;
+        this.scheduler = scheduler;
+        this.workers = workers;
+    }
+
+    /** Runs passes for as long as the scheduler runs, using at most a fifth of one worker. */
+    public void start() {
+        long startNanos = scheduler.getNanoTime();
+        Runnable scheduleNext = () -> scheduler.schedule(
+                MIN_PASS_INTERVAL.plusNanos(4 * (scheduler.getNanoTime() - startNanos)), this::start);
+        scheduler.onCompletion(
+                CompletableFuture.supplyAsync(this::runPass, workers), _ -> scheduleNext.run(), failure -> {
+                    LOG.warn("cannot reclaim disk space", failure);
+                    cells.mayHaveGarbage.set(true);
+                    scheduleNext.run();
+                });
+    }
+
+    Done runPass() {
+        emptiedFileIds.forEach(cells.files::delete);
+        emptiedFileIds.clear();
+        if (cells.mayHaveGarbage.getAndSet(false) || ++skippedPassCount > MAX_SKIPPED_PASSES) {
+            skippedPassCount = 0;
+            cells.store.reclaimSpace(cells.deletedCellCount.sumThenReset());
+            emptyFiles(selectSparseFiles());
+        }
+        return Done.DONE;
+    }
+
+    private Set<Integer> selectSparseFiles() {
+        // Listed before the scan, so that the scan sees every location in a file that counts as settled.
+        List<ValueFiles.FileStatus> files = new ArrayList<>(cells.files.listFiles());
+        Map<Integer, Long> liveBytes = new HashMap<>();
+        SizeHistogram histogram = new SizeHistogram();
+        cells.forEachLocation((key, location) -> {
+            liveBytes.merge(location.fileId(), (long) location.size(), Long::sum);
+            histogram.add(key, location.size());
+        });
+        cells.fileBytes = histogram;
+        ToLongFunction<ValueFiles.FileStatus> getLiveBytes = file -> liveBytes.getOrDefault(file.fileId(), 0L);
+        files.removeIf(file -> getLiveBytes.applyAsLong(file) > file.sizeBytes() * 3 / 4);
+        files.sort(Comparator.comparingLong(getLiveBytes));
+        Set<Integer> selectedIds = new HashSet<>();
+        long copiedBytes = 0;
+        for (ValueFiles.FileStatus file : files) {
+            if (file.settled() && copiedBytes < MAX_COPIED_BYTES_PER_PASS) {
+                selectedIds.add(file.fileId());
+                copiedBytes += getLiveBytes.applyAsLong(file);
+            } else {
+                cells.files.seal(file.fileId());
+                cells.mayHaveGarbage.set(true);
+            }
+        }
+        // These need no copying, so they are freed even if copying fails on a full disk.
+        selectedIds.stream().filter(fileId -> !liveBytes.containsKey(fileId)).forEach(emptiedFileIds::add);
+        return selectedIds;
+    }
+
+    /** A corrupt value is not copied, or it could overwrite its own repair. Its cell stays corrupt until repaired. */
+    private void emptyFiles(Set<Integer> fileIds) {
+        if (fileIds.isEmpty()) {
+            return;
+        }
+        List<Map.Entry<ByteString, Integer>> keysAndSizes = new ArrayList<>();
+        cells.forEachLocation((key, location) -> {
+            if (fileIds.contains(location.fileId())) {
+                keysAndSizes.add(Map.entry(UnsafeByteOperations.unsafeWrap(key), location.size()));
+            }
+        });
+        for (var batch : Batches.split(keysAndSizes, Integer.MAX_VALUE, Map.Entry::getValue)) {
+            WriteCells.Builder write = WriteCells.newBuilder();
+            batch.forEach(entry -> cells.findVerified(entry.getKey()).ifPresent(write::addCells));
+            cells.write(write.build(), cells.store::write).join();
+        }
+        emptiedFileIds.addAll(fileIds);
+    }
+}

@@ -1,0 +1,179 @@
+package dev.packtable.cluster.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Append-only files of large values, which the kernel can send to a socket without a copy. Thread-safe. A file is
+ * {@code PTV}, the format version, and values with no framing: their locations and checksums are kept by the caller.
+ */
+public final class ValueFiles implements AutoCloseable {
+    private static final ByteString HEADER = ByteString.copyFrom(new byte[] {'P', 'T', 'V', 1});
+    private static final String SUFFIX = ".values";
+    private static final int MAX_FILE_BYTES = 128 << 20;
+
+    /** Where a value is stored. */
+    public record Location(int fileId, int offset, int size) {
+        public static final int BYTES = 3 * Integer.BYTES;
+
+        public static Location readFrom(ByteBuffer buffer) {
+            return new Location(buffer.getInt(), buffer.getInt(), buffer.getInt());
+        }
+
+        public ByteBuffer writeTo(ByteBuffer buffer) {
+            return buffer.putInt(fileId).putInt(offset).putInt(size);
+        }
+    }
+
+    /** A file is {@code settled} when it takes no more values, and the location of each has been released. */
+    public record FileStatus(int fileId, long sizeBytes, boolean settled) {}
+
+    private final Path directory;
+    private final Consumer<StorageException> failureListener;
+    private final Map<Integer, FileChannel> channels = new ConcurrentHashMap<>();
+    private final Set<Integer> unsyncedFileIds = ConcurrentHashMap.newKeySet();
+    private final NavigableMap<Integer, Integer> fileSizes = new TreeMap<>();
+    private final Map<Integer, Integer> unreleasedCounts = new HashMap<>();
+    private int activeFileId;
+
+    /** {@code directory} is created when the first value is appended. */
+    public ValueFiles(Path directory, Consumer<StorageException> failureListener) throws IOException {
+        this.directory = directory;
+        this.failureListener = failureListener;
+        if (Files.exists(directory)) {
+            try (var files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
+                for (Path file : files) {
+                    fileSizes.put(Integer.parseInt(file.getFileName().toString().replace(SUFFIX, "")), (int)
+                            Files.size(file));
+                }
+            }
+        }
+        activeFileId = fileSizes.isEmpty() ? 1 : fileSizes.lastKey() + 1;
+    }
+
+    private Path getPath(int fileId) {
+        return directory.resolve(String.format(Locale.ROOT, "%08d%s", fileId, SUFFIX));
+    }
+
+    /** The value is durable after the next {@link #sync}. The caller must {@link #release} the location. */
+    public synchronized Location append(ByteString value) {
+        try {
+            if (fileSizes.getOrDefault(activeFileId, 0) >= MAX_FILE_BYTES) {
+                activeFileId++;
+            }
+            if (!fileSizes.containsKey(activeFileId)) {
+                Directories.create(directory);
+                Files.write(getPath(activeFileId), HEADER.toByteArray());
+                Directories.sync(directory);
+                fileSizes.put(activeFileId, HEADER.size());
+            }
+            Location location = new Location(activeFileId, fileSizes.getOrDefault(activeFileId, 0), value.size());
+            for (ByteBuffer buffer = value.asReadOnlyByteBuffer().slice(); buffer.hasRemaining(); ) {
+                openChannel(activeFileId).write(buffer, (long) location.offset() + buffer.position());
+            }
+            fileSizes.put(activeFileId, location.offset() + location.size());
+            unsyncedFileIds.add(activeFileId);
+            unreleasedCounts.merge(activeFileId, 1, Integer::sum);
+            return location;
+        } catch (IOException e) {
+            // Nothing refers to the partial value, and the next append overwrites it, so the node can go on.
+            throw new StorageException("cannot append to " + directory + ": " + e.getMessage(), false, e);
+        }
+    }
+
+    /** Records that {@code location} is now durably referenced, or never will be. */
+    public synchronized void release(Location location) {
+        unreleasedCounts.merge(location.fileId(), -1, Integer::sum);
+        unreleasedCounts.remove(location.fileId(), 0);
+    }
+
+    /** Must be called by one thread at a time. */
+    public void sync() {
+        try {
+            for (Integer fileId : List.copyOf(unsyncedFileIds)) {
+                unsyncedFileIds.remove(fileId);
+                openChannel(fileId).force(false);
+            }
+        } catch (IOException e) {
+            StorageException failure =
+                    new StorageException("cannot sync " + directory + ": " + e.getMessage(), false, e);
+            failureListener.accept(failure);
+            throw failure;
+        }
+    }
+
+    /** Returns the open file that holds the value, or null if the file is missing or too short. */
+    public @Nullable FileChannel findFile(Location location) {
+        try {
+            FileChannel channel = openChannel(location.fileId());
+            return channel.size() >= (long) location.offset() + location.size() ? channel : null;
+        } catch (NoSuchFileException _) {
+            return null;
+        } catch (IOException e) {
+            throw new StorageException("cannot open " + getPath(location.fileId()), false, e);
+        }
+    }
+
+    private FileChannel openChannel(int fileId) throws IOException {
+        FileChannel channel = channels.get(fileId);
+        if (channel != null) {
+            return channel;
+        }
+        synchronized (this) {
+            if (!channels.containsKey(fileId)) {
+                channels.put(
+                        fileId, FileChannel.open(getPath(fileId), StandardOpenOption.READ, StandardOpenOption.WRITE));
+            }
+            return requireNonNull(channels.get(fileId));
+        }
+    }
+
+    public synchronized List<FileStatus> listFiles() {
+        return fileSizes.entrySet().stream()
+                .map(file -> new FileStatus(
+                        file.getKey(),
+                        file.getValue(),
+                        file.getKey() < activeFileId && !unreleasedCounts.containsKey(file.getKey())))
+                .toList();
+    }
+
+    /** Stops appending to the file, so that it can settle. */
+    public synchronized void seal(int fileId) {
+        activeFileId = Math.max(activeFileId, fileId + 1);
+    }
+
+    public synchronized void delete(int fileId) {
+        unsyncedFileIds.remove(fileId);
+        try (var _ = channels.remove(fileId)) {
+            Files.deleteIfExists(getPath(fileId));
+            fileSizes.remove(fileId);
+        } catch (IOException e) {
+            throw new StorageException("cannot delete " + getPath(fileId), false, e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (FileChannel channel : channels.values()) {
+            channel.close();
+        }
+    }
+}

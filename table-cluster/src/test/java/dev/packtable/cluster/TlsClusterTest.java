@@ -1,0 +1,92 @@
+package dev.packtable.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.packtable.table.Cell;
+import dev.packtable.table.CellVerifier;
+import dev.packtable.table.ContentTable;
+import dev.packtable.table.TestCells;
+import dev.packtable.table.UnavailableException;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TlsClusterTest {
+    @TempDir
+    Path directory;
+
+    private static X509Bundle createAuthority() throws Exception {
+        return new CertificateBuilder()
+                .subject("CN=authority")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+    }
+
+    private NetworkConfig createNetwork(X509Bundle issuer, X509Bundle trusted) throws Exception {
+        X509Bundle leaf = new CertificateBuilder()
+                .subject("CN=node")
+                .addSanIpAddress("127.0.0.1")
+                .buildIssuedBy(issuer);
+        TlsConfig tls = new TlsConfig(
+                writeFile(leaf.getCertificatePEM()),
+                writeFile(leaf.getPrivateKeyPEM()),
+                writeFile(trusted.getCertificatePEM()));
+        return new NetworkConfig(LocalCluster.PLAIN_NETWORK.clusterSecret(), tls, Map.of());
+    }
+
+    private Path writeFile(String text) throws IOException {
+        return Files.writeString(Files.createTempFile(directory, "", ".pem"), text);
+    }
+
+    @Test
+    void servesOnlyClientsWithTrustedCertificateThatDialTheCertifiedName() throws Exception {
+        X509Bundle authority = createAuthority();
+        NetworkConfig trusted = createNetwork(authority, authority);
+        try (LocalCluster cluster = new LocalCluster(directory, 1, trusted)) {
+            assertThat(cluster.connect().getStatus().nodes()).hasSize(1);
+            Address otherName =
+                    new Address("localhost", cluster.getMember(0).address().port());
+            NetworkConfig wrongName =
+                    new NetworkConfig(trusted.clusterSecret(), trusted.tls(), Map.of("node-0", otherName));
+            for (NetworkConfig network :
+                    List.of(LocalCluster.PLAIN_NETWORK, createNetwork(createAuthority(), authority), wrongName)) {
+                assertThatThrownBy(cluster.connect(Duration.ofSeconds(1), network)::getStatus)
+                        .isInstanceOf(UnavailableException.class);
+            }
+        }
+    }
+
+    @Test
+    void replacesDeadNodeAndSurvivesRestart() throws Exception {
+        X509Bundle authority = createAuthority();
+        try (LocalCluster cluster = new LocalCluster(directory, 3, createNetwork(authority, authority))) {
+            TableClient client = cluster.connect();
+            ContentTable chunks = client.getContentTable("chunk");
+            List<Cell> cells = TestCells.createCells(new SplittableRandom(1), 50, 100_000);
+            chunks.write(cells);
+            cluster.stopNode(0);
+            cluster.startNode(3);
+            cluster.waitUntilReady();
+            client.removeNode("node-0");
+            assertThat(client.getStatus().tablets())
+                    .allSatisfy(tablet -> assertThat(tablet.replicas()).containsOnly("node-1", "node-2", "node-3"));
+
+            IntStream.of(1, 2, 3).forEach(cluster::stopNode);
+            cluster.startNode(3);
+            TestCells.assertValues(chunks.read(TestCells.getKeys(cells), CellVerifier.CHECKSUM_ONLY), cells);
+            cluster.startNode(2);
+            cluster.startNode(1);
+            cluster.waitUntilReady();
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package dev.packtable.cluster.content;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.placement.ContentKeys;
+import dev.packtable.cluster.proto.ContentCell;
+import dev.packtable.cluster.proto.WriteCells;
+import dev.packtable.cluster.runtime.Done;
+import dev.packtable.cluster.storage.RocksStore;
+import dev.packtable.cluster.storage.ValueFiles;
+import dev.packtable.table.TestCells;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SpaceReclaimerTest {
+    private static final int VALUE_BYTES = 100_000;
+
+    @TempDir
+    Path directory;
+
+    private final RandomGenerator random = new SplittableRandom(1);
+    private ValueFiles files;
+    private RocksStore store;
+    private CellStore cells;
+    private SpaceReclaimer reclaimer;
+
+    @BeforeEach
+    void openStore() throws IOException {
+        files = new ValueFiles(directory.resolve("values"), _ -> {});
+        store = new RocksStore(directory, 64 << 20, files::sync, _ -> {});
+        cells = new CellStore(store, files);
+        reclaimer = new SpaceReclaimer(cells, null, Runnable::run);
+    }
+
+    @AfterEach
+    void closeStore() throws IOException {
+        store.close();
+        files.close();
+    }
+
+    private WriteCells createWrite(int count, int valueSize) {
+        WriteCells.Builder write = WriteCells.newBuilder();
+        TestCells.createCells(random, count, valueSize)
+                .forEach(cell -> write.addCells(ContentKeys.createCell(
+                        ContentKeys.encode(ContentKeys.LARGE_VALUE_TABLE_ID, cell.key()), cell.value())));
+        return write.build();
+    }
+
+    /** Writes {@code count} cells, deletes all but ten, and returns those. */
+    private List<ContentCell> writeAndDeleteMost(int count, int valueSize) {
+        WriteCells write = createWrite(count, valueSize);
+        cells.write(write, store::write).join();
+        List<ByteString> deletedKeys =
+                write.getCellsList().stream().skip(10).map(ContentCell::getKey).toList();
+        cells.write(WriteCells.newBuilder().addAllDeletedKeys(deletedKeys).build(), store::write)
+                .join();
+        return write.getCellsList().subList(0, 10);
+    }
+
+    private void runPasses() {
+        IntStream.range(0, 4).forEach(_ -> reclaimer.runPass());
+    }
+
+    private static long sumFileSizes(Path parent) throws IOException {
+        try (Stream<Path> paths = Files.list(parent)) {
+            return paths.mapToLong(path -> path.toFile().length()).sum();
+        }
+    }
+
+    private void assertReadable(List<ContentCell> expected) {
+        assertThat(expected).allMatch(cell -> cells.findVerified(cell.getKey()).equals(Optional.of(cell)));
+    }
+
+    @Test
+    void freesDeletedValuesInFiles() throws IOException {
+        List<ContentCell> kept = writeAndDeleteMost(50, VALUE_BYTES);
+        runPasses();
+        assertThat(sumFileSizes(directory.resolve("values"))).isBetween(10L * VALUE_BYTES, 10L * VALUE_BYTES + 100);
+        assertReadable(kept);
+    }
+
+    @Test
+    void freesDeletedValuesInRocksDb() {
+        List<ContentCell> kept = writeAndDeleteMost(1000, 5000);
+        runPasses();
+        org.awaitility.Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> sumFileSizes(directory) < 500_000);
+        assertReadable(kept);
+    }
+
+    @Test
+    void keepsFileWhoseValuesAreNotCommittedYet() {
+        WriteCells write = createWrite(3, VALUE_BYTES);
+        CompletableFuture<Done> commitAllowed = new CompletableFuture<>();
+        CompletableFuture<Done> written =
+                cells.write(write, batch -> commitAllowed.thenCompose(_ -> store.write(batch)));
+        runPasses();
+        commitAllowed.complete(Done.DONE);
+        written.join();
+        runPasses();
+        assertReadable(write.getCellsList());
+    }
+}
