@@ -112,7 +112,7 @@ public final class StockGitHost implements GitHost, Closeable {
         }
     }
 
-    /** Starts the periodic geometric repack. A full repack must not run on a pool that receives pushes after this. */
+    /** Starts the periodic incremental repack. A full repack must not run on a pool that receives pushes after this. */
     public synchronized void startMaintenance() throws IOException {
         maintenance = new Subprocess(
                         List.of(

@@ -56,6 +56,10 @@ record RequestScenarios(Testbed testbed) {
                         }
                     });
         }
+    }
+
+    void measureSmallRepositories() throws IOException {
+        Report report = testbed.getReport();
         for (RequestKind kind : MixResult.KINDS) {
             testbed.runAlternately(testbed.loadWarmTargets(), target -> {
                 List<HostedRepository> repositories = pickRepositories(

@@ -14,6 +14,7 @@ public enum Scenario {
     DUPLICATES,
     FORK,
     REQUESTS,
+    SMALL_REPOSITORIES,
     CLONES,
     CONCURRENT_CLONES,
     REPEATED_CLONE,
@@ -39,6 +40,7 @@ public enum Scenario {
             case DUPLICATES -> new DuplicateScenario(testbed).measureDuplicatePushes();
             case FORK -> new ImportScenarios(testbed).measureFork();
             case REQUESTS -> new RequestScenarios(testbed).measureSmallRequests();
+            case SMALL_REPOSITORIES -> new RequestScenarios(testbed).measureSmallRepositories();
             case CLONES -> new CloneScenarios(testbed).measureSingleClones();
             case CONCURRENT_CLONES -> new CloneScenarios(testbed).measureConcurrentClones();
             case REPEATED_CLONE -> new CloneScenarios(testbed).measureRepeatedClone();

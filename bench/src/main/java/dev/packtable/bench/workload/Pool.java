@@ -30,7 +30,6 @@ public record Pool(List<HostedRepository> members) {
         String upstream = getUpstream().getName();
         host.createRepository(upstream, getUpstream().getBase().defaultBranch());
         Retry.runUntilAccepted(() -> getUpstream().getBase().pushAllRefs(host, upstream));
-        host.optimizePool(List.of(upstream));
         Parallel.forEach(
                 members.subList(1, members.size()),
                 fork -> Retry.runUntilAccepted(() -> host.forkRepository(upstream, fork.getName())));

@@ -1,7 +1,8 @@
 /*
  * The peer's uploadpack.packObjectsHook. It is in C so that the peer pays for no interpreter.
  *
- * It turns bitmaps off for a request with haves, because a walk of a few commits is cheaper than loading them.
+ * For a request with haves it turns bitmaps off, because a walk of a few commits is cheaper than loading them. For a
+ * clone it turns the delta search off, which would double the cost of a depth-1 clone.
  *
  * If $PACK_OBJECTS_CACHE names a directory, it also caches responses as Gitaly does: identical requests to one
  * repository share one pack-objects process, also while that is still running. A response is a file, and its writer
@@ -64,8 +65,7 @@ static bool has_haves(int request_fd) {
 }
 
 static _Noreturn void execute_pack_objects(char **arguments, int request_fd) {
-    if (has_haves(request_fd))
-        setenv("GIT_CONFIG_PARAMETERS", "'pack.useBitmaps=false'", 1);
+    setenv("GIT_CONFIG_PARAMETERS", has_haves(request_fd) ? "'pack.useBitmaps=false'" : "'pack.window=0'", 1);
     dup2(request_fd, STDIN_FILENO);
     execvp(arguments[0], arguments);
     err(1, "execvp");
