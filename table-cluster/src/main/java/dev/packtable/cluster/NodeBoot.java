@@ -10,9 +10,11 @@ import dev.packtable.cluster.rpc.Credentials;
 import dev.packtable.cluster.rpc.EventLoops;
 import dev.packtable.cluster.rpc.RpcServer;
 import dev.packtable.cluster.rpc.Transport;
+import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.cluster.storage.Directories;
 import dev.packtable.cluster.storage.RocksStore;
 import dev.packtable.cluster.storage.SequencedStore;
+import dev.packtable.cluster.storage.StorageException;
 import dev.packtable.cluster.storage.ValueFiles;
 import dev.packtable.cluster.storage.Watermark;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -43,6 +45,7 @@ final class NodeBoot implements AutoCloseable {
     private final Set<Path> corruptDirectories = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean failed = new AtomicBoolean();
     private volatile @Nullable Node node;
+    private volatile boolean mustStop;
 
     NodeBoot(StorageNodeConfig config) {
         this.config = config;
@@ -114,6 +117,11 @@ final class NodeBoot implements AutoCloseable {
     }
 
     void reportFailure(Throwable failure) {
+        boolean ioError =
+                Futures.unwrap(failure) instanceof StorageException storageFailure && storageFailure.getCause() != null;
+        if (!ioError) {
+            mustStop = true;
+        }
         if (failed.compareAndSet(false, true)) {
             LOG.error(
                     "node {} has failed and will reopen its stores",
@@ -122,8 +130,9 @@ final class NodeBoot implements AutoCloseable {
         }
     }
 
-    boolean hasFailed() {
-        return failed.get();
+    /** After an I/O error on a full disk the stores still serve reads, and could not be opened again until there is space. */
+    boolean needsRestart(boolean diskFull) {
+        return mustStop || hasFoundCorruption() || (failed.get() && !diskFull);
     }
 
     boolean hasFoundCorruption() {
@@ -132,7 +141,7 @@ final class NodeBoot implements AutoCloseable {
 
     NodeReport getReport() {
         Node running = node;
-        return running == null || hasFailed() ? NodeReport.getDefaultInstance() : running.getLastReport();
+        return running == null || failed.get() ? NodeReport.getDefaultInstance() : running.getLastReport();
     }
 
     /** A corrupt store is renamed, not deleted, in case it holds the last copy of something. */

@@ -76,9 +76,7 @@ public final class StorageNode implements AutoCloseable {
         try {
             measureFreeSpace();
             state.sync();
-            // A store that failed on a full disk still serves reads, and could not be opened again until there is
-            // space.
-            if (boot.hasFoundCorruption() || (boot.hasFailed() && freeDiskBytes >= config.minFreeDiskBytes())) {
+            if (boot.needsRestart(freeDiskBytes < config.minFreeDiskBytes())) {
                 boot.close();
                 boot = new NodeBoot(config);
                 startBoot();

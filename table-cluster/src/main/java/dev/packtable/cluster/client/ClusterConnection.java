@@ -58,6 +58,7 @@ public final class ClusterConnection implements NodeCaller {
     private final AtomicLong nextId;
     private final AtomicReference<@Nullable TabletMap> map = new AtomicReference<>();
     private final Map<String, Suspicion> suspicions = new ConcurrentHashMap<>();
+    private final Map<String, Integer> pendingWriteCounts = new ConcurrentHashMap<>();
     private final AtomicLong lastMapFetchNanos;
     private final AtomicLong lastMapSearchNanos;
 
@@ -159,7 +160,9 @@ public final class ClusterConnection implements NodeCaller {
     public CompletableFuture<Reply> call(String nodeId, Request request, Duration timeout) {
         NodeRecord node = requireNonNull(getMap().findNode(nodeId));
         requests.increment();
+        countPendingWrite(nodeId, request, 1);
         return transport.call(node, request, timeout).thenApply(reply -> {
+            countPendingWrite(nodeId, request, -1);
             if (!reply.isFromNode()) {
                 suspect(nodeId);
             } else if (reply.response().getMapEpoch() > getMap().getEpoch()
@@ -168,6 +171,16 @@ public final class ClusterConnection implements NodeCaller {
             }
             return reply;
         });
+    }
+
+    private void countPendingWrite(String nodeId, Request request, int delta) {
+        if (request.getWriteCells().getBatchId() != 0) {
+            pendingWriteCounts.merge(nodeId, delta, Integer::sum);
+        }
+    }
+
+    boolean hasPendingWrites(String nodeId) {
+        return pendingWriteCounts.getOrDefault(nodeId, 0) > 0;
     }
 
     /** Makes reads prefer other nodes until this one has answered a ping. */

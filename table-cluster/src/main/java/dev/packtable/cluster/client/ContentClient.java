@@ -147,7 +147,7 @@ public final class ContentClient {
                 attempt.tablet()
                         .newRequest()
                         .setScanKeys(remaining.clone().setEndKey(endKey).setLimit(pageSize)));
-        return call.askQuorum(pageSize).thenApply(done -> {
+        return call.askQuorum(remaining.getStartKey(), pageSize).thenApply(done -> {
             List<ByteString> page = call.responses.values().stream()
                     .flatMap(response -> response.getKeys().getKeysList().stream())
                     .distinct()

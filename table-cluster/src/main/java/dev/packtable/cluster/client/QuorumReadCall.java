@@ -1,5 +1,6 @@
 package dev.packtable.cluster.client;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Response;
@@ -7,7 +8,6 @@ import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.runtime.Done;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
 /** Collects the responses of a read quorum, whose union has every acknowledged write. */
@@ -20,14 +20,10 @@ class QuorumReadCall extends ReplicaCall {
         this.request = request.build();
     }
 
-    final CompletableFuture<Done> askQuorum(int keyCount) {
+    /** A repeated read goes to the same replicas, whose caches then hold its blocks. */
+    final CompletableFuture<Done> askQuorum(ByteString firstKey, int keyCount) {
         Tablet tablet = attempt.tablet();
-        return tablet.isMoving()
-                ? askAll()
-                : askWithHedging(
-                        tablet.getQuorumSize(),
-                        new SplittableRandom(attempt.cluster().createId()).nextInt(),
-                        keyCount);
+        return tablet.isMoving() ? askAll() : askWithHedging(tablet.getQuorumSize(), firstKey.hashCode(), keyCount);
     }
 
     @Override

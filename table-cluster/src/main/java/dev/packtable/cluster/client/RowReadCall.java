@@ -57,9 +57,13 @@ final class RowReadCall extends QuorumReadCall {
 
     static CompletableFuture<Done> run(Attempt attempt, List<Slot> slots) {
         RowReadCall call = new RowReadCall(attempt, slots);
-        return call.askQuorum(slots.size()).thenApply(done -> {
+        // A replica with a write in flight probably lacks a cell only for a moment. If not, anti-entropy supplies it.
+        List<String> repairableIds = attempt.tablet().getReplicas().stream()
+                .filter(nodeId -> !attempt.cluster().hasPendingWrites(nodeId))
+                .toList();
+        return call.askQuorum(slots.getFirst().prefix, slots.size()).thenApply(done -> {
             call.fillSlots();
-            call.startRepairs();
+            call.startRepairs(repairableIds);
             return done;
         });
     }
@@ -113,9 +117,9 @@ final class RowReadCall extends QuorumReadCall {
     }
 
     /** A replica that is not complete is left to its catch-up. */
-    private void startRepairs() {
+    private void startRepairs(List<String> repairableIds) {
         responses.forEach((nodeId, response) -> {
-            if (response.getComplete()) {
+            if (response.getComplete() && repairableIds.contains(nodeId)) {
                 attempt.repairInBackground(
                         nodeId,
                         goodCells.values().stream()

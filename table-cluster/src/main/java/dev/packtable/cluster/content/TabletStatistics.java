@@ -4,52 +4,77 @@ import com.google.protobuf.ByteString;
 import dev.packtable.cluster.placement.SplitPlanner;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.proto.ReplicaReport;
+import dev.packtable.table.KeyRange;
 import java.time.Duration;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** The size and read rate of each content replica, for the placement group. Thread-safe. */
 public final class TabletStatistics {
-    private record Measurement(ByteString endKey, long storedBytes, ByteString splitKey) {}
+    /** The rate is a moving average over about this long, so that one bulk read does not make a tablet hot. */
+    private static final Duration RATE_WINDOW = Duration.ofSeconds(30);
+
+    private record Measurement(ByteString endKey, long storedBytes, ByteString splitKey, long keysPerSecond) {}
 
     private final ContentReplicas replicas;
     private final Map<Long, LongAdder> readKeyCounts = new ConcurrentHashMap<>();
-    private final Map<Long, Long> readRates = new ConcurrentHashMap<>();
-    private final Map<Long, Measurement> measurements = new ConcurrentHashMap<>();
+    private volatile NavigableMap<ByteString, Measurement> measurementsByStartKey = new TreeMap<>(KeyRange.KEY_ORDER);
 
     public TabletStatistics(ContentReplicas replicas) {
         this.replicas = replicas;
     }
 
     void recordRead(long tabletId, int keyCount) {
-        readKeyCounts.computeIfAbsent(tabletId, _ -> new LongAdder()).add(keyCount);
+        getReadKeyCount(tabletId).add(keyCount);
+    }
+
+    private LongAdder getReadKeyCount(long tabletId) {
+        return readKeyCounts.computeIfAbsent(tabletId, _ -> new LongAdder());
     }
 
     /** Called once each {@code period}. Reads the disk. */
     public void refresh(Duration period) {
-        readKeyCounts.forEach(
-                (tabletId, count) -> readRates.put(tabletId, count.sumThenReset() * 1000 / period.toMillis()));
-        for (Tablet tablet : replicas.getView().getContentTablets()) {
-            long storedBytes = replicas.getCells()
-                    .estimateBytes(
-                            tablet.getStartKey().toByteArray(),
-                            tablet.getEndKey().toByteArray());
-            Measurement last = findMeasurement(tablet);
-            // Finding a split key takes a hundred size estimates, so it is kept until the size has changed by a tenth.
-            if (last == null || Math.abs(storedBytes - last.storedBytes()) > last.storedBytes() / 10) {
-                ByteString splitKey = storedBytes < SplitPlanner.MIN_SPLIT_BYTES
-                        ? ByteString.EMPTY
-                        : SplitKeys.findMiddle(replicas.getCells(), tablet, storedBytes);
-                measurements.put(tablet.getId(), new Measurement(tablet.getEndKey(), storedBytes, splitKey));
-            }
+        NavigableMap<ByteString, Measurement> measurements = new TreeMap<>(KeyRange.KEY_ORDER);
+        replicas.getView()
+                .getContentTablets()
+                .forEach(tablet -> measurements.put(tablet.getStartKey(), measure(tablet, period)));
+        measurementsByStartKey = measurements;
+    }
+
+    private Measurement measure(Tablet tablet, Duration period) {
+        long lastRate = getLastRate(tablet);
+        long excessKeyCount = getReadKeyCount(tablet.getId()).sumThenReset() - lastRate * period.toSeconds();
+        long rate = lastRate + Math.floorDiv(excessKeyCount, RATE_WINDOW.toSeconds());
+        CellStore cells = replicas.getCells();
+        long storedBytes = cells.estimateBytes(
+                tablet.getStartKey().toByteArray(), tablet.getEndKey().toByteArray());
+        Measurement last = findMeasurement(tablet);
+        // Finding a split key takes a hundred size estimates, so it is kept until the size has changed by a tenth.
+        if (last != null && Math.abs(storedBytes - last.storedBytes()) <= last.storedBytes() / 10) {
+            return new Measurement(last.endKey(), last.storedBytes(), last.splitKey(), rate);
         }
+        ByteString splitKey = storedBytes < SplitPlanner.MIN_SPLIT_BYTES
+                ? ByteString.EMPTY
+                : SplitKeys.findMiddle(cells, tablet, storedBytes);
+        return new Measurement(tablet.getEndKey(), storedBytes, splitKey, rate);
+    }
+
+    /** Each half of a split tablet starts with half its rate. */
+    private long getLastRate(Tablet tablet) {
+        Map.Entry<ByteString, Measurement> covering = measurementsByStartKey.floorEntry(tablet.getStartKey());
+        if (covering == null || KeyRange.KEY_ORDER.compare(covering.getValue().endKey(), tablet.getEndKey()) < 0) {
+            return 0;
+        }
+        return covering.getValue().keysPerSecond() / (findMeasurement(tablet) == null ? 2 : 1);
     }
 
     /** Returns null if the tablet has not been measured since its last split. */
     private @Nullable Measurement findMeasurement(Tablet tablet) {
-        Measurement measurement = measurements.get(tablet.getId());
+        Measurement measurement = measurementsByStartKey.get(tablet.getStartKey());
         return measurement != null && measurement.endKey().equals(tablet.getEndKey()) ? measurement : null;
     }
 
@@ -58,7 +83,7 @@ public final class TabletStatistics {
         if (measurement != null) {
             report.setStoredBytes(measurement.storedBytes())
                     .setSplitKey(measurement.splitKey())
-                    .setKeysPerSecond(readRates.getOrDefault(tablet.getId(), 0L));
+                    .setKeysPerSecond(measurement.keysPerSecond());
         }
     }
 }

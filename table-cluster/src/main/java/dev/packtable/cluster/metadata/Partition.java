@@ -6,20 +6,41 @@ import dev.packtable.cluster.proto.MetadataCell;
 import dev.packtable.cluster.proto.VersionedRange;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
-/** The cells of one metadata partition. Not thread-safe. */
+/** The cells of one metadata partition, indexed by key and by version. Not thread-safe. */
 final class Partition {
-    private record Entry(ByteString value, long version) {}
+    private record Entry(byte[] key, ByteString value, long version) {
+        MetadataCell toCell() {
+            return MetadataCell.newBuilder()
+                    .setKey(UnsafeByteOperations.unsafeWrap(key))
+                    .setValue(value)
+                    .setVersion(version)
+                    .build();
+        }
 
-    private final NavigableMap<byte[], Entry> cells = new TreeMap<>(Arrays::compareUnsigned);
+        boolean isInRange(byte[] start, byte[] end) {
+            return Arrays.compareUnsigned(start, key) <= 0 && (end.length == 0 || Arrays.compareUnsigned(key, end) < 0);
+        }
+    }
+
+    private static final Comparator<Entry> KEY_ORDER = Comparator.comparing(Entry::key, Arrays::compareUnsigned);
+    private static final Comparator<Entry> NEWEST_FIRST =
+            Comparator.<Entry>comparingLong(entry -> -entry.version()).thenComparing(KEY_ORDER);
+
+    private final NavigableMap<byte[], Entry> entriesByKey = new TreeMap<>(Arrays::compareUnsigned);
+    private final Set<Entry> entriesByVersion = new TreeSet<>(NEWEST_FIRST);
     private long sizeBytes;
 
     boolean isEmpty() {
-        return cells.isEmpty();
+        return entriesByKey.isEmpty();
     }
 
     long getSizeBytes() {
@@ -28,51 +49,76 @@ final class Partition {
 
     /** Returns 0 for an absent cell. */
     long getVersion(ByteString key) {
-        Entry entry = cells.get(key.toByteArray());
+        Entry entry = entriesByKey.get(key.toByteArray());
         return entry == null ? 0 : entry.version();
     }
 
-    /** Returns, in key order, the first {@code limit} cells of {@code range} that are newer than its version. */
+    /**
+     * Returns, in key order, the first {@code limit} cells of {@code range} that are newer than its version. It walks both
+     * indexes in step, so it costs the lesser of the cells in the range and the cells that are newer.
+     */
     List<MetadataCell> findNewer(VersionedRange range, int limit) {
         List<MetadataCell> matches = new ArrayList<>();
-        for (Map.Entry<byte[], Entry> cell : select(range).entrySet()) {
+        Iterator<Entry> newestFirst = entriesByVersion.iterator();
+        for (Entry entry : select(range)) {
             if (matches.size() >= limit) {
                 break;
             }
-            if (cell.getValue().version() > range.getVersion()) {
-                matches.add(MetadataCell.newBuilder()
-                        .setKey(UnsafeByteOperations.unsafeWrap(cell.getKey()))
-                        .setValue(cell.getValue().value())
-                        .setVersion(cell.getValue().version())
-                        .build());
+            if (newestFirst.next().version() <= range.getVersion()) {
+                return findByVersion(range, limit);
+            }
+            if (entry.version() > range.getVersion()) {
+                matches.add(entry.toCell());
             }
         }
         return matches;
     }
 
+    private List<MetadataCell> findByVersion(VersionedRange range, int limit) {
+        byte[] start = range.getStart().toByteArray();
+        byte[] end = range.getEnd().toByteArray();
+        return entriesByVersion.stream()
+                .takeWhile(entry -> entry.version() > range.getVersion())
+                .filter(entry -> entry.isInRange(start, end))
+                .sorted(KEY_ORDER)
+                .limit(limit)
+                .map(Entry::toCell)
+                .toList();
+    }
+
     void put(ByteString key, ByteString value, long version) {
-        Entry replaced = cells.put(key.toByteArray(), new Entry(value, version));
-        sizeBytes += value.size()
-                + (replaced == null ? key.size() : -replaced.value().size());
+        Entry entry = new Entry(key.toByteArray(), value, version);
+        Entry replaced = entriesByKey.get(entry.key());
+        if (replaced != null) {
+            remove(replaced);
+        }
+        entriesByKey.put(entry.key(), entry);
+        entriesByVersion.add(entry);
+        sizeBytes += key.size() + value.size();
     }
 
     /** Deletes the cells of {@code range} that are not newer than its version. */
     void delete(VersionedRange range) {
-        for (var iterator = select(range).entrySet().iterator(); iterator.hasNext(); ) {
-            Map.Entry<byte[], Entry> cell = iterator.next();
-            if (cell.getValue().version() <= range.getVersion()) {
-                sizeBytes -= cell.getKey().length + cell.getValue().value().size();
-                iterator.remove();
-            }
-        }
+        select(range).stream()
+                .filter(entry -> entry.version() <= range.getVersion())
+                .toList()
+                .forEach(this::remove);
     }
 
-    private NavigableMap<byte[], Entry> select(VersionedRange range) {
+    private void remove(Entry entry) {
+        entriesByKey.remove(entry.key());
+        entriesByVersion.remove(entry);
+        sizeBytes -= entry.key().length + entry.value().size();
+    }
+
+    private Collection<Entry> select(VersionedRange range) {
         byte[] start = range.getStart().toByteArray();
         byte[] end = range.getEnd().toByteArray();
         if (end.length == 0) {
-            return cells.tailMap(start, true);
+            return entriesByKey.tailMap(start).values();
         }
-        return cells.subMap(start, true, Arrays.compareUnsigned(start, end) < 0 ? end : start, false);
+        return Arrays.compareUnsigned(start, end) < 0
+                ? entriesByKey.subMap(start, end).values()
+                : List.of();
     }
 }

@@ -111,11 +111,12 @@ public final class Node {
         });
     }
 
-    /** Takes the next step toward what the tablet map asks of this node. It repeats faster until the node is ready. */
+    /** Takes the next step toward what the tablet map asks of this node. It repeats faster while there is work to do. */
     private void reconcile() {
         reconcileTimer.cancel();
-        reconcileTimer =
-                context.scheduler().schedule(lastReport.getReady() ? TICK_PERIOD : BUSY_TICK_PERIOD, this::reconcile);
+        boolean steady = lastReport.getReady()
+                && content.getMap().getHostedTablets(nodeId).stream().noneMatch(Tablet::isMoving);
+        reconcileTimer = context.scheduler().schedule(steady ? TICK_PERIOD : BUSY_TICK_PERIOD, this::reconcile);
         Set<String> peerIds = selectPeerIds();
         if (!admitted && peers.isAdmittedBy(peerIds)) {
             admit();

@@ -59,6 +59,12 @@ public final class ClusterReports {
                 .orElse(0);
     }
 
+    long getKeysPerSecond(Tablet tablet) {
+        return streamReplicaReports(tablet)
+                .mapToLong(ReplicaReport::getKeysPerSecond)
+                .sum();
+    }
+
     public Optional<String> findLeaderId(Tablet tablet) {
         return tablet.getHosts().stream()
                 .filter(nodeId -> getReplicaReport(tablet, nodeId).getLeader())

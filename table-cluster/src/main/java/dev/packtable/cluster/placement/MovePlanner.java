@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans one epoch's moves: it ends those that are done, replaces lost replicas, and evens out zones and load. */
 final class MovePlanner {
-    private static final int MAX_INCOMING_MOVES_PER_TABLE = 4;
+    /** A node copies one content tablet at a time, so this mainly bounds how many use joint quorums meanwhile. */
+    private static final int MAX_INCOMING_MOVES_PER_TABLE = 8;
     /** The load of an empty tablet, so that tablet counts even out too. */
-    private static final long BASE_LOAD_BYTES = 4 << 20;
+    private static final long BASE_LOAD_BYTES = 16 << 20;
 
     private final MapEditor editor;
     private final TabletMap map;

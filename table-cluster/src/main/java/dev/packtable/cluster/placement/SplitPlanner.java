@@ -1,46 +1,55 @@
 package dev.packtable.cluster.placement;
 
 import dev.packtable.cluster.proto.ReplicaReport;
-import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.List;
 
-/** Splits content tablets that are large or hot, so that their halves can move to different nodes. */
+/**
+ * Splits content tablets that are large or hot, so that their halves can move to different nodes. It splits as little as
+ * it can, because a batch of neighboring rows costs a set of requests for each tablet that it touches.
+ */
 public final class SplitPlanner {
     /** No smaller tablet is split, however hot it is. */
-    public static final long MIN_SPLIT_BYTES = 4 << 20;
+    public static final long MIN_SPLIT_BYTES = 16 << 20;
 
-    private static final long LARGE_TABLET_BYTES = 16 << 20;
-    private static final long HOT_KEYS_PER_SECOND = 20_000;
-    /** Size limits grow with the table, which keeps the map at a few dozen tablets per node. */
+    private static final long LARGE_TABLET_BYTES = 1 << 30;
+    /** The size limit grows with the table, which keeps the map at a few dozen tablets per node. */
     private static final int LARGE_TABLETS_PER_NODE = 4;
-
-    private static final int HOT_TABLETS_PER_NODE = 8;
+    /** Below this rate for a whole table, three nodes can serve all of it. */
+    private static final long BUSY_TABLE_KEYS_PER_SECOND = 300_000;
+    /** A tablet is hot if it alone gives its nodes this multiple of the mean load. */
+    private static final double MAX_LOAD_RATIO = 2.5;
 
     private SplitPlanner() {}
 
     static void splitTablets(MapEditor editor, ClusterReports reports) {
-        TabletMap map = editor.getBase();
-        int nodeCount = map.getNodes().size();
-        if (nodeCount <= TabletMap.REPLICATION_FACTOR) {
-            return;
-        }
-        Map<String, Long> tableBytes = map.getTablets().stream()
-                .collect(Collectors.groupingBy(Tablet::getTableName, Collectors.summingLong(reports::getStoredBytes)));
-        for (Tablet tablet : map.getTablets()) {
-            if (tablet.isContent() && !editor.isChanged(tablet) && reports.isSteady(tablet)) {
-                long bytesPerNode = tableBytes.getOrDefault(tablet.getTableName(), 0L) / nodeCount;
-                reports.streamReplicaReports(tablet)
-                        .filter(report -> !report.getSplitKey().isEmpty()
-                                && report.getStoredBytes() > getMaxBytes(report, bytesPerNode))
-                        .findFirst()
-                        .ifPresent(report -> editor.split(tablet, report.getSplitKey()));
-            }
+        for (String table : ContentKeys.TABLE_NAMES) {
+            splitTable(
+                    editor,
+                    reports,
+                    editor.getBase().getTablets().stream()
+                            .filter(tablet -> tablet.getTableName().equals(table))
+                            .toList());
         }
     }
 
-    private static long getMaxBytes(ReplicaReport report, long bytesPerNode) {
-        return report.getKeysPerSecond() >= HOT_KEYS_PER_SECOND
-                ? Math.max(MIN_SPLIT_BYTES, bytesPerNode / HOT_TABLETS_PER_NODE)
-                : Math.max(LARGE_TABLET_BYTES, bytesPerNode / LARGE_TABLETS_PER_NODE);
+    private static void splitTable(MapEditor editor, ClusterReports reports, List<Tablet> tablets) {
+        int nodeCount = editor.getBase().getNodes().size();
+        long maxBytes = Math.max(
+                LARGE_TABLET_BYTES,
+                tablets.stream().mapToLong(reports::getStoredBytes).sum() / nodeCount / LARGE_TABLETS_PER_NODE);
+        long tableRate = tablets.stream().mapToLong(reports::getKeysPerSecond).sum();
+        double maxRate = MAX_LOAD_RATIO * TabletMap.REPLICATION_FACTOR * (double) tableRate / nodeCount;
+        for (Tablet tablet : tablets) {
+            boolean hot = tableRate >= BUSY_TABLE_KEYS_PER_SECOND && reports.getKeysPerSecond(tablet) > maxRate;
+            if ((hot || reports.getStoredBytes(tablet) > maxBytes)
+                    && !editor.isChanged(tablet)
+                    && reports.isSteady(tablet)) {
+                reports.streamReplicaReports(tablet)
+                        .map(ReplicaReport::getSplitKey)
+                        .filter(key -> !key.isEmpty())
+                        .findFirst()
+                        .ifPresent(key -> editor.split(tablet, key));
+            }
+        }
     }
 }

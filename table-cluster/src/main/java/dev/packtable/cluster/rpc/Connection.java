@@ -107,6 +107,21 @@ final class Connection {
             return;
         }
         connecting = true;
+        // Netty would resolve the name on the event loop, where a slow DNS server would stall Raft.
+        Thread.startVirtualThread(() -> {
+            InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
+            if (!EventLoops.runOn(loop, () -> openChannel(resolved))) {
+                loop.terminationFuture().addListener(_ -> handleClose());
+            }
+        });
+    }
+
+    private void openChannel(InetSocketAddress resolved) {
+        if (resolved.isUnresolved()) {
+            lastError = "cannot resolve " + address.getHostString();
+            handleClose();
+            return;
+        }
         ChannelFuture connected = new Bootstrap()
                 .group(loop)
                 .channel(NioSocketChannel.class)
@@ -117,7 +132,7 @@ final class Connection {
                         startHandshake(created);
                     }
                 })
-                .connect(address);
+                .connect(resolved);
         connected.addListener(_ -> {
             if (connected.isSuccess()) {
                 connected.channel().closeFuture().addListener(_ -> handleClose());

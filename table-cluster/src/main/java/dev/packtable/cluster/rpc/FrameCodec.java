@@ -2,6 +2,7 @@ package dev.packtable.cluster.rpc;
 
 import dev.packtable.cluster.proto.FrameHeader;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -11,6 +12,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +71,13 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
     private static ByteBuf encodeHeader(Channel channel, FrameHeader header) {
         int size = header.getSerializedSize();
         ByteBuf buffer = channel.alloc().directBuffer(Integer.BYTES + size).writeInt(size);
-        return buffer.writeBytes(header.toByteArray());
+        try {
+            header.writeTo(new ByteBufOutputStream(buffer));
+            return buffer;
+        } catch (IOException e) {
+            buffer.release();
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override

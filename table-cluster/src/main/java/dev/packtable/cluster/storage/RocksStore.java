@@ -15,7 +15,6 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
-import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -79,15 +78,12 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
         return resource;
     }
 
+    /** Filters and block indexes stay outside the cache. Looking them up in it took half the time of a row read. */
     private Options createOptions(long memoryBytes) {
         BlockBasedTableConfig tableConfig = new BlockBasedTableConfig()
                 .setBlockCache(own(new LRUCache(memoryBytes / 2, 2)))
                 .setFilterPolicy(own(new BloomFilter(10)))
-                .setWholeKeyFiltering(false)
-                .setIndexType(IndexType.kTwoLevelIndexSearch)
-                .setPartitionFilters(true)
-                .setCacheIndexAndFilterBlocks(true)
-                .setPinL0FilterAndIndexBlocksInCache(true);
+                .setWholeKeyFiltering(false);
         return own(new Options())
                 .setCreateIfMissing(true)
                 .setTableFormatConfig(tableConfig)

@@ -6,16 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.KeyList;
 import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.proto.Request;
 import dev.packtable.table.Cell;
 import dev.packtable.table.TestCells;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.WriteResult;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Growing, shrinking and recovering a cluster. */
@@ -47,16 +51,26 @@ class PlacementScenarioTest {
         cluster.client.assertRowsReadable(cells);
     }
 
-    @Test
-    void hotTabletSplitsAlthoughItIsNotLarge() {
-        SimulatedCluster cluster = new SimulatedCluster(4, 6);
-        List<Cell> cells = cluster.client.writeNewCells(150);
-        int tabletCount = cluster.runUntilSteady(3).getTablets().size();
-        for (int count = 0; count < 800; count++) {
-            cluster.client.await(cluster.client.content.readRows(cluster.client.process, TestCells.getRows(cells)));
+    @ParameterizedTest
+    @CsvSource({"6, false", "12, true"})
+    void hotTabletSplitsOnlyIfManyOtherNodesAreIdle(int nodeCount, boolean expectedToSplit) {
+        SimulatedCluster cluster = new SimulatedCluster(4, nodeCount);
+        List<Cell> cells = TestCells.createCells(cluster.simulation.random, ByteString.copyFromUtf8("one pool"), 20, 1);
+        cluster.client.await(cluster.client.content.write(cluster.client.process, cells));
+        TabletMap before = cluster.runUntilSteady(3);
+        Tablet tablet = before.getContentTablet(ByteString.copyFrom(SimulatedNode.encodeKey(cells.getFirst())));
+        Request read = tablet.newRequest()
+                .setReadCells(KeyList.newBuilder().addAllKeys(Collections.nCopies(100_000, tablet.getStartKey())))
+                .build();
+        for (int count = 0; count < 110; count++) {
+            cluster.network
+                    .createTransport("reader")
+                    .send(before.findNode(tablet.getReplicas().get(count % 3)), read);
         }
-        cluster.simulation.runFor(Duration.ofSeconds(3));
-        assertThat(cluster.runUntilSteady(3).getTablets()).hasSizeGreaterThan(tabletCount);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.runUntilSteady(3).getTablets().size()
+                        > before.getTablets().size())
+                .isEqualTo(expectedToSplit);
     }
 
     @Test

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 /** A store whose writes become durable after a delay. Those still pending when its process is killed are lost. */
 final class SimulatedStore implements KeyValueStore {
     /** Each entry counts as this much, so that tablets of a few hundred cells split. */
-    private static final long ENTRY_BYTES = 128 << 10;
+    private static final long ENTRY_BYTES = 8 << 20;
 
     NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
     long syncNanos = 2_000_000;
