@@ -165,7 +165,10 @@ public final class GitClient implements Closeable {
     private PacketReader sendCommand(String command, List<String> arguments) throws IOException {
         if (!hasCapabilities) {
             PacketReader reader = requestAdvertisement("git-upload-pack", V2_HEADERS);
-            if (!reader.readLines().contains("version 2") && !reader.readLines().contains("version 2")) {
+            List<String> lines = reader.readLines();
+            // The service header is optional in protocol v2.
+            List<String> capabilities = lines.contains("# service=git-upload-pack") ? reader.readLines() : lines;
+            if (!capabilities.contains("version 2")) {
                 throw new WrongAnswerException(path + ": the server does not advertise protocol version 2");
             }
             hasCapabilities = true;
