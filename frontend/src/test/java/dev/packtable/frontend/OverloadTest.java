@@ -9,6 +9,7 @@ import dev.packtable.frontend.admission.AdmissionLimits;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.ShallowUpdate;
+import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,7 +33,7 @@ final class OverloadTest extends FrontendTestBase {
         frontend.admission = new AdmissionLimits(16, 1, 1, 1, 12, 1 << 20);
         frontend.drainTimeout = Duration.ofMinutes(1);
         startWithOneCommit();
-        frontend.interceptor.replacements.put("planPack", () -> new LargePack(packStart, packMebibytes));
+        frontend.interceptor.replacements.put("planPack", () -> new LargePack(packStart::join, packMebibytes));
     }
 
     @AfterEach
@@ -97,6 +99,29 @@ final class OverloadTest extends FrontendTestBase {
     }
 
     @Test
+    void reportsStorageFailureDuringClone() throws Exception {
+        frontend.interceptor.replacements.put(
+                "planPack",
+                () -> new LargePack(
+                        () -> {
+                            throw new UnavailableException("no replica");
+                        },
+                        0));
+
+        assertThat(readResponse(startClone())).contains("retry later: no replica");
+    }
+
+    @Test
+    void streamsCloneOnPreemptibleThread() throws Exception {
+        AtomicReference<Thread> thread = new AtomicReference<>();
+        frontend.interceptor.replacements.put(
+                "planPack", () -> new LargePack(() -> thread.set(Thread.currentThread()), 0));
+
+        assertThat(readResponse(startClone())).contains("TRAILER");
+        assertThat(thread.get().isVirtual()).isFalse();
+    }
+
+    @Test
     void refusesPushWithReasonThatGitPrints() throws Exception {
         frontend.interceptor.replacements.put(
                 "push",
@@ -156,7 +181,7 @@ final class OverloadTest extends FrontendTestBase {
         waitUntil(() -> frontend.readGauge("packtable.admission." + name, "workload", workload) == expected);
     }
 
-    private record LargePack(CompletableFuture<Void> start, int mebibytes) implements PackResponse {
+    private record LargePack(Runnable onStart, int mebibytes) implements PackResponse {
         @Override
         public ShallowUpdate getShallowUpdate() {
             return new ShallowUpdate(List.of(), List.of());
@@ -174,7 +199,7 @@ final class OverloadTest extends FrontendTestBase {
 
         @Override
         public void writeTo(OutputStream output) throws IOException {
-            start.join();
+            onStart.run();
             byte[] chunk = new byte[1 << 20];
             for (int i = 0; i < mebibytes; i++) {
                 output.write(chunk);

@@ -1,6 +1,7 @@
 package dev.packtable.frontend.admission;
 
 import dev.packtable.frontend.request.ActiveRequest;
+import dev.packtable.table.UnavailableException;
 import org.jspecify.annotations.Nullable;
 
 /** What one request holds: at most one slot, and request memory. Only the request's thread calls the public methods. */
@@ -40,6 +41,9 @@ public final class Ticket implements AutoCloseable {
             Thread.currentThread().interrupt();
         }
         releaseSlot();
+        if (!request.getConnection().isOpen()) {
+            throw new UnavailableException("the client disconnected while queued");
+        }
         throw controller.createRefusal(workload.getLabel(), "too many " + workload.getLabel() + " requests");
     }
 

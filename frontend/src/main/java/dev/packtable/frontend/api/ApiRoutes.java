@@ -15,6 +15,7 @@ import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.http.Exchange;
 import dev.packtable.frontend.http.Route;
 import dev.packtable.frontend.request.Heartbeats;
+import dev.packtable.frontend.request.PreemptibleThreads;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.frontend.ssh.SshKeyStore;
@@ -64,11 +65,11 @@ public final class ApiRoutes {
                 createRoute(POST, REPOSITORY + "/-/refs", "update_refs", refs::updateRefs),
                 createRoute(GET, REPOSITORY + "/-/ref-log", "read_ref_log", refs::readRefLog),
                 createRoute(GET, REPOSITORY + "/-/commit", "get_commit", browse::getCommit),
-                createRoute(GET, REPOSITORY + "/-/log", "list_commits", browse::listCommits),
+                createRoute(GET, REPOSITORY + "/-/log", "list_commits", makePreemptible(browse::listCommits)),
                 createRoute(GET, REPOSITORY + "/-/tree", "list_tree", browse::listTree),
-                createRoute(GET, REPOSITORY + "/-/raw", "get_blob", browse::getBlob),
-                createRoute(GET, REPOSITORY + "/-/diff", "get_diff", browse::getDiff),
-                createRoute(GET, REPOSITORY + "/-/archive", "get_archive", browse::getArchive),
+                createRoute(GET, REPOSITORY + "/-/raw", "get_blob", makePreemptible(browse::getBlob)),
+                createRoute(GET, REPOSITORY + "/-/diff", "get_diff", makePreemptible(browse::getDiff)),
+                createRoute(GET, REPOSITORY + "/-/archive", "get_archive", makePreemptible(browse::getArchive)),
                 createRoute(POST, "/ssh-keys", "add_ssh_key", keys::addKey),
                 createRoute(GET, "/ssh-keys", "list_ssh_keys", keys::listKeys),
                 createRoute(GET, "/ssh-keys/{id}", "get_ssh_key", keys::getKey),
@@ -92,6 +93,10 @@ public final class ApiRoutes {
                 exchange.finish();
             }
         });
+    }
+
+    private static Endpoint makePreemptible(Endpoint endpoint) {
+        return call -> PreemptibleThreads.runTask(() -> endpoint.serve(call));
     }
 
     /** A browser that has shown the status page adds its Basic credentials to the requests of any site's forms. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
-import dev.packtable.frontend.request.TimeSlice;
 import dev.packtable.store.GitObject;
 import java.io.IOException;
 import java.io.InputStream;
@@ -43,7 +42,6 @@ final class BatchedTreeWalk {
 
     private final StoreObjectReader reader;
     private final Deque<Entry> pending = new ArrayDeque<>();
-    private final TimeSlice timeSlice = new TimeSlice();
     /** The memory reserved for entries that have since been visited, which new entries can use. */
     private int spareBytes;
 
@@ -55,7 +53,6 @@ final class BatchedTreeWalk {
     /** Returns null at the end. */
     @Nullable
     Entry readNextEntry() throws IOException {
-        timeSlice.yieldIfExpired();
         if (pending.isEmpty()) {
             return null;
         }

@@ -2,7 +2,6 @@ package dev.packtable.frontend.browse;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
-import dev.packtable.frontend.request.TimeSlice;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.Repository;
 import java.io.IOException;
@@ -30,7 +29,6 @@ final class StoreObjectReader extends ObjectReader {
     private final Repository repository;
     private final IntConsumer memoryReserver;
     private final Map<ObjectId, GitObject> knownObjects = new HashMap<>();
-    private final TimeSlice timeSlice = new TimeSlice();
 
     StoreObjectReader(Repository repository, IntConsumer memoryReserver) {
         this.repository = repository;
@@ -60,7 +58,6 @@ final class StoreObjectReader extends ObjectReader {
 
     @Override
     public ObjectLoader open(AnyObjectId id, int typeHint) throws IOException {
-        timeSlice.yieldIfExpired();
         GitObject object = findObject(id.copy()).orElseThrow(() -> new MissingObjectException(id.copy(), "object"));
         if (typeHint != OBJ_ANY && typeHint != object.getType()) {
             throw new IncorrectObjectTypeException(id.copy(), typeHint);

@@ -28,7 +28,7 @@ public final class HttpServer implements AutoCloseable {
     private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final int MAX_BODY_PART_BYTES = 64 << 10;
 
-    /** @param clientTimeout how long one read or write may wait for the client */
+    /** {@code clientTimeout} is how long one read or write may wait for the client. */
     public record Options(
             InetSocketAddress address,
             @Nullable SslContext tls,

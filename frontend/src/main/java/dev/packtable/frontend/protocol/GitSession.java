@@ -6,6 +6,7 @@ import dev.packtable.frontend.admission.Ticket;
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.Heartbeats;
+import dev.packtable.frontend.request.IoTask;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.store.Repository;
 import java.io.IOException;
@@ -94,10 +95,10 @@ public final class GitSession implements AutoCloseable {
     }
 
     /** Runs {@code sender} and flushes about once a second, if the client can receive progress. */
-    Heartbeats.Heartbeat startHeartbeat(Heartbeats.Sender sender) {
+    Heartbeats.Heartbeat startHeartbeat(IoTask sender) {
         return protocol.getHeartbeats().start(() -> {
             if (streams.canSendProgress().getAsBoolean()) {
-                sender.send();
+                sender.run();
                 writer.flush();
             }
         });

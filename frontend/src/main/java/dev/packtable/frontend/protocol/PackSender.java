@@ -1,7 +1,8 @@
 package dev.packtable.frontend.protocol;
 
 import dev.packtable.frontend.admission.Workload;
-import dev.packtable.frontend.request.Heartbeats;
+import dev.packtable.frontend.request.IoTask;
+import dev.packtable.frontend.request.PreemptibleThreads;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.ShallowUpdate;
 import java.io.IOException;
@@ -16,7 +17,7 @@ final class PackSender {
     private final GitSession session;
     private final PacketWriter writer;
     private final boolean isQuiet;
-    private final Heartbeats.Sender preamble;
+    private final IoTask preamble;
     private boolean isPreambleWritten;
     private volatile String phase = "Counting objects";
 
@@ -24,7 +25,7 @@ final class PackSender {
      * {@code preamble} writes the last line before the side band, and starts the side band. It runs as late as possible,
      * because git reports an error before that line more clearly than one after it.
      */
-    PackSender(GitSession session, FetchArguments arguments, Heartbeats.Sender preamble) {
+    PackSender(GitSession session, FetchArguments arguments, IoTask preamble) {
         this.session = session;
         this.writer = session.getWriter();
         this.isQuiet = arguments.getFlags().contains("no-progress");
@@ -43,23 +44,29 @@ final class PackSender {
     void sendPack(Supplier<PackResponse> planner) throws IOException {
         session.getRequest().setKind("fetch");
         PackResponse pack;
+        boolean isLarge;
         try (var _ = session.startHeartbeat(() -> writeProgress(phase + "...\r"))) {
             pack = planner.get();
-            if (pack.getEstimatedBytes() > MAX_SMALL_PACK_BYTES) {
+            isLarge = pack.getEstimatedBytes() > MAX_SMALL_PACK_BYTES;
+            if (isLarge) {
                 session.getRequest().setKind("large_fetch");
                 phase = "Queued behind other clones";
                 session.getTicket().acquireSlot(Workload.LARGE);
             }
         }
         writeProgress("Counting objects: " + pack.getObjectCount() + ", done.\n");
-        pack.writeTo(writer.getDataStream());
+        if (isLarge) {
+            PreemptibleThreads.runTask(() -> pack.writeTo(writer.getDataStream()));
+        } else {
+            pack.writeTo(writer.getDataStream());
+        }
         writer.endSideBand();
     }
 
     private void writeProgress(String text) throws IOException {
         if (!isPreambleWritten) {
             isPreambleWritten = true;
-            preamble.send();
+            preamble.run();
         }
         writer.writeProgress(isQuiet ? "" : text);
     }

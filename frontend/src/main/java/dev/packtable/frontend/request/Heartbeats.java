@@ -13,16 +13,10 @@ import java.util.concurrent.TimeUnit;
 public final class Heartbeats {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Writes to a response. */
-    @FunctionalInterface
-    public interface Sender {
-        void send() throws IOException;
-    }
-
     private final Set<Heartbeat> active = ConcurrentHashMap.newKeySet();
 
     /** Runs {@code sender} about once a second. The caller must not use the response until it has closed the result. */
-    public Heartbeat start(Sender sender) {
+    public Heartbeat start(IoTask sender) {
         Heartbeat heartbeat = new Heartbeat(sender);
         active.add(heartbeat);
         return heartbeat;
@@ -41,11 +35,11 @@ public final class Heartbeats {
 
     /** One request's registration. */
     public final class Heartbeat implements AutoCloseable {
-        private final Sender sender;
+        private final IoTask sender;
         private final Semaphore responsePermit = new Semaphore(1);
         private long lastSendNanos = System.nanoTime();
 
-        private Heartbeat(Sender sender) {
+        private Heartbeat(IoTask sender) {
             this.sender = sender;
         }
 
@@ -58,7 +52,7 @@ public final class Heartbeats {
 
         private void sendOnce() {
             try {
-                sender.send();
+                sender.run();
             } catch (IOException e) {
                 // The connection is closed, which the request's thread finds out on its next write.
                 active.remove(this);

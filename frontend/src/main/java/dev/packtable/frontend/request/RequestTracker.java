@@ -18,6 +18,8 @@ import org.slf4j.event.Level;
 public final class RequestTracker {
     public static final String TIMER_NAME = "packtable.requests";
 
+    static final String REQUEST_ID_KEY = "request_id";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(RequestTracker.class);
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cntrl}");
     private static final Duration[] LATENCY_BUCKETS = IntStream.of(
@@ -42,7 +44,7 @@ public final class RequestTracker {
         long startNanos = System.nanoTime();
         lastStartNanos = startNanos;
         activeCount.incrementAndGet();
-        try (var _ = MDC.putCloseable("request_id", request.getId())) {
+        try (var _ = MDC.putCloseable(REQUEST_ID_KEY, request.getId())) {
             handler.run();
             long elapsedNanos = System.nanoTime() - startNanos;
             timers.computeIfAbsent(new TimerKey(request.getKind(), request.getStatus()), this::registerTimer)

@@ -15,7 +15,6 @@ public abstract class ResponseStream extends OutputStream {
     protected static final int INITIAL_BUFFER_BYTES = 16 << 10;
     private static final int MAX_BUFFER_BYTES = 256 << 10;
 
-    private final TimeSlice timeSlice = new TimeSlice();
     private @Nullable ByteBuf buffer;
     private int nextBufferBytes = INITIAL_BUFFER_BYTES;
 
@@ -29,7 +28,6 @@ public abstract class ResponseStream extends OutputStream {
     public final ByteBuf reserve(int byteCount) throws IOException {
         if (buffer != null && buffer.maxWritableBytes() < byteCount) {
             flush();
-            timeSlice.yieldIfExpired();
         }
         if (buffer == null) {
             buffer = ByteBufAllocator.DEFAULT.directBuffer(nextBufferBytes, MAX_BUFFER_BYTES);
