@@ -49,6 +49,17 @@ class DuplicateTest {
     }
 
     @Test
+    void smallPushThatResendsTheTipIsAFastForward() throws IOException {
+        ObjectId base = history.createCommit(Map.of("a", "a"));
+        ObjectId tip = history.createCommit(Map.of("b", "b"), base);
+        fixture.push(FORK, MAIN, base);
+        byte[] fullPack = history.createThinPack(List.of(tip), List.of());
+        assertThat(StoreFixture.pushPack(fixture.createColdStore().open(FORK), MAIN, tip, fullPack))
+                .isEqualTo(UPDATED);
+        assertThat(fixture.getObjectCount(FORK)).isEqualTo(6);
+    }
+
+    @Test
     void rebaseStoresOnlyCommitsAndItsCloneNeedsNoLookup() throws IOException {
         fixture.push(UPSTREAM, MAIN, createLinearHistory(40));
         long objectCount = fixture.getObjectCount(FORK);

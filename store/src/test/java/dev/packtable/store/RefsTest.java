@@ -14,6 +14,7 @@ import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.repository.TableRepositoryStore;
+import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -129,7 +130,7 @@ class RefsTest {
         fixture.store.updateSettings(UPSTREAM, _ -> RepositorySettings.createDefault(FORK));
 
         assertThatThrownBy(() -> StoreFixture.pushPack(beforeRename, "refs/heads/late", base, null))
-                .isInstanceOf(RepositoryNotFoundException.class);
+                .isInstanceOf(UnavailableException.class);
         assertThat(fixture.store.open(FORK).findRef("refs/heads/late")).isEmpty();
     }
 

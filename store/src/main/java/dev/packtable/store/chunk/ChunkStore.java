@@ -7,6 +7,8 @@ import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.ContentTable;
+import dev.packtable.table.DataLossException;
+import dev.packtable.table.UnavailableException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Reads chunks, and verifies each against its ID before any byte is used or cached. Thread-safe. */
 public final class ChunkStore {
@@ -21,10 +24,13 @@ public final class ChunkStore {
 
     private final ContentTable table;
     private final SharedCache cache;
+    private final Predicate<OwnerId> isReferenced;
     private final Counter readBytes;
     private final Counter writtenBytes;
 
-    public ChunkStore(ContentTable table, SharedCache cache, MeterRegistry metrics) {
+    /** {@code isReferenced} tells a lost chunk from one that maintenance has replaced and deleted. */
+    public ChunkStore(ContentTable table, SharedCache cache, Predicate<OwnerId> isReferenced, MeterRegistry metrics) {
+        this.isReferenced = isReferenced;
         this.table = table;
         this.cache = cache;
         readBytes = metrics.counter("packtable.chunk.read.bytes");
@@ -50,6 +56,18 @@ public final class ChunkStore {
     /** Reads chunks, with one batch for those that are not cached. */
     public List<byte[]> readAll(List<ChunkAddress> addresses) {
         return resolveAll(addresses, stored -> cache.getAll(stored, this::readCells));
+    }
+
+    public boolean isCached(ChunkAddress address) {
+        return !(address instanceof ChunkAddress.Stored stored) || cache.contains(stored);
+    }
+
+    /** Returns once each chunk is intact on a write quorum, and throws like a read if one is lost. */
+    public void confirmDurable(List<CellKey> keys) {
+        List<CellKey> lostKeys = table.repair(keys).lostKeys();
+        if (!lostKeys.isEmpty()) {
+            throw classifyLoss(new DataLossException(lostKeys.getFirst()));
+        }
     }
 
     /** Reads chunks that will not be needed again, past the cache. */
@@ -99,6 +117,17 @@ public final class ChunkStore {
     private List<byte[]> readCells(List<ChunkAddress.Stored> addresses) {
         readBytes.increment(addresses.stream().mapToDouble(ChunkAddress::size).sum());
         List<CellKey> keys = addresses.stream().map(ChunkAddress.Stored::key).toList();
-        return table.read(keys, (key, value) -> computeId(value).equals(key.row()));
+        try {
+            return table.read(keys, (key, value) -> computeId(value).equals(key.row()));
+        } catch (DataLossException e) {
+            throw classifyLoss(e);
+        }
+    }
+
+    private RuntimeException classifyLoss(DataLossException loss) {
+        return isReferenced.test(OwnerId.parse(loss.getKey().column()))
+                ? loss
+                : new UnavailableException(
+                        "the request outlasted the grace period of data that maintenance has replaced", loss);
     }
 }

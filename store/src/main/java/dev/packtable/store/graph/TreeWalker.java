@@ -5,8 +5,10 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.ScratchSpace;
@@ -17,6 +19,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -27,8 +31,12 @@ import org.roaringbitmap.RoaringBitmap;
 public final class TreeWalker {
     private static final int TREE_BATCH_SIZE = 1024;
 
+    /** About this many rows of a local index cost as much as one lookup in the object index. */
+    private static final int LOCAL_ROWS_PER_LOOKUP = 32;
+
     private final Pool pool;
     private final SharedCache cache;
+    private final Set<SegmentEntry> cachedSnapshots = ConcurrentHashMap.newKeySet();
 
     public TreeWalker(Pool pool) {
         this.pool = pool;
@@ -79,10 +87,26 @@ public final class TreeWalker {
 
     private List<Children> readChildren(List<ChildrenKey> keys) {
         List<List<ObjectId>> childIds = Parallel.map(keys, key -> readChildIds(key.treeNumber()));
-        Map<ObjectId, NumberedObject> objects = pool.getContext()
-                .index()
-                .find(pool.getId(), childIds.stream().flatMap(List::stream).toList(), pool::isLive);
+        List<ObjectId> allIds = childIds.stream().flatMap(List::stream).toList();
+        cacheSnapshotIfCheaper(keys.get(keys.size() / 2).treeNumber(), allIds);
+        Map<ObjectId, NumberedObject> objects = pool.getContext().index().find(pool.getId(), allIds, pool::isLive);
         return childIds.stream().map(ids -> toChildren(ids, objects)).toList();
+    }
+
+    /** A cold walk needs most of the tip snapshot, whose numbers are far cheaper to read from its local indexes. */
+    private void cacheSnapshotIfCheaper(int sampleTree, List<ObjectId> ids) {
+        ObjectIndex index = pool.getContext().index();
+        SegmentEntry entry = pool.getSegmentOrThrow(sampleTree);
+        long lookupCount =
+                ids.stream().filter(id -> !index.isCached(pool.getId(), id)).count();
+        if (lookupCount * LOCAL_ROWS_PER_LOOKUP > pool.getSegment(entry).getSnapshotObjectCount()
+                && cachedSnapshots.add(entry)) {
+            pool.getSegment(entry)
+                    .readSnapshotObjects()
+                    .filter(object -> !pool.getDead().contains(object.number()))
+                    .forEach(object -> index.addToCache(
+                            pool.getId(), object.id(), new NumberedObject(object.number(), object.type())));
+        }
     }
 
     private List<ObjectId> readChildIds(int treeNumber) {

@@ -86,6 +86,10 @@ public final class ObjectIndex {
         table.write(cells);
     }
 
+    public boolean isCached(PoolId pool, ObjectId id) {
+        return cache.contains(new Key(pool, id));
+    }
+
     /** Records a number that the caller learned elsewhere, which saves a later lookup. */
     public void addToCache(PoolId pool, ObjectId id, NumberedObject object) {
         cache.put(new Key(pool, id), object);

@@ -140,11 +140,7 @@ final class DuplicateChecker {
                             keys.addAll(ChunkAddress.listKeys(ChunkAddress.listParts(
                                     pool.getSegmentOrThrow(number).record().getHeader())));
                         }
-                        List<CellKey> lostKeys =
-                                pool.getContext().tables().chunks().repair(keys).lostKeys();
-                        if (!lostKeys.isEmpty()) {
-                            throw new DataLossException(lostKeys.getFirst());
-                        }
+                        pool.getContext().chunks().confirmDurable(keys);
                         return true;
                     }));
             confirmation.run();

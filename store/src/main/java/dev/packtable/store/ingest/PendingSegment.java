@@ -15,7 +15,6 @@ import dev.packtable.store.support.Parallel;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,7 @@ final class PendingSegment {
     /** An import of more objects into an empty pool fences all other writers instead of reading its rows again. */
     private static final int MAX_REREAD_IMPORT_COUNT = 4096;
 
-    private static final int MAX_CACHED_OBJECT_COUNT = 1024;
+    private static final int MAX_SMALL_OBJECT_COUNT = 1024;
 
     private final OwnerId owner;
     private final PackIndex packIndex;
@@ -54,7 +53,17 @@ final class PendingSegment {
         this.history = history;
         owner = pool.createOwner();
         var segmentWrite = new FutureTask<>(() -> SegmentBuilder.writeSegment(pool, owner, content, progress));
-        Parallel.runAll(List.of(() -> writeIndexCells(pool), segmentWrite, () -> checkForCollisionAttacks(content)));
+        if (content.storedEntries().cardinality() <= MAX_SMALL_OBJECT_COUNT) {
+            // The index takes two round trips and the segment one, which leaves time for the check.
+            Parallel.runBoth(() -> writeIndexCells(pool), () -> {
+                segmentWrite.run();
+                checkForCollisionAttacks(content);
+            });
+        } else {
+            Parallel.runBoth(
+                    () -> writeIndexCells(pool),
+                    () -> Parallel.runBoth(segmentWrite, () -> checkForCollisionAttacks(content)));
+        }
         stored = Parallel.getResult(segmentWrite);
     }
 
@@ -68,10 +77,15 @@ final class PendingSegment {
         return owner.startVersion() >= pool.getManifest().getEpoch().getOwnerFloor()
                 && metadata.readCell(pool.getId().toBytes(), PoolCell.SEGMENT_FENCE.getKey(owner.nonce()))
                         .isEmpty()
-                && (isExclusiveImport(pool)
-                        || findCompetitors(pool).values().stream()
-                                .flatMapToInt(RoaringBitmap::stream)
-                                .noneMatch(pool::isLive));
+                && !hasDuplicates(pool);
+    }
+
+    /** Returns whether {@code pool} holds one of this segment's objects under another number. */
+    boolean hasDuplicates(Pool pool) {
+        return !isExclusiveImport(pool)
+                && findCompetitors(pool).values().stream()
+                        .flatMapToInt(RoaringBitmap::stream)
+                        .anyMatch(pool::isLive);
     }
 
     void addTo(PoolWrite write, Pool pool) {
@@ -99,7 +113,7 @@ final class PendingSegment {
     void onPublished(Pool pool) {
         pool.getContext().metrics().counter("packtable.pushed.segment.bytes").increment((double)
                 stored.record().getStoredBytes());
-        if (history.getNumberedEntries().cardinality() <= MAX_CACHED_OBJECT_COUNT) {
+        if (history.getNumberedEntries().cardinality() <= MAX_SMALL_OBJECT_COUNT) {
             history.getNumberedEntries().stream()
                     .forEach(entry -> pool.getContext()
                             .index()

@@ -1,6 +1,7 @@
 package dev.packtable.store.ingest;
 
 import dev.packtable.store.layout.SegmentContent;
+import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.Pool;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,11 +16,26 @@ import org.roaringbitmap.RoaringBitmap;
  * @param duplicates the numbers of the pool's objects that the client has proved to have
  */
 record PoolMatch(int[] numbers, BitSet newEntries, RoaringBitmap duplicates) {
-    /** Looks up every object, and checks each duplicate against its stored copy. */
-    static PoolMatch compute(Pool pool, PackIndex packIndex) {
+    private static final int MAX_OPTIMISTIC_OBJECT_COUNT = 64;
+
+    /** Returns whether the pack is small, and none of its objects is known to be in the pool. Reads nothing. */
+    static boolean isLikelyAllNew(Pool pool, SpooledPack pack) {
+        return pack.getEntryCount() <= MAX_OPTIMISTIC_OBJECT_COUNT
+                && IntStream.range(0, pack.getEntryCount())
+                        .noneMatch(entry -> pool.getContext().index().isCached(pool.getId(), pack.getId(entry)));
+    }
+
+    static PoolMatch assumeAllNew(PackIndex packIndex) {
         int[] numbers = new int[packIndex.getPack().getEntryCount()];
         Arrays.fill(numbers, SegmentContent.NO_NUMBER);
-        BitSet newEntries = packIndex.getDistinctEntries();
+        return new PoolMatch(numbers, packIndex.getDistinctEntries(), new RoaringBitmap());
+    }
+
+    /** Looks up every object, and checks each duplicate against its stored copy. */
+    static PoolMatch compute(Pool pool, PackIndex packIndex) {
+        PoolMatch allNew = assumeAllNew(packIndex);
+        int[] numbers = allNew.numbers();
+        BitSet newEntries = allNew.newEntries();
         if (!pool.getManifest().getSegments().isEmpty()) {
             packIndex.forEachIdBatch(
                     newEntries,

@@ -88,7 +88,7 @@ public final class PushProcessor {
             commands.checkAgainst(state);
             rejectForbiddenRewinds();
             if (!commands.getPending().isEmpty() && (prepared == null || !prepared.isPublishable(state.getPool()))) {
-                prepared = prepareObjects(packIndex);
+                prepared = prepareObjects(packIndex, prepared == null);
             }
             if (prepared == null || commands.getPending().isEmpty()) {
                 return new PushOutcome(commands.getResults(), null, false);
@@ -106,13 +106,31 @@ public final class PushProcessor {
         pack.setPool(state.getPool());
     }
 
-    /** Checks and stores the objects that the acceptable commands need. Returns null if there are no such commands. */
-    private @Nullable PreparedObjects prepareObjects(PackIndex packIndex) {
+    /**
+     * Checks and stores the objects that the acceptable commands need. Returns null if there are no such commands.
+     *
+     * <p>Most small pushes have no duplicate, and storing a segment reads its index rows anyway, so they try without a lookup first.
+     */
+    private @Nullable PreparedObjects prepareObjects(PackIndex packIndex, boolean isFirstAttempt) {
+        // A resent tip is a duplicate, and under a new number it would fail the fast-forward check.
+        boolean hasOldTip = commands.getPending().stream()
+                .anyMatch(command -> packIndex.findEntry(command.oldId()) != PackIndex.NOT_FOUND);
+        if (isFirstAttempt && !hasOldTip && PoolMatch.isLikelyAllNew(state.getPool(), packIndex.getPack())) {
+            PreparedObjects prepared = storeObjects(packIndex, PoolMatch.assumeAllNew(packIndex));
+            if (prepared == null
+                    || prepared.segment().stream().noneMatch(segment -> segment.hasDuplicates(state.getPool()))) {
+                return prepared;
+            }
+        }
+        return storeObjects(packIndex, PoolMatch.compute(state.getPool(), packIndex));
+    }
+
+    private @Nullable PreparedObjects storeObjects(PackIndex packIndex, PoolMatch match) {
         RepositoryState visible = Objects.requireNonNullElse(source, state);
         // Counts of new objects would tell the client which of its objects a sibling fork has.
         ProgressListener progress =
                 state.getPool().getManifest().getSegments().isEmpty() ? this.progress : ProgressListener.NONE;
-        PoolMatch match = PoolMatch.compute(visible.getPool(), packIndex);
+
         PushedHistory history = new PushedHistory(visible, packIndex, match, listTipIds(), progress);
         commands.rejectIf(
                 command -> !command.isDelete() && !history.isConnected(history.getTipHandle(command.newId())),

@@ -136,6 +136,7 @@ public final class SegmentBuilder {
                 pack.getType(entry));
         writer.addObject(
                 info,
+                content.isInSnapshot(entry),
                 new DeltaSource.Entry(content.getNumber(baseKey), encoded.payload()),
                 () -> baseKey >= 0
                         ? pack.getId(baseKey)

@@ -1,6 +1,5 @@
 package dev.packtable.store.maintenance;
 
-import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.support.Parallel;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
@@ -62,7 +61,7 @@ final class BackgroundTasks implements AutoCloseable {
         pending.remove(id);
         try {
             Parallel.runInBackground(task);
-        } catch (UnavailableException | UnknownOutcomeException | RepositoryNotFoundException e) {
+        } catch (UnavailableException | UnknownOutcomeException e) {
             LOG.info("task '{}' for {} did not finish: {}", id.kind(), id.subject(), e.getMessage());
         } catch (RuntimeException | Error e) {
             metrics.counter("packtable.maintenance.failures").increment();

@@ -4,14 +4,14 @@ import dev.packtable.store.pool.SegmentEntry;
 import java.util.List;
 
 /**
- * Chooses segments to merge. A segment is merged once the newer ones together are 3 times its size, so a byte is
+ * Chooses segments to merge. A segment is merged once the newer ones together are 5 times its size, so a byte is
  * rewritten O(log n) times and a pool has O(log n) segments.
  */
 final class CompactionPolicy {
     /** Bounds the size of the write that publishes a compaction. */
     static final int MAX_INPUT_COUNT = 4096;
 
-    private static final int SIZE_RATIO = 3;
+    private static final int SIZE_RATIO = 5;
     private static final int MIN_SMALL_INPUT_COUNT = 32;
     private static final long MIN_LARGE_SEGMENT_BYTES = 1 << 20;
     private static final long MAX_MINOR_BYTES = 32 << 20;

@@ -4,29 +4,22 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.OwnerId;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.index.IndexCell;
-import dev.packtable.store.pool.Manifest;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolRead;
+import dev.packtable.store.pool.PoolReferences;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.EpochRecord;
-import dev.packtable.store.proto.RefLogArchive;
-import dev.packtable.store.proto.RepositoryRecord;
-import dev.packtable.store.proto.StoredValue;
-import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.support.Codecs;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.VersionedCell;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -76,48 +69,18 @@ final class Sweeper {
     }
 
     private void findGarbageOwners(PoolId poolId, Set<OwnerId> owners) {
-        Optional<PoolRead> read = readReferences(poolId, owners);
-        if (read.isPresent() && !owners.isEmpty()) {
-            raiseOwnerFloor(read.get());
-            read = readReferences(poolId, owners);
+        PoolReferences references = new PoolReferences(context.tables().metadata());
+        owners.removeAll(references.readOwners(poolId));
+        if (owners.isEmpty()) {
+            return;
         }
-        long floor = read.map(result -> result.pool().getManifest().getEpoch().getOwnerFloor())
+        PoolRead.execute(context, poolId, PoolCell.SWEEP.createQuery()).ifPresent(Sweeper::raiseOwnerFloor);
+        long floor = PoolRead.execute(context, poolId)
+                .map(read -> read.pool().getManifest().getEpoch().getOwnerFloor())
                 .orElse(Long.MAX_VALUE);
+        // Read after the floor: an owner below it that is unreferenced now stays so.
+        owners.removeAll(references.readOwners(poolId));
         owners.stream().filter(owner -> owner.startVersion() < floor).forEach(garbageOwners::add);
-    }
-
-    /** Removes from {@code owners} those that the pool refers to, and returns the read, which starts with the sweep cell. */
-    private Optional<PoolRead> readReferences(PoolId poolId, Set<OwnerId> owners) {
-        Optional<PoolRead> read = PoolRead.execute(
-                context,
-                poolId,
-                PoolCell.SWEEP.createQuery(),
-                PoolCell.REPOSITORY.createQuery(),
-                PoolCell.LARGE_REF_LOG.createQuery(),
-                PoolCell.REF_LOG_ARCHIVE.createQuery());
-        read.stream()
-                .flatMap(result -> listStoredValues(result).stream())
-                .filter(value -> !value.getOwner().isEmpty())
-                .forEach(value -> owners.remove(OwnerId.parse(value.getOwner())));
-        return read;
-    }
-
-    private static List<StoredValue> listStoredValues(PoolRead read) {
-        Manifest manifest = read.pool().getManifest();
-        List<StoredValue> values = new ArrayList<>(
-                List.of(manifest.getEpoch().getDead(), manifest.getEpoch().getCondemned()));
-        manifest.getSegments().forEach(segment -> values.add(segment.record().getHeader()));
-        for (VersionedCell cell : read.cells().get(1)) {
-            RepositoryState.listStoredValues(Codecs.parseRecord(RepositoryRecord.parser(), cell.value()))
-                    .forEach(values::add);
-        }
-        read.cells().get(2).forEach(cell -> values.add(Codecs.parseRecord(StoredValue.parser(), cell.value())));
-        for (VersionedCell cell : read.cells().get(3)) {
-            Codecs.parseRecord(RefLogArchive.parser(), cell.value())
-                    .getPagesList()
-                    .forEach(page -> values.add(page.getRecords()));
-        }
-        return values;
     }
 
     private static void raiseOwnerFloor(PoolRead read) {

@@ -14,10 +14,11 @@ import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.PoolRead;
+import dev.packtable.store.pool.PoolReferences;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.StoredValue;
-import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.segment.Segment;
@@ -33,7 +34,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
-import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +52,7 @@ final class Verifier {
     private final ProgressListener listener;
     private final LongAdder repairedCopyCount = new LongAdder();
     private final RoaringBitmap verified = new RoaringBitmap();
-    private final List<ObjectId> lostIds = new ArrayList<>();
+    private final List<ObjectInfo> unreadableSample = new ArrayList<>();
     private final Set<SegmentEntry> verifiedSegments = new HashSet<>();
 
     Verifier(StoreContext sharedContext, PoolId poolId, ProgressListener listener) {
@@ -63,12 +63,13 @@ final class Verifier {
     }
 
     MaintenanceReport verify(long removedObjectCount) {
+        verifyNewSegments(PoolRead.executeOrThrow(context, poolId).pool());
         RoaringBitmap lost = new RoaringBitmap();
         List<RepositoryName> affected = new ArrayList<>();
         Set<StoredValue> repairedSnapshots = new HashSet<>();
         new PoolMembers(context, poolId).forEach(member -> {
             verifyNewSegments(member.getPool());
-            RepositoryState.listStoredValues(member.getRecord())
+            PoolReferences.listSnapshotValues(member.getRecord())
                     .filter(repairedSnapshots::add)
                     .forEach(value -> repairChunks(ChunkAddress.listKeys(ChunkAddress.listParts(value))));
             Optional<RoaringBitmap> missing = tryRead(() -> RoaringBitmap.andNot(member.getReachable(), verified));
@@ -82,7 +83,10 @@ final class Verifier {
                 verified.getCardinality(),
                 repairedCopyCount.sum(),
                 lost.getCardinality(),
-                List.copyOf(lostIds),
+                unreadableSample.stream()
+                        .filter(object -> lost.contains(object.number()))
+                        .map(ObjectInfo::id)
+                        .toList(),
                 affected);
     }
 
@@ -134,8 +138,8 @@ final class Verifier {
     private synchronized void recordResult(ObjectInfo object, boolean isIntact) {
         if (isIntact) {
             verified.add(object.number());
-        } else if (lostIds.size() < MAX_REPORTED_ID_COUNT) {
-            lostIds.add(object.id());
+        } else if (unreadableSample.size() < MAX_REPORTED_ID_COUNT) {
+            unreadableSample.add(object);
         }
     }
 

@@ -9,8 +9,6 @@ import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.SharedCache;
-import dev.packtable.table.DataLossException;
-import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -22,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.eclipse.jgit.lib.Constants;
 
 /** Streams a planned pack with a bounded parallel prefetch. Not thread-safe. Reads O(chunks) cells. */
@@ -30,6 +29,7 @@ final class PackStreamer implements PackResponse {
     private static final int HEADER_BYTES = 12;
     private static final int BATCH_BYTES = 512 << 10;
     private static final int MAX_PREFETCHED_BATCH_COUNT = 6;
+    private static final int BATCHES_PER_YIELD = 8;
     private static final int MIN_OBJECT_COUNT_TO_CACHE_TRAILER = 1000;
 
     private final PackPlan plan;
@@ -62,18 +62,7 @@ final class PackStreamer implements PackResponse {
 
     @Override
     public void writeTo(OutputStream output) throws IOException {
-        try {
-            writePack(output);
-        } catch (DataLossException e) {
-            if (plan.pool().refresh().getManifest().getSegments().stream()
-                    .anyMatch(segment -> segment.getOwner().equals(e.getKey().column()))) {
-                throw e;
-            }
-            throw new UnavailableException("the fetch outlasted the grace period of a compacted segment", e);
-        }
-    }
 
-    private void writePack(OutputStream output) throws IOException {
         // The trailer's SHA-1 is most of the cost of a warm clone, and a repeated clone has the same one.
         TrailerKey key =
                 getObjectCount() < MIN_OBJECT_COUNT_TO_CACHE_TRAILER ? null : new TrailerKey(plan.computeFingerprint());
@@ -100,21 +89,35 @@ final class PackStreamer implements PackResponse {
                 .putInt(PACK_VERSION)
                 .putInt(getObjectCount());
         output.write(header);
-        if (batches.size() == 1) {
-            writeParts(loadParts(batches.getFirst()), output);
-            return;
-        }
-        Queue<Future<List<PackPart>>> prefetched = new ArrayDeque<>();
-        for (List<ChunkSelection> batch : batches) {
-            prefetched.add(Parallel.start(() -> loadParts(batch)));
-            if (prefetched.size() == MAX_PREFETCHED_BATCH_COUNT) {
-                writeParts(Parallel.getResult(prefetched.remove()), output);
+        Queue<Supplier<List<PackPart>>> pending = new ArrayDeque<>();
+        for (int i = 0; i < batches.size(); i++) {
+            List<ChunkSelection> batch = batches.get(i);
+            pending.add(i > 0 && isWorthPrefetching(batch) ? startPrefetch(batch) : () -> loadParts(batch));
+            if (pending.size() == MAX_PREFETCHED_BATCH_COUNT) {
+                writeParts(pending.remove().get(), output);
+            }
+            if ((i + 1) % BATCHES_PER_YIELD == 0) {
                 Thread.yield();
             }
         }
-        while (!prefetched.isEmpty()) {
-            writeParts(Parallel.getResult(prefetched.remove()), output);
+        while (!pending.isEmpty()) {
+            writeParts(pending.remove().get(), output);
         }
+    }
+
+    /** Waking a thread costs more than slicing a cached chunk, unless the selection is sparse and needs re-encoding. */
+    private boolean isWorthPrefetching(List<ChunkSelection> batch) {
+        return batch.stream()
+                .anyMatch(selection ->
+                        !context.chunks().isCached(selection.chunk().data())
+                                || (plan.clientBases().isEmpty()
+                                        && 2 * selection.estimateBytes()
+                                                < selection.chunk().data().size()));
+    }
+
+    private Supplier<List<PackPart>> startPrefetch(List<ChunkSelection> batch) {
+        Future<List<PackPart>> parts = Parallel.start(() -> loadParts(batch));
+        return () -> Parallel.getResult(parts);
     }
 
     private static List<List<ChunkSelection>> splitIntoBatches(List<ChunkSelection> selections) {

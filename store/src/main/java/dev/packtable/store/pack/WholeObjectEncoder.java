@@ -10,6 +10,7 @@ import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.zip.Deflater;
 
 /** Encodes objects that are stored as deltas as whole pack entries, and caches the entries. Thread-safe. */
 record WholeObjectEncoder(Pool pool) {
@@ -20,8 +21,8 @@ record WholeObjectEncoder(Pool pool) {
         byte[] entry = context.bulkCache().getIfPresent(key);
         if (entry == null) {
             context.metrics().counter("packtable.reencoded.objects").increment();
-            Payload payload =
-                    Payload.deflate(new PoolObjects(pool).createReader().read(number), context.scratch());
+            Payload payload = Payload.deflate(
+                    new PoolObjects(pool).createReader().read(number), Deflater.BEST_SPEED, context.scratch());
             ByteBuffer header = EntryHeader.ofWholeObject(pool.locate(number).type(), payload.inflatedSize())
                     .encode();
             if (payload.deflated().remaining() > ScratchSpace.MAX_HEAP_BUFFER_BYTES) {

@@ -45,13 +45,17 @@ public record StoreContext(
                 options,
                 bulkCache,
                 derivedCache,
-                new ChunkStore(tables.chunks(), bulkCache, metrics),
+                createChunkStore(tables, bulkCache, metrics),
                 new ObjectIndex(tables.objectIndex(), derivedCache, metrics),
                 new NumberAllocator(tables.metadata()),
                 new ScratchSpace(options.scratchDirectory()),
                 new MemoryBudget((Runtime.getRuntime().maxMemory() - options.cacheBytes()) * 2 / 3),
                 hasher,
                 metrics);
+    }
+
+    private static ChunkStore createChunkStore(Tables tables, SharedCache cache, MeterRegistry metrics) {
+        return new ChunkStore(tables.chunks(), cache, new PoolReferences(tables.metadata())::isReferenced, metrics);
     }
 
     /** Returns a context on the same tables, with small caches of its own. */
@@ -62,7 +66,7 @@ public record StoreContext(
                 options,
                 cache,
                 cache,
-                new ChunkStore(tables.chunks(), cache, metrics),
+                createChunkStore(tables, cache, metrics),
                 new ObjectIndex(tables.objectIndex(), cache, metrics),
                 numbers,
                 scratch,

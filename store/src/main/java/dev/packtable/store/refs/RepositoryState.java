@@ -2,7 +2,6 @@ package dev.packtable.store.refs;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.RepositoryName;
-import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryVersion;
 import dev.packtable.store.chunk.PoolId;
@@ -15,9 +14,7 @@ import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.RepositoryId;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.RefRecord;
-import dev.packtable.store.proto.RefSnapshot;
 import dev.packtable.store.proto.RepositoryRecord;
-import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.Condition;
@@ -32,7 +29,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -79,27 +75,17 @@ public final class RepositoryState {
         return states;
     }
 
-    /** Returns the layers and bitmaps of the ref snapshots of {@code record}. */
-    public static Stream<StoredValue> listStoredValues(RepositoryRecord record) {
-        return Stream.of(record.getSharedRefs(), record.getPrivateRefs())
-                .filter(RefSnapshot::hasReachable)
-                .flatMap(snapshot ->
-                        Stream.concat(snapshot.getLayersList().stream(), Stream.of(snapshot.getReachable())));
-    }
-
     public static ByteString getRefKey(RepositoryId id, String refName) {
         return PoolCell.REF.getKey(id.member()).concat(Codecs.encodeRefName(refName));
     }
 
     /** Reads the current state of this repository, which must still have its name: access is granted by name. */
     public RepositoryState refresh() {
-        RepositoryState current = read(pool.getContext(), id)
-                .filter(found -> found.record.getName().equals(record.getName()))
-                .orElseThrow(() -> new RepositoryNotFoundException(getSettings().name()));
-        if (current.hasMoved()) {
-            throw new UnavailableException("repository " + record.getName() + " has just moved to another pool");
-        }
-        return current;
+        return read(pool.getContext(), id)
+                .filter(current ->
+                        !current.hasMoved() && current.record.getName().equals(record.getName()))
+                .orElseThrow(() -> new UnavailableException(
+                        "repository " + record.getName() + " was renamed, detached or deleted during the request"));
     }
 
     public Pool getPool() {

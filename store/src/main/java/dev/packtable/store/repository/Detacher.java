@@ -9,7 +9,6 @@ import dev.packtable.store.PushPolicy;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefResult;
-import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.ingest.PushOutcome;
 import dev.packtable.store.ingest.PushProcessor;
@@ -57,7 +56,7 @@ record Detacher(StoreContext context, NameRegistry names) {
             for (Backoff backoff = new Backoff("detaching"); !tryMove(source, copyId, progress); backoff.awaitRetry()) {
                 source = source.refresh();
             }
-        } catch (UnavailableException | InvalidRequestException | RepositoryNotFoundException e) {
+        } catch (UnavailableException | InvalidRequestException e) {
             context.writeMetadata(copyId.pool(), List.of(), List.of(Mutation.deleteRange(KeyRange.ALL)));
             throw e;
         }

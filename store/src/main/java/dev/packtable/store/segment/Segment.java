@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
@@ -27,6 +28,7 @@ public final class Segment {
     private final RoaringBitmap numbers;
     private final ByteString externalBases;
     private final List<DataChunkAddress> dataChunks;
+    private final List<ChunkAddress> snapshotIndexes;
     private final PageDirectory locator;
     private final PageDirectory graph;
 
@@ -43,6 +45,10 @@ public final class Segment {
                         chunk.getContinuationsList().stream()
                                 .map(part -> ChunkAddress.of(owner, part))
                                 .toList()))
+                .toList();
+        snapshotIndexes = IntStream.range(0, dataChunks.size())
+                .filter(i -> header.getDataChunks(i).getHasSnapshotObjects())
+                .mapToObj(i -> dataChunks.get(i).index())
                 .toList();
         locator = new PageDirectory(owner, header.getLocatorPagesList());
         graph = new PageDirectory(owner, header.getGraphPagesList());
@@ -77,6 +83,20 @@ public final class Segment {
         List<CellKey> keys = new ArrayList<>(listMetadataKeys());
         dataChunks.forEach(chunk -> keys.addAll(chunk.listKeys()));
         return keys;
+    }
+
+    /** Returns the number of objects that {@link #readSnapshotObjects} returns. */
+    public int getSnapshotObjectCount() {
+        return snapshotIndexes.stream()
+                .mapToInt(index -> index.size() / ObjectInfo.BYTES)
+                .sum();
+    }
+
+    /** Reads the local indexes of the chunks that hold the tip snapshot. */
+    public Stream<ObjectInfo> readSnapshotObjects() {
+        return chunks.readAll(snapshotIndexes).stream()
+                .flatMap(index -> IntStream.range(0, index.length / ObjectInfo.BYTES)
+                        .mapToObj(entry -> ObjectInfo.parse(index, entry)));
     }
 
     public ObjectLocation locate(int number) {

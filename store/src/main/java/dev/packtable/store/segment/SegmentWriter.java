@@ -43,6 +43,7 @@ public final class SegmentWriter {
     private final long[] locatorRows;
     private int objectCount;
     private int inlineBytes;
+    private boolean hasSnapshotObjects;
 
     public SegmentWriter(ChunkWriter chunks, int expectedObjectCount) {
         this.chunks = chunks;
@@ -50,7 +51,7 @@ public final class SegmentWriter {
     }
 
     /** Appends an object. {@code baseId} is asked only for a delta whose base is in another chunk. */
-    public void addObject(ObjectInfo info, DeltaSource.Entry entry, Supplier<ObjectId> baseId) {
+    public void addObject(ObjectInfo info, boolean isInSnapshot, DeltaSource.Entry entry, Supplier<ObjectId> baseId) {
         int number = info.number();
         int type = info.type();
         ByteBuffer payload = entry.payload().deflated();
@@ -62,6 +63,7 @@ public final class SegmentWriter {
         locatorRows[objectCount++] =
                 LocatorPage.createRow(number, header.getDataChunksCount(), dataChunk.getRowCount(), type);
         localIndex.writeBytes(info.encode());
+        hasSnapshotObjects |= isInSnapshot;
         addEntryHeader(number, type, entry, baseId);
         if (entryBytes > ChunkStore.MAX_CHUNK_BYTES) {
             finishChunk(chunks.writeParts(payload));
@@ -127,7 +129,9 @@ public final class SegmentWriter {
         header.addDataChunks(DataChunkRecord.newBuilder()
                 .setData(storeChunk(dataChunk.build()))
                 .setIndex(storeChunk(localIndex.toByteArray()))
-                .addAllContinuations(continuations));
+                .addAllContinuations(continuations)
+                .setHasSnapshotObjects(hasSnapshotObjects));
+        hasSnapshotObjects = false;
         localIndex.reset();
         entriesByNumber.clear();
         entryOffsets.clear();

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -53,14 +54,15 @@ public final class Parallel {
         return results;
     }
 
-    /** Runs {@code tasks} on virtual threads. */
-    public static void runAll(List<Runnable> tasks) {
-        runLoop(
-                Thread.ofVirtual(),
-                IO_WORKER_COUNT,
-                tasks.size(),
-                1,
-                () -> i -> tasks.get(i).run());
+    /** Runs {@code first} on this thread while {@code second} runs on a virtual thread. */
+    public static void runBoth(Runnable first, Runnable second) {
+        CompletableFuture<?> other = CompletableFuture.runAsync(second, Thread::startVirtualThread);
+        try {
+            first.run();
+        } finally {
+            other.handle((_, _) -> true).join();
+        }
+        getResult(other);
     }
 
     /** Splits the indexes below {@code count} into batches, and passes them to {@code task} on virtual threads. */

@@ -37,6 +37,11 @@ public final class SharedCache {
         return value == null ? null : castValue(key, value);
     }
 
+    /** Does not count as a use of the entry. */
+    public boolean contains(Key<?> key) {
+        return values.asMap().containsKey(key);
+    }
+
     public <V> void put(Key<V> key, V value) {
         values.put(key, value);
     }

@@ -4,14 +4,17 @@ import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.RefCommand;
+import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.StoreContext;
+import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,6 +66,14 @@ class SweeperTest {
     }
 
     @Test
+    void readerThatOutlastsTheGracePeriodIsToldToRetry() {
+        Repository stale = fixture.createColdStore().open(UPSTREAM);
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+        sweepTwice();
+        assertThatThrownBy(() -> fixture.assertCloneIsExact(stale)).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
     void deletesEverythingOfADeletedPool() {
         PoolId pool = new PoolId(fixture.store.open(UPSTREAM).getVersion().poolId());
         fixture.store.delete(UPSTREAM);
@@ -75,7 +86,7 @@ class SweeperTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9})
     void pushThatOutlastsTwoSweepsLosesNothing(int step) throws IOException {
         AtomicInteger callCount = new AtomicInteger();
         RepositoryStore store = fixture.createHookedStore(() -> {
