@@ -1,5 +1,6 @@
 package dev.packtable.store.ingest;
 
+import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
@@ -16,8 +17,10 @@ import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RefTransaction;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Backoff;
+import dev.packtable.store.support.Parallel;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -39,6 +42,9 @@ import org.roaringbitmap.RoaringBitmap;
 public final class PushProcessor {
     private static final Duration MAX_STATE_AGE = Duration.ofSeconds(1);
 
+    /** A larger push computes for too long to run on the caller's virtual thread. */
+    private static final int MAX_INLINE_OBJECT_COUNT = 500;
+
     private final PushRequest request;
     private final ProgressListener progress;
     private final CommandSet commands;
@@ -57,9 +63,21 @@ public final class PushProcessor {
     }
 
     public PushOutcome pushPack(InputStream input) throws IOException {
-        long startNanos = System.nanoTime();
         byte[] header = PackScanner.readHeader(input);
-        try (SpooledPack pack = new SpooledPack(state.getPool(), PackScanner.parseObjectCount(header))) {
+        long objectCount = PackScanner.parseObjectCount(header);
+        if (objectCount <= MAX_INLINE_OBJECT_COUNT) {
+            return ingestPack(header, objectCount, input);
+        }
+        try {
+            return Parallel.getResult(Parallel.start(() -> ingestPack(header, objectCount, input)));
+        } catch (UncheckedIOException e) {
+            throw requireNonNull(e.getCause());
+        }
+    }
+
+    private PushOutcome ingestPack(byte[] header, long objectCount, InputStream input) throws IOException {
+        long startNanos = System.nanoTime();
+        try (SpooledPack pack = new SpooledPack(state.getPool(), objectCount)) {
             long maxPackBytes = state.getPool().getContext().options().maxPackBytes();
             DeltaChildren deltas = new PackScanner(header, input, pack, maxPackBytes).scanEntries();
             if (System.nanoTime() - startNanos > MAX_STATE_AGE.toNanos()) {

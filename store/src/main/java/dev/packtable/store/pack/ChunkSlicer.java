@@ -94,7 +94,7 @@ final class ChunkSlicer {
         if (localBase >= firstMeasuredEntry
                 && plan.useOffsetDeltas()
                 && selection.entries().get(localBase)) {
-            long distance = outputOffset - outputOffsets[localBase];
+            int distance = outputOffset - outputOffsets[localBase];
             if (distance == chunk.getOffset(entry) - chunk.getOffset(localBase)) {
                 copyThrough(entry, chunk.getOffset(entry));
             } else {

@@ -29,7 +29,6 @@ final class PackStreamer implements PackResponse {
     private static final int HEADER_BYTES = 12;
     private static final int BATCH_BYTES = 512 << 10;
     private static final int MAX_PREFETCHED_BATCH_COUNT = 6;
-    private static final int BATCHES_PER_YIELD = 8;
     private static final int MIN_OBJECT_COUNT_TO_CACHE_TRAILER = 1000;
 
     private final PackPlan plan;
@@ -80,7 +79,6 @@ final class PackStreamer implements PackResponse {
         output.write(trailer);
     }
 
-    @SuppressWarnings("ThreadPriorityCheck") // a virtual thread with a fast client would never release its carrier
     private void writeContent(OutputStream output) throws IOException {
         List<List<ChunkSelection>> batches = splitIntoBatches(selections);
         byte[] header = new byte[HEADER_BYTES];
@@ -95,9 +93,6 @@ final class PackStreamer implements PackResponse {
             pending.add(i > 0 && isWorthPrefetching(batch) ? startPrefetch(batch) : () -> loadParts(batch));
             if (pending.size() == MAX_PREFETCHED_BATCH_COUNT) {
                 writeParts(pending.remove().get(), output);
-            }
-            if ((i + 1) % BATCHES_PER_YIELD == 0) {
-                Thread.yield();
             }
         }
         while (!pending.isEmpty()) {

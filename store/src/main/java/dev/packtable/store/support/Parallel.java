@@ -3,6 +3,8 @@ package dev.packtable.store.support;
 import static java.util.Objects.requireNonNull;
 
 import dev.packtable.table.UnavailableException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,6 +12,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,6 +38,10 @@ public final class Parallel {
 
     private static final ScopedValue<Integer> WORKER_COUNT_OVERRIDE = ScopedValue.newInstance();
 
+    /** A virtual thread is never preempted, so long computations on them would starve short requests. */
+    private static final Executor PLATFORM_THREADS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("store-worker-", 0).factory());
+
     private Parallel() {}
 
     /** Runs {@code task} with a quarter of the workers in its CPU-bound loops, which leaves the cores to requests. */
@@ -54,9 +62,9 @@ public final class Parallel {
         return results;
     }
 
-    /** Runs {@code first} on this thread while {@code second} runs on a virtual thread. */
+    /** Runs {@code first} on this thread while {@code second} runs on a platform thread. */
     public static void runBoth(Runnable first, Runnable second) {
-        CompletableFuture<?> other = CompletableFuture.runAsync(second, Thread::startVirtualThread);
+        CompletableFuture<?> other = CompletableFuture.runAsync(second, PLATFORM_THREADS);
         try {
             first.run();
         } finally {
@@ -75,10 +83,7 @@ public final class Parallel {
                 () -> i -> task.run(i * batchSize, Math.min(count, (i + 1) * batchSize)));
     }
 
-    /**
-     * Runs a CPU-bound loop. Each worker gets its own loop body from {@code bodyFactory}. Workers are platform threads,
-     * because a virtual thread is never preempted and would delay short requests.
-     */
+    /** Runs a CPU-bound loop on platform threads. Each worker gets its own loop body from {@code bodyFactory}. */
     public static void forEachIndex(int count, int batchSize, Supplier<IntConsumer> bodyFactory) {
         runLoop(
                 Thread.ofPlatform().daemon().name("store-worker"),
@@ -88,10 +93,10 @@ public final class Parallel {
                 bodyFactory);
     }
 
-    /** Starts {@code task} on a virtual thread. */
+    /** Starts {@code task} on a platform thread. The caller bounds the number of its tasks. */
     public static <T> Future<T> start(Callable<T> task) {
         FutureTask<T> future = new FutureTask<>(task);
-        Thread.startVirtualThread(future);
+        PLATFORM_THREADS.execute(future);
         return future;
     }
 
@@ -154,6 +159,7 @@ public final class Parallel {
         return switch (cause) {
             case Error error -> throw error;
             case RuntimeException unchecked -> unchecked;
+            case IOException io -> new UncheckedIOException(io);
             case InterruptedException interrupted -> restoreInterrupt(interrupted);
             default -> new IllegalStateException(cause);
         };
