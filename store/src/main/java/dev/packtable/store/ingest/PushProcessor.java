@@ -69,7 +69,7 @@ public final class PushProcessor {
             return ingestPack(header, objectCount, input);
         }
         try {
-            return Parallel.getResult(Parallel.start(() -> ingestPack(header, objectCount, input)));
+            return Parallel.callOnPlatformThread(() -> ingestPack(header, objectCount, input));
         } catch (UncheckedIOException e) {
             throw requireNonNull(e.getCause());
         }

@@ -100,6 +100,13 @@ public final class Parallel {
         return future;
     }
 
+    /** Runs {@code task} to its end, even if the caller is interrupted. */
+    public static <T> T callOnPlatformThread(Callable<T> task) {
+        FutureTask<T> future = new FutureTask<>(task);
+        CompletableFuture.runAsync(future, PLATFORM_THREADS).join();
+        return getResult(future);
+    }
+
     /** Returns the result of {@code future}, or throws its exception unwrapped. */
     public static <T> T getResult(Future<T> future) {
         try {
