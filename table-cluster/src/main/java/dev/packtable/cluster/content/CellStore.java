@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -39,6 +41,10 @@ public final class CellStore {
     /** A smaller value is stored in its record, so that writing it takes one fsync and not two. */
     private static final int MIN_FILE_VALUE_BYTES = 16 << 10;
 
+    /** What verifying a cell costs beside reading its value. */
+    private static final int CELL_COST_BYTES = 1 << 10;
+
+    private static final int PAGE_COST_BYTES = 1 << 20;
     private static final byte INLINE = 0;
     private static final byte IN_FILE = 1;
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
@@ -55,6 +61,9 @@ public final class CellStore {
             }
         }
     }
+
+    /** The result of {@link #verifyPage}. {@code nextKey} is absent at the end of the range. */
+    public record VerifiedPage(KeyList corruptKeys, long costBytes, Optional<ByteString> nextKey) {}
 
     final KeyValueStore store;
     final ValueFiles files;
@@ -183,14 +192,36 @@ public final class CellStore {
     public KeyList scanKeys(ScanKeys scan) {
         KeyList.Builder keys = KeyList.newBuilder();
         store.scan(scan.getStartKey().toByteArray(), scan.getEndKey().toByteArray(), (key, record) -> {
-            keys.addKeys(UnsafeByteOperations.unsafeWrap(key))
-                    .addValueSizes(
-                            record[0] == INLINE
-                                    ? record.length - HEADER_BYTES
-                                    : decodeLocation(record).size());
+            keys.addKeys(UnsafeByteOperations.unsafeWrap(key)).addValueSizes(getValueSize(record));
             return keys.getKeysCount() < scan.getLimit();
         });
         return keys.build();
+    }
+
+    /** Checks the first cells of a range against their checksums. */
+    public VerifiedPage verifyPage(ByteString startKey, ByteString endKey) {
+        KeyList.Builder corruptKeys = KeyList.newBuilder();
+        AtomicLong costBytes = new AtomicLong();
+        AtomicReference<ByteString> lastKey = new AtomicReference<>(startKey);
+        store.scan(startKey.toByteArray(), endKey.toByteArray(), (keyBytes, record) -> {
+            ByteString key = UnsafeByteOperations.unsafeWrap(keyBytes);
+            StoredValue stored = decode(record);
+            if (ContentKeys.computeChecksum(key, stored.loadBytes()) != stored.checksum()) {
+                corruptKeys.addKeys(key).addValueSizes(getValueSize(record));
+            }
+            lastKey.set(key);
+            return costBytes.addAndGet((long) CELL_COST_BYTES + getValueSize(record)) < PAGE_COST_BYTES;
+        });
+        Optional<ByteString> nextKey = costBytes.get() < PAGE_COST_BYTES
+                ? Optional.empty()
+                : Optional.of(ContentKeys.getSuccessor(lastKey.get()));
+        return new VerifiedPage(corruptKeys.build(), costBytes.get(), nextKey);
+    }
+
+    private static int getValueSize(byte[] record) {
+        return record[0] == INLINE
+                ? record.length - HEADER_BYTES
+                : decodeLocation(record).size();
     }
 
     void forEachLocation(BiConsumer<byte[], ValueFiles.Location> keyAndLocationConsumer) {

@@ -1,6 +1,7 @@
 package dev.packtable.cluster.raft;
 
 import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.proto.JoinGroup;
 import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.runtime.Futures;
@@ -36,15 +37,19 @@ final class MembershipDriver {
         this.preferredLeaderUsableSinceNanos = scheduler.getNanoTime();
     }
 
-    /** Takes the next step toward making {@code joiner} a voter. The joiner repeats its request until it is one. */
-    void admit(Endpoint joiner, Tablet tablet) {
+    /** Takes the next step toward making the joiner a voter. The joiner repeats its request until it is one. */
+    void admit(JoinGroup request, Tablet tablet) {
+        Endpoint joiner = Endpoint.of(request.getEndpoint());
         replica.checkLeader();
         if (!tablet.getTargetReplicas().contains(joiner.nodeId())) {
             throw RpcException.ofRefusal(tablet + " is not assigned to node " + joiner.nodeId());
         }
         RaftGroupMembers current = replica.getNode().getCommittedMembers();
         Optional<Endpoint> member = findOnNode(Endpoint.castAll(current.getMembers()), joiner.nodeId());
-        if (joiner.token() == Endpoint.FOUNDER_TOKEN && !current.getMembers().contains(joiner)) {
+        boolean wasMember = request.getLastLogIndex() > 0 || joiner.token() == Endpoint.FOUNDER_TOKEN;
+        if (request.getTerm() > replica.getTerm() || !isLatest(current)) {
+            throw RpcException.ofRefusal("the members may have changed");
+        } else if (wasMember && !current.getMembers().contains(joiner)) {
             throw new RpcException(Status.INVALID, "endpoint " + joiner + " was removed");
         } else if (member.isEmpty()) {
             changeMembers(current, joiner, MembershipChangeMode.ADD_LEARNER);
@@ -120,7 +125,14 @@ final class MembershipDriver {
         scheduler.onSuccess(replica.getNode().getReport(), report -> action.accept(report.getResult()));
     }
 
+    private boolean isLatest(RaftGroupMembers members) {
+        return members.getLogIndex() == replica.getNode().getEffectiveMembers().getLogIndex();
+    }
+
     private void changeMembers(RaftGroupMembers expected, Endpoint member, MembershipChangeMode mode) {
+        if (!isLatest(expected)) {
+            return;
+        }
         Futures.onCompletion(
                 replica.getNode().changeMembership(member, mode, expected.getLogIndex()),
                 _ -> LOG.info("group {}: {} {}", replica.getGroupId(), mode, member),

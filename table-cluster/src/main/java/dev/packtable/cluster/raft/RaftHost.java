@@ -5,7 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.ConfirmTerm;
-import dev.packtable.cluster.proto.EndpointRecord;
+import dev.packtable.cluster.proto.JoinGroup;
 import dev.packtable.cluster.proto.MetadataRead;
 import dev.packtable.cluster.proto.MetadataReadResult;
 import dev.packtable.cluster.proto.RaftEnvelope;
@@ -149,20 +149,20 @@ public final class RaftHost {
     }
 
     private void requestMembership(Group group, Tablet tablet) {
-        Request request = tablet.newRequest()
-                .setJoinGroup(Endpoint.encode(group.replica().getEndpoint()))
-                .build();
+        JoinGroup join = group.replica().createJoinRequest();
+        Request request = tablet.newRequest().setJoinGroup(join).build();
         for (String peer : tablet.getHostsExcept(context.nodeId())) {
             context.scheduler().onSuccess(context.network().call(peer, request, JOIN_TIMEOUT), reply -> {
-                if (reply.getStatus() == Status.INVALID) {
+                if (reply.getStatus() == Status.INVALID
+                        && join.equals(group.replica().createJoinRequest())) {
                     deleteReplica(group);
                 }
             });
         }
     }
 
-    public void admitMember(Tablet tablet, EndpointRecord joiner) {
-        getGroup(tablet.getId()).membership().admit(Endpoint.of(joiner), tablet);
+    public void admitMember(Tablet tablet, JoinGroup request) {
+        getGroup(tablet.getId()).membership().admit(request, tablet);
     }
 
     public void receive(long groupId, RaftEnvelope envelope) {

@@ -3,6 +3,7 @@ package dev.packtable.cluster.raft;
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.metadata.MetadataState;
 import dev.packtable.cluster.proto.ConfirmTerm;
+import dev.packtable.cluster.proto.JoinGroup;
 import dev.packtable.cluster.proto.MetadataRead;
 import dev.packtable.cluster.proto.MetadataReadResult;
 import dev.packtable.cluster.proto.RaftEnvelope;
@@ -130,10 +131,17 @@ final class RaftReplica implements Transport {
                 && node.getCommittedMembers().getVotingMembers().contains(endpoint);
     }
 
-    /** Returns whether this replica has applied its own removal from the group. */
+    /** MicroRaft terminates when it applies its own removal, even if a later entry adds the same endpoint again. */
     boolean isRemoved() {
-        return node.getStatus() == RaftNodeStatus.TERMINATED
-                && !node.getCommittedMembers().getMembers().contains(endpoint);
+        return node.getStatus() == RaftNodeStatus.TERMINATED && !timing.isStopped();
+    }
+
+    JoinGroup createJoinRequest() {
+        return JoinGroup.newBuilder()
+                .setEndpoint(Endpoint.encode(endpoint))
+                .setTerm(getTerm())
+                .setLastLogIndex(log.getLastIndex())
+                .build();
     }
 
     void stop() {
@@ -198,7 +206,7 @@ final class RaftReplica implements Transport {
 
     /** Takes a snapshot if the log has grown large. MicroRaft itself counts entries only. */
     void compactLog() {
-        if (limits.isSnapshotDue(stateMachine, log.getLastIndex())) {
+        if (!isRemoved() && limits.isSnapshotDue(stateMachine, log.getLastIndex())) {
             Futures.onSuccess(node.takeSnapshot(), _ -> {});
         }
     }

@@ -46,7 +46,7 @@ public final class CellCopier {
     final String nodeId;
     final ContentReplicas replicas;
     final Scheduler scheduler;
-    private final Executor workers;
+    final Executor workers;
     private final NodeCaller caller;
     private final Counter copiedCells;
 
@@ -64,46 +64,33 @@ public final class CellCopier {
         return caller.call(peerId, request.setBackground(true).build(), CALL_TIMEOUT);
     }
 
-    CompletableFuture<KeyList> scanLocalKeys(ScanKeys scan) {
-        return CompletableFuture.supplyAsync(() -> replicas.getCells().scanKeys(scan), workers);
-    }
-
-    /** Passes each page of the tablet's keys from {@code startKey} on to {@code action}. */
-    CompletableFuture<Done> forEachPage(
-            Tablet tablet,
-            ByteString startKey,
-            Function<ScanKeys, CompletableFuture<KeyList>> scanner,
-            Function<KeyList, CompletableFuture<Done>> action) {
-        ScanKeys scan = ScanKeys.newBuilder()
-                .setStartKey(startKey)
-                .setEndKey(tablet.getEndKey())
-                .setLimit(PAGE_KEYS)
-                .build();
-        return scanner.apply(scan)
-                .thenComposeAsync(
-                        page -> {
-                            if (page.getKeysCount() < PAGE_KEYS) {
-                                return action.apply(page);
-                            }
-                            ByteString nextKey =
-                                    ContentKeys.getSuccessor(page.getKeysList().getLast());
-                            return action.apply(page)
-                                    .thenComposeAsync(_ -> forEachPage(tablet, nextKey, scanner, action), scheduler);
-                        },
-                        scheduler);
-    }
-
     /** Copies every cell of {@code tablet} that the complete replica on {@code sourceId} has and this node lacks. */
     CompletableFuture<Done> copyTablet(Tablet tablet, String sourceId) {
-        Function<ScanKeys, CompletableFuture<KeyList>> scanner =
-                scan -> callPeer(sourceId, tablet.newRequest().setScanKeys(scan))
-                        .thenApply(reply -> {
+        return copyPages(tablet, tablet.getStartKey(), sourceId);
+    }
+
+    private CompletableFuture<Done> copyPages(Tablet tablet, ByteString startKey, String sourceId) {
+        ScanKeys.Builder scan = ScanKeys.newBuilder()
+                .setStartKey(startKey)
+                .setEndKey(tablet.getEndKey())
+                .setLimit(PAGE_KEYS);
+        return callPeer(sourceId, tablet.newRequest().setScanKeys(scan))
+                .thenComposeAsync(
+                        reply -> {
                             if (!reply.getResponseOrThrow().getComplete()) {
                                 throw RpcException.ofRefusal("node " + sourceId + " has not caught up on " + tablet);
                             }
-                            return reply.response().getKeys();
-                        });
-        return forEachPage(tablet, tablet.getStartKey(), scanner, page -> copyMissing(page, sourceId));
+                            KeyList page = reply.response().getKeys();
+                            return copyMissing(page, sourceId)
+                                    .thenCompose(_ -> page.getKeysCount() < PAGE_KEYS
+                                            ? Done.asFuture()
+                                            : copyPages(
+                                                    tablet,
+                                                    ContentKeys.getSuccessor(
+                                                            page.getKeysList().getLast()),
+                                                    sourceId));
+                        },
+                        scheduler);
     }
 
     CompletableFuture<Done> copyMissing(KeyList keys, String sourceId) {
@@ -115,6 +102,9 @@ public final class CellCopier {
      * Fails unless {@code sourceId}, if there is one, has answered for each cell that no replica supplied.
      */
     CompletableFuture<Done> copySelected(KeyList keys, Predicate<ByteString> selector, @Nullable String sourceId) {
+        if (keys.getKeysCount() == 0) {
+            return Done.asFuture();
+        }
         long startNanos = scheduler.getNanoTime();
         Supplier<Map<Tablet, List<NeededCell>>> select = () -> groupByHostedTablet(
                 IntStream.range(0, keys.getKeysCount())

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.packtable.cluster.content.CellStore;
 import dev.packtable.cluster.placement.ContentKeys;
 import dev.packtable.cluster.placement.Tablet;
-import dev.packtable.cluster.proto.KeyList;
 import dev.packtable.cluster.runtime.Batches;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.runtime.Futures;
@@ -16,9 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,12 +25,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
-    private static final long BYTES_PER_MILLISECOND = 16 << 10;
-    /** What checking a cell costs beside reading its value. */
-    private static final int CELL_COST_BYTES = 4 << 10;
+    private static final long BYTES_PER_MILLISECOND = 8 << 10;
+    /** The wait between two passes is this many times as long as a pass, within the limits below. */
+    private static final int IDLE_RATIO = 20;
 
     private static final Duration FIRST_PASS_DELAY = Duration.ofSeconds(5);
     private static final Duration MIN_PASS_INTERVAL = Duration.ofMinutes(1);
+    private static final Duration MAX_PASS_INTERVAL = Duration.ofDays(1);
     private static final Duration COMPARISON_INTERVAL = Duration.ofDays(1);
 
     private final CellCopier copier;
@@ -65,13 +63,17 @@ public final class Scrubber {
         Collections.shuffle(tablets, random);
         scheduler.onSuccess(
                 Batches.runSequentially(tablets, scheduler, tablet -> scrubTablet(tablet, compare)),
-                _ -> scheduler.schedule(
-                        MIN_PASS_INTERVAL.plusNanos(4 * (scheduler.getNanoTime() - startNanos)), this::runPass));
+                _ -> scheduleNextPass(scheduler.getNanoTime() - startNanos));
+    }
+
+    private void scheduleNextPass(long passNanos) {
+        long delayNanos = Math.clamp(IDLE_RATIO * passNanos, MIN_PASS_INTERVAL.toNanos(), MAX_PASS_INTERVAL.toNanos());
+        scheduler.schedule(Duration.ofNanos(delayNanos), this::runPass);
     }
 
     private CompletableFuture<Done> scrubTablet(Tablet tablet, boolean compare) {
         List<String> comparedPeerIds = compare ? tablet.getHostsExcept(copier.nodeId) : List.of();
-        return copier.forEachPage(tablet, tablet.getStartKey(), copier::scanLocalKeys, this::scrubPage)
+        return scrubRange(tablet.getStartKey(), tablet.getEndKey())
                 .thenCompose(_ -> Batches.runSequentially(
                         comparedPeerIds, scheduler, peerId -> copier.copyTablet(tablet, peerId)))
                 .exceptionally(failure -> {
@@ -83,19 +85,20 @@ public final class Scrubber {
                 });
     }
 
-    private CompletableFuture<Done> scrubPage(KeyList page) {
-        List<Integer> indexes = IntStream.range(0, page.getKeysCount()).boxed().toList();
-        ToIntFunction<Integer> costFunction = index -> CELL_COST_BYTES + page.getValueSizes(index);
-        return Batches.runSequentially(Batches.split(indexes, Integer.MAX_VALUE, costFunction), scheduler, batch -> {
-            KeyList.Builder keys = KeyList.newBuilder();
-            batch.forEach(index -> keys.addKeys(page.getKeys(index)).addValueSizes(page.getValueSizes(index)));
-            return scheduler
-                    .sleep(Duration.ofMillis(
-                            batch.stream().mapToInt(costFunction).sum() / BYTES_PER_MILLISECOND))
-                    .thenCompose(_ -> copier.copySelected(keys.build(), this::isCorrupt, null));
-        });
+    private CompletableFuture<Done> scrubRange(ByteString startKey, ByteString endKey) {
+        return CompletableFuture.supplyAsync(
+                        () -> copier.replicas.getCells().verifyPage(startKey, endKey), copier.workers)
+                .thenComposeAsync(
+                        page -> scheduler
+                                .sleep(Duration.ofMillis(page.costBytes() / BYTES_PER_MILLISECOND))
+                                .thenCompose(_ -> copier.copySelected(page.corruptKeys(), this::isCorrupt, null))
+                                .thenCompose(_ -> page.nextKey()
+                                        .map(nextKey -> scrubRange(nextKey, endKey))
+                                        .orElseGet(Done::asFuture)),
+                        scheduler);
     }
 
+    /** Checks again, since the cell may have been repaired or deleted after the scan. */
     private boolean isCorrupt(ByteString key) {
         CellStore cells = copier.replicas.getCells();
         boolean corrupt = cells.findVerified(key).isEmpty() && cells.contains(key);

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.NodeReport;
+import dev.packtable.cluster.proto.TabletRecord;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.KeyRange;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -19,6 +22,8 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacementPropertiesTest {
     private static CellKey createKey(RandomGenerator random) {
@@ -116,5 +121,29 @@ class PlacementPropertiesTest {
         MapEditor editor = new MapEditor(initial);
         createNodes(3 * foundersPerZone, 3 * (foundersPerZone + addedPerZone)).forEach(editor::registerNode);
         assertBalanced(planUntilSteady(new TabletMap(editor.build())));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"abc, abd", "ab, abc", "a, ab", "a, b"})
+    void quorumsOfMoveIntersectThoseBeforeAndAfterIt(String before, String after) {
+        BiFunction<String, String, Tablet> createTablet = (replicas, next) -> new Tablet(TabletRecord.newBuilder()
+                .addAllReplicas(replicas.chars().mapToObj(Character::toString).toList())
+                .addAllNextReplicas(next.chars().mapToObj(Character::toString).toList())
+                .build());
+        List<List<String>> subsets = IntStream.range(0, 16)
+                .mapToObj(mask -> IntStream.range(0, 4)
+                        .filter(bit -> ((mask >> bit) & 1) == 1)
+                        .mapToObj(bit -> Character.toString('a' + bit))
+                        .toList())
+                .toList();
+        for (String replicas : List.of(before, after)) {
+            List<List<String>> steadyQuorums = subsets.stream()
+                    .filter(createTablet.apply(replicas, "")::isWriteQuorum)
+                    .toList();
+            assertThat(subsets)
+                    .filteredOn(createTablet.apply(before, after)::isWriteQuorum)
+                    .isNotEmpty()
+                    .allMatch(quorum -> steadyQuorums.stream().noneMatch(other -> Collections.disjoint(quorum, other)));
+        }
     }
 }

@@ -224,8 +224,10 @@ class MetadataScenarioTest {
         leader.start();
         client.putValue("new");
         leader.kill();
+        follower.kill();
         simulation.runFor(Duration.ofSeconds(3));
         cluster.network.heal();
+        follower.start();
         assertThat(client.getValue()).isEqualTo("new");
     }
 

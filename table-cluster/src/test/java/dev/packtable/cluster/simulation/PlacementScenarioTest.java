@@ -152,4 +152,28 @@ class PlacementScenarioTest {
         assertThat(((WriteResult.Applied) client.await(client.startPut("next"))).version())
                 .isGreaterThan(lostVersion);
     }
+
+    /** Some returns fall between the node's removal from a Raft group and the end of that move. */
+    @Test
+    void deadNodeMayReturnAtAnyStepOfItsReplacement() {
+        for (int delayMillis = 0; delayMillis < 8000; delayMillis += 200) {
+            SimulatedCluster cluster = new SimulatedCluster(delayMillis, 4);
+            SimulatedNode onlyNodeOfZone = cluster.nodes.get(1);
+            cluster.client.putValue("value");
+            onlyNodeOfZone.kill();
+            cluster.simulation.runFor(SimulatedNode.DEAD_NODE_TIMEOUT.plusMillis(delayMillis));
+            // The node answers pings before it can fetch a map, so it skips the maps that do not name it.
+            cluster.network.interceptor = (_, request) ->
+                    request.getPing().getHeartbeat().getNodeId().equals(onlyNodeOfZone.id)
+                            ? Duration.ofDays(1)
+                            : Duration.ZERO;
+            onlyNodeOfZone.start();
+            cluster.simulation.runFor(Duration.ofSeconds(5));
+            cluster.network.interceptor = (_, _) -> Duration.ZERO;
+            cluster.runUntilCaughtUp();
+            assertZonesDistinct(cluster.runUntilSteady(3));
+            cluster.nodes.get(2).kill();
+            cluster.client.putValue("next");
+        }
+    }
 }
