@@ -4,7 +4,6 @@ import dev.packtable.bench.client.Endpoint;
 import dev.packtable.bench.client.GitClient;
 import dev.packtable.bench.client.RefUpdate;
 import dev.packtable.bench.client.RefusedException;
-import dev.packtable.bench.process.ProcessUsage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,10 +21,6 @@ public interface GitServer {
 
     /** Reports an acknowledged push, for a server whose maintenance is driven from outside. */
     default void onPush(String repository) throws IOException {}
-
-    default double readCpuSeconds() throws IOException {
-        return ProcessUsage.sumCpuSeconds(getProcessIds());
-    }
 
     /** Picks a front end at random, as a load balancer would. */
     default Endpoint pickEndpoint() {

@@ -2,6 +2,7 @@ package dev.packtable.bench.load;
 
 import dev.packtable.bench.client.WrongAnswerException;
 import dev.packtable.bench.host.GitServer;
+import dev.packtable.bench.process.ProcessUsage;
 import dev.packtable.bench.process.Timing;
 import dev.packtable.bench.workload.Request;
 import dev.packtable.bench.workload.RequestKind;
@@ -25,7 +26,7 @@ public final class Measurement {
     private final Set<String> errorExamples = ConcurrentHashMap.newKeySet();
     private volatile @Nullable RuntimeException wrongAnswer;
     private double seconds;
-    private double serverCpuSeconds;
+    private Map<Long, Double> cpuSecondsByPid = Map.of();
     private double clientCpuSeconds;
 
     private Measurement() {}
@@ -33,11 +34,11 @@ public final class Measurement {
     /** Runs {@code load}, and throws the first wrong answer, if any, after it has ended. */
     public static Measurement measureLoad(GitServer server, Load load) throws IOException {
         Measurement measurement = new Measurement();
-        double serverStart = server.readCpuSeconds();
+        Map<Long, Double> serverStart = ProcessUsage.readCpuSeconds(server.getProcessIds());
         double clientStart = readClientCpuSeconds();
         measurement.seconds = Timing.measureSeconds(() -> load.generateLoad(measurement));
         measurement.clientCpuSeconds = readClientCpuSeconds() - clientStart;
-        measurement.serverCpuSeconds = server.readCpuSeconds() - serverStart;
+        measurement.cpuSecondsByPid = ProcessUsage.readCpuSecondsSince(serverStart, server.getProcessIds());
         RuntimeException wrongAnswer = measurement.wrongAnswer;
         if (wrongAnswer != null) {
             throw (WrongAnswerException)
@@ -97,7 +98,14 @@ public final class Measurement {
     }
 
     public double getServerCpuSeconds() {
-        return serverCpuSeconds;
+        return cpuSecondsByPid.values().stream()
+                .mapToDouble(Double::doubleValue)
+                .sum();
+    }
+
+    /** Returns the CPU time of each server process that was alive at the end. */
+    public Map<Long, Double> getCpuSecondsByPid() {
+        return cpuSecondsByPid;
     }
 
     public double getClientCpuSeconds() {
@@ -105,7 +113,7 @@ public final class Measurement {
     }
 
     public double getCpuMillisPerRequest() {
-        return serverCpuSeconds * 1e3 / getSuccessCount();
+        return getServerCpuSeconds() * 1e3 / getSuccessCount();
     }
 
     private static double readClientCpuSeconds() {

@@ -44,10 +44,12 @@ public final class ProcessUsage {
         return seconds;
     }
 
-    public static double sumCpuSeconds(Collection<Long> pids) throws IOException {
-        return readCpuSeconds(pids).values().stream()
-                .mapToDouble(Double::doubleValue)
-                .sum();
+    /** Returns the time that each live process has used since {@code earlier} was read. */
+    public static Map<Long, Double> readCpuSecondsSince(Map<Long, Double> earlier, Collection<Long> pids)
+            throws IOException {
+        Map<Long, Double> seconds = readCpuSeconds(pids);
+        seconds.replaceAll((pid, total) -> total - earlier.getOrDefault(pid, 0.0));
+        return seconds;
     }
 
     /** Returns the highest resident set size that the process has had. */

@@ -90,8 +90,8 @@ final class DuplicateScenario {
             throws IOException {
         String fork = Testbed.createOwnerName("duplicates") + "/fork";
         host.forkRepository(owner + "/stale", fork);
-        long bytesBefore = host instanceof PacktableHost packtable
-                ? packtable.getRestClient().getStoredBytes(fork)
+        double bytesBefore = host instanceof PacktableHost packtable
+                ? packtable.readFrontendMetric(PacktableHost.WRITTEN_BYTES_METRIC)
                 : 0;
         Measurement measurement = Measurement.measureLoad(host, _ -> push.sendPush(host, fork));
         Report report = testbed.getReport();
@@ -99,9 +99,10 @@ final class DuplicateScenario {
         report.addValue(label + ": CPU, s", host.getName(), measurement.getServerCpuSeconds());
         if (host instanceof PacktableHost packtable) {
             double percent = 100.0
-                    * (packtable.getRestClient().getStoredBytes(fork) - bytesBefore)
+                    * (packtable.readFrontendMetric(PacktableHost.WRITTEN_BYTES_METRIC) - bytesBefore)
                     / Files.size(push.packFile());
-            report.addValue(label + ": pool growth, % of the pushed bytes", growthGoal, host.getName(), percent);
+            report.addValue(
+                    label + ": chunk bytes written, % of the pushed bytes", growthGoal, host.getName(), percent);
         }
         return fork;
     }

@@ -8,7 +8,6 @@ import dev.packtable.bench.load.MixResult;
 import dev.packtable.bench.load.OpenLoop;
 import dev.packtable.bench.load.Target;
 import dev.packtable.bench.process.Parallel;
-import dev.packtable.bench.process.ProcessUsage;
 import dev.packtable.bench.process.Timing;
 import dev.packtable.bench.report.Goal;
 import dev.packtable.bench.report.LoadPoint;
@@ -75,11 +74,8 @@ record MixScenarios(Testbed testbed) {
     }
 
     private void measureFixedRate(Target target, double rate) throws IOException {
-        Map<Long, Double> cpuBefore =
-                ProcessUsage.readCpuSeconds(target.server().getProcessIds());
+
         MixResult result = offerMix(target, rate);
-        Map<Long, Double> cpuSeconds = ProcessUsage.readCpuSeconds(cpuBefore.keySet());
-        cpuSeconds.replaceAll((pid, seconds) -> seconds - cpuBefore.getOrDefault(pid, 0.0));
 
         Report report = testbed.getReport();
         String prefix = "mix at " + Report.formatNumber(rate) + "/s: ";
@@ -95,13 +91,13 @@ record MixScenarios(Testbed testbed) {
         }
         report.addValue(prefix + "CPU per unit, s", target.getName(), result.getCpuSecondsPerUnit());
         if (target.server() instanceof PacktableHost(LocalCluster cluster)) {
-            reportBalance(prefix + "front ends", cluster.getFrontends(), cpuSeconds, result);
-            reportBalance(prefix + "storage nodes", cluster.getStorageNodes(), cpuSeconds, result);
+            reportBalance(prefix + "front ends", cluster.getFrontends(), result);
+            reportBalance(prefix + "storage nodes", cluster.getStorageNodes(), result);
         }
     }
 
-    private void reportBalance(
-            String label, List<LocalCluster.Node> nodes, Map<Long, Double> cpuSeconds, MixResult result) {
+    private void reportBalance(String label, List<LocalCluster.Node> nodes, MixResult result) {
+        Map<Long, Double> cpuSeconds = result.measurement().getCpuSecondsByPid();
         DoubleSummaryStatistics seconds = nodes.stream()
                 .flatMap(node -> Stream.ofNullable(cpuSeconds.get(node.pid())))
                 .mapToDouble(Double::doubleValue)
