@@ -56,7 +56,7 @@ public final class ApiClient {
 
     public boolean hasRepository(RepositoryName name) throws IOException, InterruptedException {
         HttpResponse<InputStream> response =
-                send(createRequest("GET", "/" + name, null).timeout(REQUEST_TIMEOUT));
+                send(createApiRequest("GET", "/" + name, null).timeout(REQUEST_TIMEOUT));
         boolean isAbsent = response.statusCode() == 404;
         try (InputStream body = isAbsent ? response.body() : getBodyOrThrow(response)) {
             body.transferTo(OutputStream.nullOutputStream());
@@ -96,7 +96,8 @@ public final class ApiClient {
             throws IOException, InterruptedException {
         List<String> taskNames =
                 tasks.stream().map(task -> task.name().toLowerCase(Locale.ROOT)).toList();
-        HttpRequest.Builder request = createRequest("POST", "/" + name + "/-/maintenance", Map.of("tasks", taskNames))
+        HttpRequest.Builder request = createApiRequest(
+                        "POST", "/" + name + "/-/maintenance", Map.of("tasks", taskNames))
                 .header("Accept", "application/x-ndjson");
         try (InputStream body = getBodyOrThrow(send(request))) {
             MappingIterator<JsonNode> events =
@@ -119,17 +120,29 @@ public final class ApiClient {
         throw new CommandException(endpoint + " closed the connection before the maintenance of " + name + " finished");
     }
 
+    /** Sends a push in Git's wire format, and returns the response. */
+    public InputStream callReceivePack(RepositoryName name, InputStream request)
+            throws IOException, InterruptedException {
+        return getBodyOrThrow(
+                send(createRequest("/" + name + ".git/git-receive-pack", "application/x-git-receive-pack-request")
+                        .POST(BodyPublishers.ofInputStream(() -> request))));
+    }
+
     private JsonNode call(String method, String path, @Nullable Object body) throws IOException, InterruptedException {
         return Json.MAPPER.readTree(
-                getBodyOrThrow(send(createRequest(method, path, body).timeout(REQUEST_TIMEOUT)))
+                getBodyOrThrow(send(createApiRequest(method, path, body).timeout(REQUEST_TIMEOUT)))
                         .readAllBytes());
     }
 
-    private HttpRequest.Builder createRequest(String method, String path, @Nullable Object body) throws IOException {
-        return HttpRequest.newBuilder(endpoint.resolvePath("/api/v1/repositories" + path))
-                .header("Authorization", "Bearer " + endpoint.token())
-                .header("Content-Type", "application/json")
+    private HttpRequest.Builder createApiRequest(String method, String path, @Nullable Object body) throws IOException {
+        return createRequest("/api/v1/repositories" + path, "application/json")
                 .method(method, body == null ? BodyPublishers.noBody() : BodyPublishers.ofString(Json.format(body)));
+    }
+
+    private HttpRequest.Builder createRequest(String path, String contentType) {
+        return HttpRequest.newBuilder(endpoint.resolvePath(path))
+                .header("Authorization", "Bearer " + endpoint.token())
+                .header("Content-Type", contentType);
     }
 
     private HttpResponse<InputStream> send(HttpRequest.Builder request) throws InterruptedException {

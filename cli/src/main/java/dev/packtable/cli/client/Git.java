@@ -1,12 +1,16 @@
 package dev.packtable.cli.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
 import dev.packtable.cli.support.Subprocess;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,16 +40,40 @@ public record Git(Path gitDirectory, Endpoint endpoint) {
         return target.startsWith(R_HEADS) ? Optional.of(target.substring(R_HEADS.length())) : Optional.empty();
     }
 
-    /** Returns one line, {@code ID TAB NAME}, for each local ref that starts with one of {@code prefixes}. */
-    public Set<String> listLocalRefs(String... prefixes) throws IOException, InterruptedException {
+    /** Returns, by name, the object ID of each local ref that starts with one of {@code prefixes}, or of all refs. */
+    public Map<String, String> listLocalRefs(String... prefixes) throws IOException, InterruptedException {
         Stream<String> arguments =
                 Stream.concat(Stream.of("for-each-ref", "--format=%(objectname)%09%(refname)"), Stream.of(prefixes));
-        return run(arguments.toArray(String[]::new)).lines().collect(Collectors.toSet());
+        return parseRefs(run(arguments.toArray(String[]::new)));
     }
 
-    /** Returns the refs of a repository on the endpoint, in the form of {@link #listLocalRefs}. */
-    public Set<String> listRemoteRefs(RepositoryName name) throws IOException, InterruptedException {
-        return run("ls-remote", "--refs", endpoint.getGitUrl(name)).lines().collect(Collectors.toSet());
+    public Map<String, String> listRemoteRefs(RepositoryName name) throws IOException, InterruptedException {
+        return parseRefs(run("ls-remote", "--refs", endpoint.getGitUrl(name)));
+    }
+
+    private static Map<String, String> parseRefs(String output) {
+        return output.lines()
+                .map(line -> line.split("\t", 2))
+                .collect(Collectors.toMap(fields -> fields[1], fields -> fields[0]));
+    }
+
+    /**
+     * Streams a thin pack of what {@code wants} reach and {@code haves} do not. A have need not exist here. If git fails,
+     * it prints its error and the pack is truncated.
+     */
+    public InputStream openPack(Collection<String> wants, Collection<String> haves)
+            throws IOException, InterruptedException {
+        String lookups = runWithInput(
+                String.join("\n", Set.copyOf(haves)), "cat-file", "--batch-check=^%(objectname)", "--buffer");
+        Stream<String> revisions =
+                Stream.concat(wants.stream().distinct(), lookups.lines().filter(line -> line.startsWith("^")));
+        Process process = createProcess("pack-objects", "--revs", "--thin", "--delta-base-offset", "--stdout", "-q")
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        try (OutputStream input = process.getOutputStream()) {
+            input.write(revisions.collect(Collectors.joining("\n", "", "\n")).getBytes(ISO_8859_1));
+        }
+        return process.getInputStream();
     }
 
     private ProcessBuilder createProcess(String... arguments) {

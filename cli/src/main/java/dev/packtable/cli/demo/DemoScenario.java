@@ -16,10 +16,9 @@ import dev.packtable.cli.support.Subprocess;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of the demo. Each prints its time, and throws if its result is wrong. */
@@ -53,7 +52,7 @@ final class DemoScenario {
         Git contributor = new Git(directory.resolve("contributor.git"), writeEndpoint);
         Git forkClone = new Git(directory.resolve("fork.git"), readEndpoint);
         Git upstreamClone = new Git(directory.resolve("upstream.git"), readEndpoint);
-        Set<String> upstreamRefs = source.listLocalRefs(R_HEADS, R_TAGS);
+        Map<String, String> upstreamRefs = source.listLocalRefs(R_HEADS, R_TAGS);
 
         runStep("Start 3 storage nodes and 2 front ends", this::startCluster);
         runStep("Push " + UPSTREAM + " through frontend-0", () -> pushUpstream(source));
@@ -61,8 +60,8 @@ final class DemoScenario {
         runStep("Push a commit to the fork from a depth-1 clone", () -> pushToFork(contributor));
         runStep("Kill storage-0 with SIGKILL", this::killStorageNode);
 
-        Set<String> forkRefs = new HashSet<>(upstreamRefs);
-        forkRefs.addAll(contributor.listLocalRefs(FORK_BRANCH));
+        Map<String, String> forkRefs = new HashMap<>(upstreamRefs);
+        forkRefs.putAll(contributor.listLocalRefs(FORK_BRANCH));
         runStep("Clone the fork through frontend-1", () -> cloneAndVerify(forkClone, FORK, forkRefs));
         runStep(
                 "Clone " + UPSTREAM + " through frontend-1",
@@ -117,7 +116,7 @@ final class DemoScenario {
     }
 
     /** Git hashes every object that it receives, so equal refs and full connectivity mean equal content. */
-    private String cloneAndVerify(Git clone, RepositoryName name, Set<String> expectedRefs)
+    private String cloneAndVerify(Git clone, RepositoryName name, Map<String, String> expectedRefs)
             throws IOException, InterruptedException {
         clone.run(
                 "clone",

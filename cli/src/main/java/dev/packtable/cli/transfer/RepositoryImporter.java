@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,7 @@ final class RepositoryImporter {
     String importRepository(RepositoryName name, Path source, @Nullable RepositoryName parent)
             throws IOException, InterruptedException {
         Git git = new Git(source, endpoint);
-        Set<String> refs = git.listLocalRefs();
+        Map<String, String> refs = git.listLocalRefs();
         if (api.hasRepository(name)) {
             if (!git.listRemoteRefs(name).equals(refs)) {
                 throw new CommandException("it already exists with different refs, and was left unchanged");
@@ -51,12 +50,7 @@ final class RepositoryImporter {
             api.createRepository(stagingName, parent);
         }
         api.updateRepository(stagingName, Map.of("allow_force_push", true, "default_branch", STAGING_DEFAULT_BRANCH));
-        if (!git.listRemoteRefs(stagingName).equals(refs)) {
-            git.run("push", "--mirror", "--quiet", endpoint.getGitUrl(stagingName));
-            if (!git.listRemoteRefs(stagingName).equals(refs)) {
-                throw new CommandException("the refs of " + source + " changed during the import");
-            }
-        }
+        new MirrorPush(git, api).pushRefs(stagingName, git.listRemoteRefs(stagingName), refs);
 
         Map<String, Object> settings = new HashMap<>(Map.of(
                 "name",
