@@ -1,0 +1,97 @@
+package dev.packtable.system;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import dev.packtable.cli.support.Subprocess;
+import org.junit.jupiter.api.Test;
+
+/** The dependency rules between modules. */
+class ArchitectureTest {
+    private static final String CLI = "dev.packtable.cli..";
+    private static final String FRONTEND = "dev.packtable.frontend..";
+    private static final String STORE = "dev.packtable.store..";
+    private static final String TABLE_CLUSTER = "dev.packtable.cluster..";
+    private static final String TABLE_API = "dev.packtable.table..";
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("dev.packtable");
+
+    @Test
+    void dependenciesPointDown() {
+        layeredArchitecture()
+                .consideringOnlyDependenciesInLayers()
+                .layer("cli")
+                .definedBy(CLI)
+                .layer("frontend")
+                .definedBy(FRONTEND)
+                .layer("store")
+                .definedBy(STORE)
+                .layer("table-cluster")
+                .definedBy(TABLE_CLUSTER)
+                .layer("table-api")
+                .definedBy(TABLE_API)
+                .whereLayer("frontend")
+                .mayOnlyAccessLayers("store", "table-api")
+                .whereLayer("store")
+                .mayOnlyAccessLayers("table-api")
+                .whereLayer("table-cluster")
+                .mayOnlyAccessLayers("table-api")
+                .whereLayer("table-api")
+                .mayNotAccessAnyLayer()
+                .check(CLASSES);
+    }
+
+    @Test
+    void tablesKnowNothingOfGit() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(TABLE_API, TABLE_CLUSTER)
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.eclipse.jgit..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void storeKnowsNoBackendOrTransport() {
+        noClasses()
+                .that()
+                .resideInAPackage(STORE)
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("org.rocksdb..", "io.microraft..", "io.netty..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void frontendUsesOnlyInterfaceOfStore() {
+        noClasses()
+                .that()
+                .resideInAPackage(FRONTEND)
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("dev.packtable.store.*..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void serversStartNoProcess() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(FRONTEND, STORE, TABLE_CLUSTER, "dev.packtable.cli.node")
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(ProcessBuilder.class, Process.class, Subprocess.class)
+                .check(CLASSES);
+    }
+
+    @Test
+    void packagesOfCliFormNoCycle() {
+        slices().matching("dev.packtable.cli.(*)..").should().beFreeOfCycles().check(CLASSES);
+    }
+}

@@ -1,0 +1,72 @@
+package dev.packtable.system;
+
+import static dev.packtable.system.GitObjects.createChain;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.packtable.store.RepositoryName;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The {@code demo}, {@code repository}, {@code verify} and {@code token} commands. */
+class CommandTest {
+    private TestCluster cluster;
+    private Frontend frontend;
+    private GitClient source;
+
+    @BeforeEach
+    void createSource(@TempDir Path directory) throws IOException {
+        cluster = TestCluster.getShared();
+        frontend = cluster.getFrontend(1);
+        source = GitClient.initBare(directory.resolve("source.git"), Protocol.V2);
+        source.setRef("refs/heads/main", createChain("main", 5).getLast());
+    }
+
+    @Test
+    void demoPasses() {
+        assertThat(Packtable.execute("demo").expectSuccess()).contains("The demo passed");
+    }
+
+    @Test
+    void managesRepositories() throws Exception {
+        JsonNode upstream = cluster.runForJson("repository", "create", "managed/upstream");
+        source.run("push", frontend.getGitUrl(new RepositoryName("managed/upstream")), "main");
+        assertThat(cluster.execute("repository", "create", "managed/upstream").expectFailure())
+                .contains("already exists")
+                .hasLineCount(1);
+
+        assertThat(cluster.runForJson("repository", "fork", "managed/upstream", "managed/fork")
+                        .at("/pool/id"))
+                .isEqualTo(upstream.requiredAt("/pool/id"));
+        assertThat(cluster.runForJson("repository", "update", "managed/fork", "--name=managed/renamed", "--public=true")
+                        .path("public")
+                        .asBoolean())
+                .isTrue();
+        assertThat(cluster.runForJson("repository", "detach", "managed/renamed").requiredAt("/pool/id"))
+                .isNotEqualTo(upstream.at("/pool/id"));
+        cluster.run("repository", "delete", "managed/upstream");
+        cluster.run("repository", "maintain", "managed/renamed");
+
+        assertThat(cluster.run("repository", "list", "managed/")).isEqualTo("managed/renamed");
+        assertThat(cluster.run("verify", "managed/renamed")).contains("20 objects verified", "0 objects lost");
+        source.assertMirroredBy(frontend.getGitUrl(new RepositoryName("managed/renamed")));
+    }
+
+    @Test
+    void createsScopedTokens() throws Exception {
+        RepositoryName repository = frontend.createRepository();
+        String writeToken =
+                cluster.run("token", "create", "--subject=ci", "--permission=write", "--repository", repository);
+        String readToken = cluster.run("token", "create", "--subject=ci", "--repository", repository);
+
+        source.execute("push", frontend.getGitUrl(repository, readToken), "main")
+                .expectFailure();
+        source.execute("ls-remote", frontend.getGitUrl(frontend.createRepository(), writeToken))
+                .expectFailure();
+        source.run("push", frontend.getGitUrl(repository, writeToken), "main");
+        source.assertMirroredBy(frontend.getGitUrl(repository, readToken));
+    }
+}
