@@ -79,6 +79,7 @@ final class NodeBoot implements AutoCloseable {
                 initialMap,
                 config.deadNodeTimeout(),
                 config.minFreeDiskBytes(),
+                config.tabletSplitBytes(),
                 getRequestBudgetBytes());
         Transport transport = config.network().createTransport(loops, credentials);
         Node created = new Node(new NodeContext(

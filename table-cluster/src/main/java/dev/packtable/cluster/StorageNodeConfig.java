@@ -13,6 +13,7 @@ import java.util.Set;
  * @param memoryBudgetBytes for RocksDB's caches and write buffers, and for requests in progress
  * @param deadNodeTimeout how long a node may be unreachable before its tablets are copied to others
  * @param minFreeDiskBytes with less free space than this, the node refuses content writes
+ * @param tabletSplitBytes a content tablet larger than this is split. The value of the placement leader applies.
  */
 public record StorageNodeConfig(
         Member self,
@@ -23,10 +24,12 @@ public record StorageNodeConfig(
         long memoryBudgetBytes,
         Duration deadNodeTimeout,
         long minFreeDiskBytes,
+        long tabletSplitBytes,
         NetworkConfig network) {
     public static final long MIN_MEMORY_BUDGET_BYTES = 32 << 20;
     public static final Duration DEFAULT_DEAD_NODE_TIMEOUT = Duration.ofMinutes(10);
     public static final long DEFAULT_MIN_FREE_DISK_BYTES = 256 << 20;
+    public static final long DEFAULT_TABLET_SPLIT_BYTES = 1 << 30;
 
     public StorageNodeConfig {
         initialMembers = List.copyOf(initialMembers);
@@ -48,5 +51,29 @@ public record StorageNodeConfig(
         if (!deadNodeTimeout.isPositive()) {
             throw new IllegalArgumentException("dead node timeout must be positive, got " + deadNodeTimeout);
         }
+    }
+
+    /** Uses {@link #DEFAULT_TABLET_SPLIT_BYTES}. */
+    public StorageNodeConfig(
+            Member self,
+            Address listenAddress,
+            List<Member> initialMembers,
+            Path dataDirectory,
+            Path stateDirectory,
+            long memoryBudgetBytes,
+            Duration deadNodeTimeout,
+            long minFreeDiskBytes,
+            NetworkConfig network) {
+        this(
+                self,
+                listenAddress,
+                initialMembers,
+                dataDirectory,
+                stateDirectory,
+                memoryBudgetBytes,
+                deadNodeTimeout,
+                minFreeDiskBytes,
+                DEFAULT_TABLET_SPLIT_BYTES,
+                network);
     }
 }

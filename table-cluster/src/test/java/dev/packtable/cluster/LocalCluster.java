@@ -80,6 +80,7 @@ final class LocalCluster implements AutoCloseable {
                                 64 << 20,
                                 StorageNodeConfig.DEFAULT_DEAD_NODE_TIMEOUT,
                                 0,
+                                StorageNodeConfig.DEFAULT_TABLET_SPLIT_BYTES,
                                 network),
                         meters));
     }

@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -109,21 +110,20 @@ public final class CellStore {
         byte[] key = cell.getKey().toByteArray();
         ByteString value = cell.getValue();
         if (key[0] != ContentKeys.LARGE_VALUE_TABLE_ID || value.size() < MIN_FILE_VALUE_BYTES) {
-            ByteBuffer record = startRecord(INLINE, cell, value.size());
-            value.copyTo(record);
-            batch.put(key, record.array());
+            batch.put(key, encodeRecord(INLINE, cell, value.size(), value::copyTo));
             return;
         }
         ValueFiles.Location location = files.append(value);
         appended.add(location);
         fileBytes.add(key, value.size());
-        byte[] record = location.writeTo(startRecord(IN_FILE, cell, ValueFiles.Location.BYTES))
-                .array();
+        byte[] record = encodeRecord(IN_FILE, cell, ValueFiles.Location.BYTES, location::writeTo);
         batch.put(key, record).put(toLocationKey(key), record);
     }
 
-    private static ByteBuffer startRecord(byte kind, ContentCell cell, int bodyBytes) {
-        return ByteBuffer.allocate(HEADER_BYTES + bodyBytes).put(kind).putInt(cell.getChecksum());
+    private static byte[] encodeRecord(byte kind, ContentCell cell, int bodyBytes, Consumer<ByteBuffer> bodyWriter) {
+        byte[] record = new byte[HEADER_BYTES + bodyBytes];
+        bodyWriter.accept(ByteBuffer.wrap(record).put(kind).putInt(cell.getChecksum()));
+        return record;
     }
 
     private static void addDelete(Batch batch, byte[] key) {

@@ -21,10 +21,12 @@ public final class TabletStatistics {
     private record Measurement(ByteString endKey, long storedBytes, ByteString splitKey, long keysPerSecond) {}
 
     private final ContentReplicas replicas;
+    private final long minSplitBytes;
     private final Map<Long, LongAdder> readKeyCounts = new ConcurrentHashMap<>();
     private volatile NavigableMap<ByteString, Measurement> measurementsByStartKey = new TreeMap<>(KeyRange.KEY_ORDER);
 
-    public TabletStatistics(ContentReplicas replicas) {
+    public TabletStatistics(ContentReplicas replicas, long tabletSplitBytes) {
+        this.minSplitBytes = SplitPlanner.getMinSplitBytes(tabletSplitBytes);
         this.replicas = replicas;
     }
 
@@ -57,9 +59,8 @@ public final class TabletStatistics {
         if (last != null && Math.abs(storedBytes - last.storedBytes()) <= last.storedBytes() / 10) {
             return new Measurement(last.endKey(), last.storedBytes(), last.splitKey(), rate);
         }
-        ByteString splitKey = storedBytes < SplitPlanner.MIN_SPLIT_BYTES
-                ? ByteString.EMPTY
-                : SplitKeys.findMiddle(cells, tablet, storedBytes);
+        ByteString splitKey =
+                storedBytes < minSplitBytes ? ByteString.EMPTY : SplitKeys.findMiddle(cells, tablet, storedBytes);
         return new Measurement(tablet.getEndKey(), storedBytes, splitKey, rate);
     }
 

@@ -72,7 +72,7 @@ public final class Node {
                 new CellStore(disk.contentStore(), disk.valueFiles()),
                 context::isDiskFull,
                 context.random());
-        statistics = new TabletStatistics(content);
+        statistics = new TabletStatistics(content, context.settings().tabletSplitBytes());
         peers = new PeerMonitor(context, content::getMap, this::handlePingReply);
         peerWatermarks = new PeerWatermarks(disk.raftStore(), context.scheduler());
         raft = new RaftHost(new RaftContext(

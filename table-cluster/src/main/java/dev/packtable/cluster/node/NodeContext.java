@@ -35,6 +35,7 @@ public record NodeContext(
             TabletMap initialMap,
             Duration deadNodeTimeout,
             long minFreeDiskBytes,
+            long tabletSplitBytes,
             long requestBudgetBytes) {}
 
     /** The stores are separate so that corrupt content never costs a Raft vote. {@code freeBytes} must not block. */

@@ -82,11 +82,15 @@ final class PlacementController {
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
         ClusterReports current = new ClusterReports(reports);
-        Futures.onCompletion(updateMap(editor -> Planner.plan(editor, current, deadNodeIds)), _ -> {}, failure -> {
-            if (!(failure instanceof RpcException)) {
-                LOG.error("planning failed", failure);
-            }
-        });
+        Futures.onCompletion(
+                updateMap(editor -> Planner.plan(
+                        editor, current, deadNodeIds, context.settings().tabletSplitBytes())),
+                _ -> {},
+                failure -> {
+                    if (!(failure instanceof RpcException)) {
+                        LOG.error("planning failed", failure);
+                    }
+                });
     }
 
     /** Applies {@code edit} to the latest map, commits the result and installs it on this node. */

@@ -14,7 +14,7 @@ public final class Planner {
     private Planner() {}
 
     /** {@code deadNodeIds} are the nodes that have been unreachable for long enough to be replaced. */
-    public static void plan(MapEditor editor, ClusterReports reports, Set<String> deadNodeIds) {
+    public static void plan(MapEditor editor, ClusterReports reports, Set<String> deadNodeIds, long tabletSplitBytes) {
         updateNodeStates(editor, reports, deadNodeIds);
         if (editor.hasChanges()) {
             return;
@@ -22,7 +22,7 @@ public final class Planner {
         MovePlanner moves = new MovePlanner(editor, reports);
         moves.endMoves();
         moves.restoreReplicas();
-        SplitPlanner.splitTablets(editor, reports);
+        SplitPlanner.splitTablets(editor, reports, tabletSplitBytes);
         moves.balanceLoad();
         if (!editor.hasChanges()) {
             balanceLeaders(editor, reports);

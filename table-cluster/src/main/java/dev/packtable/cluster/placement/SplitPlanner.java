@@ -8,10 +8,7 @@ import java.util.List;
  * it can, because a batch of neighboring rows costs a set of requests for each tablet that it touches.
  */
 public final class SplitPlanner {
-    /** No smaller tablet is split, however hot it is. */
-    public static final long MIN_SPLIT_BYTES = 16 << 20;
 
-    private static final long LARGE_TABLET_BYTES = 1 << 30;
     /** The size limit grows with the table, which keeps the map at a few dozen tablets per node. */
     private static final int LARGE_TABLETS_PER_NODE = 4;
     /** Below this rate for a whole table, three nodes can serve all of it. */
@@ -21,21 +18,28 @@ public final class SplitPlanner {
 
     private SplitPlanner() {}
 
-    static void splitTablets(MapEditor editor, ClusterReports reports) {
+    /** Returns the size below which no tablet is split, however hot it is. */
+    public static long getMinSplitBytes(long tabletSplitBytes) {
+        return tabletSplitBytes / 64;
+    }
+
+    static void splitTablets(MapEditor editor, ClusterReports reports, long tabletSplitBytes) {
         for (String table : ContentKeys.TABLE_NAMES) {
             splitTable(
                     editor,
                     reports,
+                    tabletSplitBytes,
                     editor.getBase().getTablets().stream()
                             .filter(tablet -> tablet.getTableName().equals(table))
                             .toList());
         }
     }
 
-    private static void splitTable(MapEditor editor, ClusterReports reports, List<Tablet> tablets) {
+    private static void splitTable(
+            MapEditor editor, ClusterReports reports, long tabletSplitBytes, List<Tablet> tablets) {
         int nodeCount = editor.getBase().getNodes().size();
         long maxBytes = Math.max(
-                LARGE_TABLET_BYTES,
+                tabletSplitBytes,
                 tablets.stream().mapToLong(reports::getStoredBytes).sum() / nodeCount / LARGE_TABLETS_PER_NODE);
         long tableRate = tablets.stream().mapToLong(reports::getKeysPerSecond).sum();
         double maxRate = MAX_LOAD_RATIO * TabletMap.REPLICATION_FACTOR * (double) tableRate / nodeCount;

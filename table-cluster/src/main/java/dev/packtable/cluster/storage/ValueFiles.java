@@ -38,8 +38,8 @@ public final class ValueFiles implements AutoCloseable {
             return new Location(buffer.getInt(), buffer.getInt(), buffer.getInt());
         }
 
-        public ByteBuffer writeTo(ByteBuffer buffer) {
-            return buffer.putInt(fileId).putInt(offset).putInt(size);
+        public void writeTo(ByteBuffer buffer) {
+            buffer.putInt(fileId).putInt(offset).putInt(size);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.packtable.cluster.simulation;
 
+import dev.packtable.cluster.StorageNodeConfig;
 import dev.packtable.cluster.node.Node;
 import dev.packtable.cluster.node.NodeContext;
 import dev.packtable.cluster.node.RequestDispatcher;
@@ -60,7 +61,12 @@ final class SimulatedNode {
         process = started;
         node = new Node(new NodeContext(
                 new NodeContext.Settings(
-                        record, cluster.initialMap, DEAD_NODE_TIMEOUT, MIN_FREE_DISK_BYTES, REQUEST_BUDGET_BYTES),
+                        record,
+                        cluster.initialMap,
+                        DEAD_NODE_TIMEOUT,
+                        MIN_FREE_DISK_BYTES,
+                        StorageNodeConfig.DEFAULT_TABLET_SPLIT_BYTES,
+                        REQUEST_BUDGET_BYTES),
                 process,
                 process,
                 cluster.network.createTransport(id),
