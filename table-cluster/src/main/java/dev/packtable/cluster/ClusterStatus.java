@@ -38,25 +38,25 @@ public record ClusterStatus(long epoch, List<NodeStatus> nodes, List<TabletStatu
             int healthyReplicaCount,
             long storedBytes) {}
 
-    static ClusterStatus fromSurvey(AdminClient.Survey survey) {
+    static ClusterStatus fromSnapshot(AdminClient.ClusterSnapshot snapshot) {
         return new ClusterStatus(
-                survey.map().getEpoch(),
-                survey.map().getNodes().stream()
-                        .map(node -> describeNode(node, survey))
+                snapshot.map().getEpoch(),
+                snapshot.map().getNodes().stream()
+                        .map(node -> describeNode(node, snapshot))
                         .toList(),
-                survey.map().getTablets().stream()
-                        .map(tablet -> describeTablet(tablet, survey.reports()))
+                snapshot.map().getTablets().stream()
+                        .map(tablet -> describeTablet(tablet, snapshot.reports()))
                         .toList());
     }
 
-    private static NodeStatus describeNode(NodeRecord node, AdminClient.Survey survey) {
-        NodeReport report = survey.reports().getNodeReport(node.getId());
+    private static NodeStatus describeNode(NodeRecord node, AdminClient.ClusterSnapshot snapshot) {
+        NodeReport report = snapshot.reports().getNodeReport(node.getId());
         return new NodeStatus(
                 Member.fromRecord(node),
                 node.getState().name().toLowerCase(Locale.ROOT),
-                survey.reports().isReachable(node.getId()),
+                snapshot.reports().isReachable(node.getId()),
                 report.getReady(),
-                survey.map().getHostedTablets(node.getId()).size(),
+                snapshot.map().getHostedTablets(node.getId()).size(),
                 countLeaders(report),
                 sumStoredBytes(report),
                 report.getFreeDiskBytes(),

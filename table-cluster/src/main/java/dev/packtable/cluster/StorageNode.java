@@ -23,14 +23,14 @@ public final class StorageNode implements AutoCloseable {
     private final StateDirectory state;
     private final ScheduledExecutorService supervisor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("table-supervisor").daemon().factory());
-    private volatile NodeBoot boot;
+    private volatile NodeInstance instance;
     private volatile long freeDiskBytes;
 
     private StorageNode(StorageNodeConfig config, MeterRegistry meters) throws IOException {
         this.config = config;
         this.meters = meters;
         this.state = new StateDirectory(config.stateDirectory(), config.self().id());
-        this.boot = new NodeBoot(config);
+        this.instance = new NodeInstance(config);
     }
 
     /** Returns once the node is listening. It does not wait for any other node. */
@@ -38,9 +38,9 @@ public final class StorageNode implements AutoCloseable {
 
         StorageNode node = new StorageNode(config, meters);
         try {
-            node.startBoot();
+            node.startInstance();
         } catch (IOException | RuntimeException e) {
-            if (!node.boot.hasFoundCorruption()) {
+            if (!node.instance.hasFoundCorruption()) {
                 node.close();
                 throw e;
             }
@@ -51,9 +51,9 @@ public final class StorageNode implements AutoCloseable {
         return node;
     }
 
-    private void startBoot() throws IOException {
+    private void startInstance() throws IOException {
         measureFreeSpace();
-        boot.start(state, () -> freeDiskBytes, meters);
+        instance.start(state, () -> freeDiskBytes, meters);
     }
 
     private void measureFreeSpace() throws IOException {
@@ -69,33 +69,33 @@ public final class StorageNode implements AutoCloseable {
     }
 
     private void registerGauge(String name, ToLongFunction<NodeReport> getter) {
-        meters.gauge(name, this, node -> (double) getter.applyAsLong(node.boot.getReport()));
+        meters.gauge(name, this, node -> (double) getter.applyAsLong(node.instance.getReport()));
     }
 
     private void supervise() {
         try {
             measureFreeSpace();
             state.sync();
-            if (boot.needsRestart(freeDiskBytes < config.minFreeDiskBytes())) {
-                boot.close();
-                boot = new NodeBoot(config);
-                startBoot();
+            if (instance.needsRestart(freeDiskBytes < config.minFreeDiskBytes())) {
+                instance.close();
+                instance = new NodeInstance(config);
+                startInstance();
             }
         } catch (IOException | RuntimeException e) {
-            boot.reportFailure(e);
+            instance.reportFailure(e);
         }
     }
 
     /** Returns whether all the node's replicas have caught up, and each of its Raft groups has a leader. */
     public boolean isReady() {
-        return boot.getReport().getReady();
+        return instance.getReport().getReady();
     }
 
     @Override
     public void close() {
         supervisor.close();
         try (state) {
-            boot.close();
+            instance.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -60,7 +60,7 @@ public final class TableClient implements AutoCloseable {
     }
 
     public ClusterStatus getStatus() {
-        return ClusterStatus.fromSurvey(await(admin::surveyCluster));
+        return ClusterStatus.fromSnapshot(await(admin::collectNodeReports));
     }
 
     /**

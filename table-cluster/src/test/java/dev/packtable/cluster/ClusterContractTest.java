@@ -69,12 +69,12 @@ class ClusterContractTest {
 
     @Test
     void refusesClientWithAnotherSecret() {
-        TableClient stranger = cluster.connect(
+        TableClient unauthorizedClient = cluster.connect(
                 Duration.ofSeconds(2), new NetworkConfig("the secret of another cluster", null, Map.of()));
-        assertThatThrownBy(stranger::getStatus)
+        assertThatThrownBy(unauthorizedClient::getStatus)
                 .isInstanceOf(UnavailableException.class)
                 .hasMessageContaining("cluster secret");
-        assertThat(stranger.isReady()).isFalse();
+        assertThat(unauthorizedClient.isReady()).isFalse();
     }
 
     @Test

@@ -94,7 +94,7 @@ final class LocalCluster implements AutoCloseable {
     }
 
     static void waitUntil(Callable<Boolean> condition) {
-        Awaitility.await().atMost(Duration.ofSeconds(120)).until(condition);
+        Awaitility.await().atMost(Duration.ofMinutes(2)).until(condition);
     }
 
     TableClient connect() {

@@ -25,7 +25,7 @@ public final class AdminClient {
     private static final Duration POLL_PERIOD = Duration.ofMillis(500);
 
     /** A tablet map, and the reports of its nodes. */
-    public record Survey(TabletMap map, ClusterReports reports) {}
+    public record ClusterSnapshot(TabletMap map, ClusterReports reports) {}
 
     /** {@code tablet} is as it was before the recovery. */
     public record Recovery(Tablet tablet, String survivorId, ReplicaReport survivorReport) {}
@@ -37,16 +37,16 @@ public final class AdminClient {
     }
 
     /** Asks every node directly, so it works without any quorum. */
-    public CompletableFuture<Survey> surveyCluster(Scheduler scheduler) {
+    public CompletableFuture<ClusterSnapshot> collectNodeReports(Scheduler scheduler) {
         return cluster.awaitMap(cluster.startDeadline(scheduler))
-                .thenCompose(_ -> collectReports(scheduler))
-                .thenCompose(
-                        survey -> survey.map().getEpoch() == cluster.getMap().getEpoch()
-                                ? CompletableFuture.completedFuture(survey)
-                                : collectReports(scheduler));
+                .thenCompose(_ -> pingAllNodes(scheduler))
+                .thenCompose(snapshot ->
+                        snapshot.map().getEpoch() == cluster.getMap().getEpoch()
+                                ? CompletableFuture.completedFuture(snapshot)
+                                : pingAllNodes(scheduler));
     }
 
-    private CompletableFuture<Survey> collectReports(Scheduler scheduler) {
+    private CompletableFuture<ClusterSnapshot> pingAllNodes(Scheduler scheduler) {
         TabletMap map = cluster.getMap();
         Map<String, NodeReport> reports = new ConcurrentHashMap<>();
         CompletableFuture<?>[] pings = map.getNodes().stream()
@@ -57,7 +57,7 @@ public final class AdminClient {
                 }))
                 .toArray(CompletableFuture<?>[]::new);
         return CompletableFuture.allOf(pings)
-                .thenApplyAsync(_ -> new Survey(map, new ClusterReports(reports)), scheduler);
+                .thenApplyAsync(_ -> new ClusterSnapshot(map, new ClusterReports(reports)), scheduler);
     }
 
     /** Completes when the node has no tablets left. The removal goes on if the caller stops waiting. */
@@ -70,10 +70,10 @@ public final class AdminClient {
 
     /** Makes the best reachable replica the only one. Refuses a tablet that still has a quorum. */
     public CompletableFuture<Recovery> recoverTablet(Scheduler scheduler, long tabletId) {
-        return surveyCluster(scheduler).thenCompose(survey -> {
-            Recovery recovery = selectSurvivor(survey.map().getTablet(tabletId), survey.reports());
-            Tablet placement = survey.map().getTablet(TabletMap.PLACEMENT_GROUP_ID);
-            if (tabletId != placement.getId() && !hasQuorum(placement, survey.reports())) {
+        return collectNodeReports(scheduler).thenCompose(snapshot -> {
+            Recovery recovery = selectSurvivor(snapshot.map().getTablet(tabletId), snapshot.reports());
+            Tablet placement = snapshot.map().getTablet(TabletMap.PLACEMENT_GROUP_ID);
+            if (tabletId != placement.getId() && !hasQuorum(placement, snapshot.reports())) {
                 throw new IllegalArgumentException("recover " + placement + " first, since it has no quorum either");
             }
             RecoverTablet.Builder request =
@@ -88,10 +88,10 @@ public final class AdminClient {
         Scheduler scheduler = deadline.getScheduler();
         return scheduler
                 .sleep(deadline.getRetryDelay())
-                .thenCompose(_ -> surveyCluster(scheduler))
-                .thenCompose(survey -> {
+                .thenCompose(_ -> collectNodeReports(scheduler))
+                .thenCompose(snapshot -> {
                     boolean serving =
-                            survey.reports().countCaughtUp(survey.map().getTablet(tabletId)) > 0;
+                            snapshot.reports().countCaughtUp(snapshot.map().getTablet(tabletId)) > 0;
                     return serving || deadline.isExpired() ? Done.asFuture() : awaitReplica(deadline, tabletId);
                 });
     }

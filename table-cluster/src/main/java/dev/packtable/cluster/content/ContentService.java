@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Serves the requests of {@link Lane#CONTENT}. Thread-safe. A request for a few keys runs on the network thread that
+ * Serves the requests of {@link TrafficClass#CONTENT}. Thread-safe. A request for a few keys runs on the network thread that
  * received it, since a hand-off would cost more than the work. Larger ones run on workers.
  */
 public final class ContentService {

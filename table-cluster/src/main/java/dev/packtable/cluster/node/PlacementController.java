@@ -3,7 +3,7 @@ package dev.packtable.cluster.node;
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.placement.ClusterReports;
 import dev.packtable.cluster.placement.MapEditor;
-import dev.packtable.cluster.placement.Planner;
+import dev.packtable.cluster.placement.PlacementPlanner;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.MapRecord;
 import dev.packtable.cluster.proto.MetadataCell;
@@ -83,7 +83,7 @@ final class PlacementController {
                 .collect(Collectors.toSet());
         ClusterReports current = new ClusterReports(reports);
         Futures.onCompletion(
-                updateMap(editor -> Planner.plan(
+                updateMap(editor -> PlacementPlanner.plan(
                         editor, current, deadNodeIds, context.settings().tabletSplitBytes())),
                 _ -> {},
                 failure -> {

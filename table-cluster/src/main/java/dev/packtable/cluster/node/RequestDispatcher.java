@@ -9,10 +9,10 @@ import dev.packtable.cluster.proto.RecoverTablet;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Response;
 import dev.packtable.cluster.proto.Status;
-import dev.packtable.cluster.rpc.Lane;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.rpc.RequestHandler;
 import dev.packtable.cluster.rpc.RpcException;
+import dev.packtable.cluster.rpc.TrafficClass;
 import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.cluster.storage.StorageException;
 import io.micrometer.core.instrument.Counter;
@@ -60,8 +60,9 @@ public final class RequestDispatcher implements RequestHandler {
     public CompletableFuture<Reply> handle(Request request) {
         requireNonNull(requestCounters.get(request.getBodyCase())).increment();
         try {
-            CompletableFuture<Reply> reply =
-                    Lane.of(request) == Lane.CONTENT ? contentService.handle(request) : dispatch(request);
+            CompletableFuture<Reply> reply = TrafficClass.of(request) == TrafficClass.CONTENT
+                    ? contentService.handle(request)
+                    : dispatch(request);
             return reply.exceptionally(failure -> createErrorReply(request, Futures.unwrap(failure)));
         } catch (RuntimeException e) {
             return CompletableFuture.completedFuture(createErrorReply(request, e));
@@ -136,7 +137,7 @@ public final class RequestDispatcher implements RequestHandler {
                 .setStatus(status)
                 .setError(String.valueOf(failure.getMessage()))
                 .setMapEpoch(node.content.getMap().getEpoch());
-        if (Lane.of(request) == Lane.CONTROL) {
+        if (TrafficClass.of(request) == TrafficClass.CONTROL) {
             node.raft.findLeaderId(request.getTabletId()).ifPresent(response::setLeaderId);
         }
         return Reply.of(response);

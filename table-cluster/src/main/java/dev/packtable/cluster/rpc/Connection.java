@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One lane to one address. It connects on demand, and again after a failure. Its state is confined to its event loop. */
+/** One traffic class to one address. It connects on demand, and again after a failure. Its state is confined to its event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure of a channel ends in its close listener.
 final class Connection {
     private static final int MAX_UNSENT_BYTES = 16 << 20;
@@ -47,7 +47,7 @@ final class Connection {
     private record SentCall(CompletableFuture<Reply> reply, long deadlineNanos) {}
 
     private final InetSocketAddress address;
-    private final Lane lane;
+    private final TrafficClass trafficClass;
     private final EventLoop loop;
     private final Credentials credentials;
     private final Queue<Call> unsentCalls = new ArrayDeque<>();
@@ -62,9 +62,9 @@ final class Connection {
     private long nextConnectNanos = System.nanoTime();
     private String lastError = "connection closed";
 
-    Connection(InetSocketAddress address, Lane lane, EventLoop loop, Credentials credentials) {
+    Connection(InetSocketAddress address, TrafficClass trafficClass, EventLoop loop, Credentials credentials) {
         this.address = address;
-        this.lane = lane;
+        this.trafficClass = trafficClass;
         this.loop = loop;
         this.credentials = credentials;
     }
@@ -150,7 +150,8 @@ final class Connection {
                     .addLast(credentials.clientTls.newHandler(
                             created.alloc(), address.getHostString(), address.getPort()));
         }
-        created.pipeline().addLast(new Handshake.Client(credentials, lane, this::finishHandshake, this::recordError));
+        created.pipeline()
+                .addLast(new Handshake.Client(credentials, trafficClass, this::finishHandshake, this::recordError));
     }
 
     private void finishHandshake(Channel authenticated) {

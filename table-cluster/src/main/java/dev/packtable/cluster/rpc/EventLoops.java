@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A process's network threads: one for {@link Lane#CONTROL}, which is also its {@link Scheduler}, and a few for
- * {@link Lane#CONTENT}. Each starts on first use.
+ * A process's network threads: one for {@link TrafficClass#CONTROL}, which is also its {@link Scheduler}, and a few for
+ * {@link TrafficClass#CONTENT}. Each starts on first use.
  */
 public final class EventLoops implements Scheduler, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EventLoops.class);
@@ -46,8 +46,8 @@ public final class EventLoops implements Scheduler, AutoCloseable {
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10));
     }
 
-    EventLoop selectLoop(Lane lane) {
-        return lane == Lane.CONTROL ? controlLoop : contentGroup.next();
+    EventLoop selectLoop(TrafficClass trafficClass) {
+        return trafficClass == TrafficClass.CONTROL ? controlLoop : contentGroup.next();
     }
 
     /** Runs {@code task} on {@code loop}, at once if that is the current thread. Returns false after shutdown. */

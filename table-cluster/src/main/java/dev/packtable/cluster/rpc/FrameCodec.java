@@ -29,6 +29,7 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
 
     private final byte[] sizePrefix = new byte[Integer.BYTES];
     private byte[] part = sizePrefix;
+    private boolean atFrameStart = true;
     private int filledBytes;
     private @Nullable FrameHeader header;
     private final List<Attachment> attachments = new ArrayList<>();
@@ -95,7 +96,8 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Consumes the filled part and returns the array for the next one. */
     private byte[] finishPart(ChannelHandlerContext context) throws IOException {
-        if (part == sizePrefix) {
+        if (atFrameStart) {
+            atFrameStart = false;
             return allocatePart(ByteBuffer.wrap(sizePrefix).getInt());
         }
         if (header == null) {
@@ -109,6 +111,7 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
         Frame frame = new Frame(header, List.copyOf(attachments));
         header = null;
         attachments.clear();
+        atFrameStart = true;
         context.fireChannelRead(frame);
         return sizePrefix;
     }

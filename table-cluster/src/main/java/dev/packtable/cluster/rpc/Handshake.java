@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * server: protocol ID (4 bytes), nonce (32)
- * client: lane (1), nonce (32), proof (32)
+ * client: traffic class (1), nonce (32), proof (32)
  * server: proof (32)
  * </pre>
  */
@@ -73,13 +73,17 @@ abstract class Handshake extends ByteToMessageDecoder {
     }
 
     static final class Client extends Handshake {
-        private final Lane lane;
+        private final TrafficClass trafficClass;
         private final Consumer<Channel> onSuccess;
         private byte @Nullable [] serverNonce;
 
-        Client(Credentials credentials, Lane lane, Consumer<Channel> onSuccess, Consumer<Throwable> onFailure) {
+        Client(
+                Credentials credentials,
+                TrafficClass trafficClass,
+                Consumer<Channel> onSuccess,
+                Consumer<Throwable> onFailure) {
             super(credentials, onFailure);
-            this.lane = lane;
+            this.trafficClass = trafficClass;
             this.onSuccess = onSuccess;
         }
 
@@ -93,7 +97,7 @@ abstract class Handshake extends ByteToMessageDecoder {
                 }
                 serverNonce = readToken(input);
                 context.writeAndFlush(Unpooled.buffer()
-                        .writeBoolean(lane == Lane.CONTENT)
+                        .writeBoolean(trafficClass == TrafficClass.CONTENT)
                         .writeBytes(ownNonce)
                         .writeBytes(credentials.computeProof("client", serverNonce, ownNonce)));
             } else if (serverNonce != null && input.readableBytes() >= TOKEN_BYTES) {
@@ -112,10 +116,10 @@ abstract class Handshake extends ByteToMessageDecoder {
     }
 
     static final class Server extends Handshake {
-        private final BiConsumer<Lane, ByteBuf> onSuccess;
+        private final BiConsumer<TrafficClass, ByteBuf> onSuccess;
 
         /** {@code onSuccess} receives the server's proof, and sends it when the channel is ready for frames. */
-        Server(Credentials credentials, BiConsumer<Lane, ByteBuf> onSuccess, Consumer<Throwable> onFailure) {
+        Server(Credentials credentials, BiConsumer<TrafficClass, ByteBuf> onSuccess, Consumer<Throwable> onFailure) {
             super(credentials, onFailure);
             this.onSuccess = onSuccess;
         }
@@ -132,11 +136,12 @@ abstract class Handshake extends ByteToMessageDecoder {
             if (input.readableBytes() < 1 + 2 * TOKEN_BYTES) {
                 return;
             }
-            Lane lane = input.readBoolean() ? Lane.CONTENT : Lane.CONTROL;
+            TrafficClass trafficClass = input.readBoolean() ? TrafficClass.CONTENT : TrafficClass.CONTROL;
             byte[] clientNonce = readToken(input);
             verifyProof(input, credentials.computeProof("client", ownNonce, clientNonce));
             context.pipeline().remove(this);
-            onSuccess.accept(lane, Unpooled.wrappedBuffer(credentials.computeProof("server", ownNonce, clientNonce)));
+            onSuccess.accept(
+                    trafficClass, Unpooled.wrappedBuffer(credentials.computeProof("server", ownNonce, clientNonce)));
         }
     }
 }

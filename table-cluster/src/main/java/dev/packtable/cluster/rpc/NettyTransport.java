@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** A {@link Transport} over TCP, with one lazily opened connection for each node and lane. */
+/** A {@link Transport} over TCP, with one lazily opened connection for each node and traffic class. */
 public final class NettyTransport implements Transport {
     private static final Duration SEND_TIMEOUT = Duration.ofSeconds(1);
 
-    private record Route(String nodeId, String host, int port, Lane lane) {}
+    private record Route(String nodeId, String host, int port, TrafficClass trafficClass) {}
 
     private final EventLoops loops;
     private final Credentials credentials;
@@ -38,13 +38,13 @@ public final class NettyTransport implements Transport {
     }
 
     private void submit(NodeRecord node, Connection.Call call) {
-        Route route = new Route(node.getId(), node.getHost(), node.getPort(), Lane.of(call.request()));
+        Route route = new Route(node.getId(), node.getHost(), node.getPort(), TrafficClass.of(call.request()));
         connections.computeIfAbsent(route, this::createConnection).submit(call);
     }
 
     private Connection createConnection(Route route) {
         InetSocketAddress address = dialOverrides.getOrDefault(
                 route.nodeId(), InetSocketAddress.createUnresolved(route.host(), route.port()));
-        return new Connection(address, route.lane(), loops.selectLoop(route.lane()), credentials);
+        return new Connection(address, route.trafficClass(), loops.selectLoop(route.trafficClass()), credentials);
     }
 }

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 /** The receiving side of a {@link Transport}. */
 public interface RequestHandler {
     /**
-     * Called on the node's scheduler for {@link Lane#CONTROL} requests, and on any thread for others. The future never
+     * Called on the node's scheduler for {@link TrafficClass#CONTROL} requests, and on any thread for others. The future never
      * fails.
      */
     CompletableFuture<Reply> handle(Request request);

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts connections, authenticates them, and passes their requests to a handler on the event loop of their lane. */
+/** Accepts connections, authenticates them, and passes their requests to a handler on the event loop of their traffic class. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel, and the caller retries.
 public final class RpcServer extends ChannelInitializer<Channel> {
     private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
@@ -37,7 +37,7 @@ public final class RpcServer extends ChannelInitializer<Channel> {
             InetSocketAddress address, EventLoops loops, Credentials credentials, RequestHandler handler)
             throws IOException {
         ChannelFuture bound = new ServerBootstrap()
-                .group(loops.selectLoop(Lane.CONTROL))
+                .group(loops.selectLoop(TrafficClass.CONTROL))
                 .channel(NioServerSocketChannel.class)
                 .childHandler(new RpcServer(loops, credentials, handler))
                 .bind(address)
@@ -57,30 +57,31 @@ public final class RpcServer extends ChannelInitializer<Channel> {
         channel.pipeline()
                 .addLast(new Handshake.Server(
                         credentials,
-                        (lane, proof) -> moveToLane(channel, lane, proof),
+                        (trafficClass, proof) -> moveToEventLoop(channel, trafficClass, proof),
                         cause -> LOG.warn(
                                 "refused a connection from {}: {}", channel.remoteAddress(), cause.getMessage())));
     }
 
     /** The client sends nothing until it has {@code proof}, so no request is in flight while the thread changes. */
-    private void moveToLane(Channel channel, Lane lane, ByteBuf proof) {
+    private void moveToEventLoop(Channel channel, TrafficClass trafficClass, ByteBuf proof) {
         Runnable serve = () -> {
-            FrameCodec.install(channel, new FrameHandler(lane));
+            FrameCodec.install(channel, new FrameHandler(trafficClass));
             channel.writeAndFlush(proof);
         };
-        if (lane == Lane.CONTROL) {
+        if (trafficClass == TrafficClass.CONTROL) {
             serve.run();
         } else {
             channel.deregister()
-                    .addListener(_ -> loops.selectLoop(lane).register(channel).addListener(_ -> serve.run()));
+                    .addListener(_ ->
+                            loops.selectLoop(trafficClass).register(channel).addListener(_ -> serve.run()));
         }
     }
 
     private final class FrameHandler extends SimpleChannelInboundHandler<Frame> {
-        private final Lane lane;
+        private final TrafficClass trafficClass;
 
-        FrameHandler(Lane lane) {
-            this.lane = lane;
+        FrameHandler(TrafficClass trafficClass) {
+            this.trafficClass = trafficClass;
         }
 
         @Override
@@ -90,8 +91,9 @@ public final class RpcServer extends ChannelInitializer<Channel> {
                 return;
             }
             Request request = frame.header().getRequest();
-            if (Lane.of(request) != lane) {
-                throw new IOException("request " + request.getBodyCase() + " does not belong on lane " + lane);
+            if (TrafficClass.of(request) != trafficClass) {
+                throw new IOException(
+                        "request " + request.getBodyCase() + " does not belong to traffic class " + trafficClass);
             }
             long callId = frame.header().getCallId();
             Channel channel = context.channel();

@@ -40,16 +40,16 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     }
 
     private final Deque<RocksObject> resources = new ArrayDeque<>();
-    private final ReadOptions orderedRead = own(new ReadOptions().setTotalOrderSeek(true));
-    private final ReadOptions filteredRead = own(new ReadOptions().setPrefixSameAsStart(true));
-    private final WriteOptions syncedWrite = own(new WriteOptions().setSync(true));
+    private final ReadOptions orderedRead = registerResource(new ReadOptions().setTotalOrderSeek(true));
+    private final ReadOptions filteredRead = registerResource(new ReadOptions().setPrefixSameAsStart(true));
+    private final WriteOptions syncedWrite = registerResource(new WriteOptions().setSync(true));
     private final Path directory;
     private final Consumer<StorageException> failureListener;
     private final RocksDB database;
     private final GroupCommitter<Batch> committer;
 
     private final Runnable beforeCommit;
-    private final CompactRangeOptions fullCompaction = own(new CompactRangeOptions());
+    private final CompactRangeOptions fullCompaction = registerResource(new CompactRangeOptions());
     private CompletableFuture<?> runningCompaction = Done.asFuture();
     private long unreclaimedCount;
 
@@ -65,7 +65,7 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
         this.directory = directory;
         this.failureListener = failureListener;
         try {
-            database = own(RocksDB.open(createOptions(memoryBytes), directory.toString()));
+            database = registerResource(RocksDB.open(createOptions(memoryBytes), directory.toString()));
         } catch (RocksDBException e) {
             resources.forEach(RocksObject::close);
             throw reportFailure(e);
@@ -73,7 +73,7 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
         committer = new GroupCommitter<>("table-commit-" + directory.getFileName(), this::commit);
     }
 
-    private <T extends RocksObject> T own(T resource) {
+    private <T extends RocksObject> T registerResource(T resource) {
         resources.push(resource);
         return resource;
     }
@@ -81,10 +81,10 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     /** Filters and block indexes stay outside the cache. Looking them up in it took half the time of a row read. */
     private Options createOptions(long memoryBytes) {
         BlockBasedTableConfig tableConfig = new BlockBasedTableConfig()
-                .setBlockCache(own(new LRUCache(memoryBytes / 2, 2)))
-                .setFilterPolicy(own(new BloomFilter(10)))
+                .setBlockCache(registerResource(new LRUCache(memoryBytes / 2, 2)))
+                .setFilterPolicy(registerResource(new BloomFilter(10)))
                 .setWholeKeyFiltering(false);
-        return own(new Options())
+        return registerResource(new Options())
                 .setCreateIfMissing(true)
                 .setTableFormatConfig(tableConfig)
                 .useCappedPrefixExtractor(FILTER_PREFIX_BYTES)

@@ -78,7 +78,7 @@ class PlacementPropertiesTest {
         TabletMap map = start;
         for (int step = 0; step < 100; step++) {
             MapEditor editor = new MapEditor(map);
-            Planner.plan(editor, createIdealReports(map), Set.of(), Long.MAX_VALUE);
+            PlacementPlanner.plan(editor, createIdealReports(map), Set.of(), Long.MAX_VALUE);
             if (!editor.hasChanges()) {
                 return map;
             }

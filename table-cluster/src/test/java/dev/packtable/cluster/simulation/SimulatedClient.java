@@ -89,7 +89,7 @@ final class SimulatedClient {
         return await(startGet());
     }
 
-    AdminClient.Survey surveyCluster() {
-        return await(admin.surveyCluster(process));
+    AdminClient.ClusterSnapshot collectNodeReports() {
+        return await(admin.collectNodeReports(process));
     }
 }

@@ -54,9 +54,10 @@ final class SimulatedCluster {
     }
 
     SimulatedNode findLeader(long groupId) {
-        AdminClient.Survey survey = client.surveyCluster();
-        return getNode(
-                survey.reports().findLeaderId(survey.map().getTablet(groupId)).orElseThrow());
+        AdminClient.ClusterSnapshot snapshot = client.collectNodeReports();
+        return getNode(snapshot.reports()
+                .findLeaderId(snapshot.map().getTablet(groupId))
+                .orElseThrow());
     }
 
     void isolateFromNodes(SimulatedNode isolated) {
@@ -97,14 +98,14 @@ final class SimulatedCluster {
     TabletMap runUntilSteady(int replicaCount) {
         AtomicReference<TabletMap> map = new AtomicReference<>();
         pollUntil("MovesFinish", () -> {
-            long previousEpoch = client.surveyCluster().map().getEpoch();
+            long previousEpoch = client.collectNodeReports().map().getEpoch();
             simulation.runFor(Duration.ofSeconds(4));
-            AdminClient.Survey survey = client.surveyCluster();
-            map.set(survey.map());
-            return survey.map().getEpoch() == previousEpoch
-                    && survey.map().getTablets().stream()
+            AdminClient.ClusterSnapshot snapshot = client.collectNodeReports();
+            map.set(snapshot.map());
+            return snapshot.map().getEpoch() == previousEpoch
+                    && snapshot.map().getTablets().stream()
                             .allMatch(tablet ->
-                                    !tablet.isMoving() && survey.reports().countCaughtUp(tablet) == replicaCount);
+                                    !tablet.isMoving() && snapshot.reports().countCaughtUp(tablet) == replicaCount);
         });
         return map.get();
     }

@@ -36,8 +36,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A {@link Node} with the threads, sockets and open stores of one boot. */
-final class NodeBoot implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(NodeBoot.class);
+final class NodeInstance implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeInstance.class);
     private static final long BUDGET_BYTES_PER_THREAD = 32 << 20;
 
     private final StorageNodeConfig config;
@@ -47,11 +47,11 @@ final class NodeBoot implements AutoCloseable {
     private volatile @Nullable Node node;
     private volatile boolean mustStop;
 
-    NodeBoot(StorageNodeConfig config) {
+    NodeInstance(StorageNodeConfig config) {
         this.config = config;
     }
 
-    /** The caller must close this boot even if this method throws. */
+    /** The caller must close this instance even if this method throws. */
     void start(StateDirectory state, LongSupplier freeDiskBytes, MeterRegistry meters) throws IOException {
         long budgetBytes = config.memoryBudgetBytes();
         Credentials credentials = config.network().loadCredentials();

@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.Set;
 
 /** Decides the next change of the tablet map from the nodes' reports. It keeps no state, so any leader can continue. */
-public final class Planner {
-    private Planner() {}
+public final class PlacementPlanner {
+    private PlacementPlanner() {}
 
     /** {@code deadNodeIds} are the nodes that have been unreachable for long enough to be replaced. */
     public static void plan(MapEditor editor, ClusterReports reports, Set<String> deadNodeIds, long tabletSplitBytes) {
