@@ -2,7 +2,7 @@
 
 ## Problem
 
-Bitmaps need integer positions. The starting design gave each segment its own ordinals, and named outside objects by ID.
+Bitmaps need integer positions. The first design gave each segment its own ordinals, and named outside objects by ID.
 Working through compaction on paper showed what that costs: resolved positions and segment overlaps as persisted derived
 data, forwarding records, and one new index cell per object per compaction.
 

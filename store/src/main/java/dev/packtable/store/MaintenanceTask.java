@@ -6,7 +6,7 @@ public enum MaintenanceTask {
     DETACH,
     /** Removes every object that no member of the pool reaches. */
     GC,
-    /** Merges all segments into one. */
+    /** Merges the newest segments into one: all of them, up to 4 GiB and the memory limit of a push. */
     COMPACT,
     /** Hashes every object, checks connectivity and every replica, and repairs what it can. */
     VERIFY

@@ -1,6 +1,6 @@
 package dev.packtable.store;
 
-import dev.packtable.store.support.Parallel;
+import dev.packtable.store.support.Tasks;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +25,7 @@ final class PausedOperation implements AutoCloseable {
                 }
             }
         });
-        result = Parallel.start(() -> {
+        result = Tasks.start(() -> {
             try {
                 operation.run(store);
                 return true;
@@ -42,7 +42,7 @@ final class PausedOperation implements AutoCloseable {
 
     void finish() {
         shouldContinue.complete(true);
-        Parallel.getResult(result);
+        Tasks.getResult(result);
     }
 
     /** Lets no further call reach the tables. */

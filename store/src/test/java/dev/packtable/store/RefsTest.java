@@ -45,6 +45,7 @@ class RefsTest {
     @ValueSource(
             strings = {
                 "HEAD",
+                "refs/tags",
                 "refs/heads/a..b",
                 "refs/heads/.a",
                 "refs/heads/a.lock",
@@ -132,6 +133,19 @@ class RefsTest {
         assertThatThrownBy(() -> StoreFixture.pushPack(beforeRename, "refs/heads/late", base, null))
                 .isInstanceOf(UnavailableException.class);
         assertThat(fixture.store.open(FORK).findRef("refs/heads/late")).isEmpty();
+    }
+
+    @Test
+    void creationIsRejectedWithTheDeletionThatItNeeds() throws IOException {
+        fixture.push(UPSTREAM, "refs/heads/release/1", base);
+        List<RefCommand> commands = List.of(
+                new RefCommand("refs/heads/release/1", base, ObjectId.zeroId()),
+                new RefCommand("refs/heads/release", ObjectId.zeroId(), base));
+        PushRequest request =
+                new PushRequest(commands, false, _ -> Map.of("refs/heads/release/1", "protected"), "test");
+        assertThat(fixture.store.open(UPSTREAM).push(request, null, ProgressListener.NONE))
+                .hasSize(2)
+                .doesNotContain(UPDATED);
     }
 
     @Test

@@ -2,8 +2,10 @@ package dev.packtable.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import dev.packtable.store.format.EntryHeader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,6 +38,7 @@ import org.eclipse.jgit.lib.TagBuilder;
 import org.eclipse.jgit.revwalk.ObjectWalk;
 import org.eclipse.jgit.revwalk.RevObject;
 import org.eclipse.jgit.storage.pack.PackConfig;
+import org.eclipse.jgit.transport.PackedObjectInfo;
 
 /** A client's objects, built and packed by JGit, which is also the oracle for reachability. */
 public final class TestHistory {
@@ -155,7 +158,23 @@ public final class TestHistory {
             List<ObjectId> ids = new ArrayList<>();
             parser.getNewObjectIds().forEach(id -> ids.add(id.copy()));
             assertThat(ids).hasSize(ByteBuffer.wrap(pack).getInt(8));
+            if (parser.getObjectCount() > ids.size()) {
+                assertBasesPrecedeDeltas(pack, parser.getSortedObjectList(null));
+            }
             return ids;
+        }
+    }
+
+    /** Stock git needs this order to complete a thin pack. JGit does not. */
+    private static void assertBasesPrecedeDeltas(byte[] pack, List<PackedObjectInfo> objects) {
+        Map<ObjectId, Integer> offsets = new HashMap<>();
+        objects.stream()
+                .filter(object -> object.getOffset() < pack.length - OBJECT_ID_LENGTH)
+                .forEach(object -> offsets.put(object.copy(), (int) object.getOffset()));
+        for (int offset : offsets.values()) {
+            ObjectId baseId = EntryHeader.parse(ByteBuffer.wrap(pack).position(offset)::get)
+                    .baseId();
+            assertThat(offsets.getOrDefault(baseId, 0)).isLessThan(offset);
         }
     }
 

@@ -3,7 +3,7 @@ package dev.packtable.store.chunk;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.proto.ChunkPointer;
 import dev.packtable.store.proto.StoredValue;
-import dev.packtable.store.support.Parallel;
+import dev.packtable.store.support.Tasks;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.ContentTable;
@@ -46,7 +46,7 @@ public final class ChunkWriter {
         if (batchBytes >= BATCH_BYTES) {
             awaitBatches(MAX_RUNNING_BATCH_COUNT - 1);
             List<Cell> cells = takeBatch();
-            runningBatches.add(Parallel.start(Executors.callable(() -> table.write(cells))));
+            runningBatches.add(Tasks.start(Executors.callable(() -> table.write(cells))));
         }
         return ChunkPointer.newBuilder().setId(id).setSize(chunk.length).build();
     }
@@ -93,7 +93,7 @@ public final class ChunkWriter {
 
     private void awaitBatches(int maxRunningCount) {
         while (runningBatches.size() > maxRunningCount) {
-            Parallel.getResult(runningBatches.remove());
+            Tasks.getResult(runningBatches.remove());
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.packtable.store.chunk;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.Nonces;
 import java.nio.ByteBuffer;
 
 /**
@@ -12,7 +13,7 @@ import java.nio.ByteBuffer;
  */
 public record OwnerId(PoolId pool, long startVersion, long nonce) {
     public static OwnerId createRandom(PoolId pool, long startVersion) {
-        return new OwnerId(pool, startVersion, PoolId.createNonce());
+        return new OwnerId(pool, startVersion, Nonces.createNonce());
     }
 
     public static OwnerId parse(ByteString bytes) {

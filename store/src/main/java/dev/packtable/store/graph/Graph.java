@@ -10,7 +10,7 @@ import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.proto.GraphNode;
-import dev.packtable.store.segment.Segment;
+import dev.packtable.store.segment.GraphPage;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -88,7 +88,7 @@ public final class Graph {
                         .mapToObj(i -> pool.getSegment(entries.get(i)).getGraphPage(numbers.getInt(i)))
                         .toList());
         return IntStream.range(0, numbers.size())
-                .mapToObj(i -> Segment.parseNode(pages.get(i), numbers.getInt(i)))
+                .mapToObj(i -> GraphPage.parseNode(pages.get(i), numbers.getInt(i)))
                 .toList();
     }
 

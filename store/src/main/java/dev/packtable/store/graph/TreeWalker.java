@@ -16,7 +16,6 @@ import dev.packtable.store.support.SharedCache;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,14 +28,15 @@ import org.roaringbitmap.RoaringBitmap;
  * cached as numbers, so the walk of a new commit reads only the trees that changed.
  */
 public final class TreeWalker {
-    private static final int TREE_BATCH_SIZE = 1024;
+    private static final int TREE_BATCH_SIZE = 256;
+    private static final int MAX_BATCH_BYTES = 1 << 20;
 
     /** About this many rows of a local index cost as much as one lookup in the object index. */
     private static final int LOCAL_ROWS_PER_LOOKUP = 32;
 
     private final Pool pool;
     private final SharedCache cache;
-    private final Set<SegmentEntry> cachedSnapshots = ConcurrentHashMap.newKeySet();
+    private final Set<SegmentEntry> cachedTipTrees = ConcurrentHashMap.newKeySet();
 
     public TreeWalker(Pool pool) {
         this.pool = pool;
@@ -58,19 +58,15 @@ public final class TreeWalker {
         for (int depth = 1; depth < levelCount && !level.isEmpty(); depth++) {
             IntList nextLevel = new IntArrayList();
             for (int start = 0; start < level.size(); start += TREE_BATCH_SIZE) {
-                IntArrayList batchBlobs = new IntArrayList();
                 for (Children children :
                         getChildren(level.subList(start, Math.min(level.size(), start + TREE_BATCH_SIZE)))) {
-                    batchBlobs.addElements(batchBlobs.size(), children.blobs());
+                    blobs.add(children.blobs());
                     for (int tree : children.trees()) {
                         if (visitedTrees.checkedAdd(tree)) {
                             nextLevel.add(tree);
                         }
                     }
                 }
-                int[] sortedBlobs = batchBlobs.toIntArray();
-                Arrays.sort(sortedBlobs);
-                blobs.or(RoaringBitmap.bitmapOf(sortedBlobs));
             }
             level = nextLevel;
         }
@@ -85,24 +81,41 @@ public final class TreeWalker {
                 this::readChildren);
     }
 
+    /** Reads the trees in batches of bounded size, since each entry briefly takes heap objects. */
     private List<Children> readChildren(List<ChildrenKey> keys) {
+        List<Integer> sizes = keys.stream()
+                .map(key -> new PoolObjects(pool).readInfo(key.treeNumber()).size())
+                .toList();
+        List<Children> children = new ArrayList<>();
+        int batchBytes = 0;
+        for (int i = 0; i < keys.size(); i++) {
+            batchBytes += sizes.get(i);
+            if (batchBytes >= MAX_BATCH_BYTES || i == keys.size() - 1) {
+                children.addAll(readBatch(keys.subList(children.size(), i + 1)));
+                batchBytes = 0;
+            }
+        }
+        return children;
+    }
+
+    private List<Children> readBatch(List<ChildrenKey> keys) {
         List<List<ObjectId>> childIds = Parallel.map(keys, key -> readChildIds(key.treeNumber()));
         List<ObjectId> allIds = childIds.stream().flatMap(List::stream).toList();
-        cacheSnapshotIfCheaper(keys.get(keys.size() / 2).treeNumber(), allIds);
+        cacheTipTreeIfCheaper(keys.get(keys.size() / 2).treeNumber(), allIds);
         Map<ObjectId, NumberedObject> objects = pool.getContext().index().find(pool.getId(), allIds, pool::isLive);
         return childIds.stream().map(ids -> toChildren(ids, objects)).toList();
     }
 
-    /** A cold walk needs most of the tip snapshot, whose numbers are far cheaper to read from its local indexes. */
-    private void cacheSnapshotIfCheaper(int sampleTree, List<ObjectId> ids) {
+    /** A cold walk needs most of the tip tree, whose numbers are far cheaper to read from its local indexes. */
+    private void cacheTipTreeIfCheaper(int sampleTree, List<ObjectId> ids) {
         ObjectIndex index = pool.getContext().index();
         SegmentEntry entry = pool.getSegmentOrThrow(sampleTree);
         long lookupCount =
                 ids.stream().filter(id -> !index.isCached(pool.getId(), id)).count();
-        if (lookupCount * LOCAL_ROWS_PER_LOOKUP > pool.getSegment(entry).getSnapshotObjectCount()
-                && cachedSnapshots.add(entry)) {
+        if (lookupCount * LOCAL_ROWS_PER_LOOKUP > pool.getSegment(entry).getTipTreeObjectCount()
+                && cachedTipTrees.add(entry)) {
             pool.getSegment(entry)
-                    .readSnapshotObjects()
+                    .readTipTreeObjects()
                     .filter(object -> !pool.getDead().contains(object.number()))
                     .forEach(object -> index.addToCache(
                             pool.getId(), object.id(), new NumberedObject(object.number(), object.type())));

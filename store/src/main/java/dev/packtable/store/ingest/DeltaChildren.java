@@ -1,6 +1,7 @@
 package dev.packtable.store.ingest;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,29 +13,28 @@ import org.eclipse.jgit.lib.ObjectId;
 final class DeltaChildren {
     private static final int NONE = -1;
 
-    private final int[] lastByEntry;
+    private final IntList lastByEntry = new IntArrayList();
     private final Map<ObjectId, Integer> lastById = new ConcurrentHashMap<>();
-    private final int[] previousSibling;
+    private final IntList previousSibling = new IntArrayList();
 
-    DeltaChildren(int entryCount) {
-        lastByEntry = new int[entryCount];
-        previousSibling = new int[entryCount];
-        Arrays.fill(lastByEntry, NONE);
+    void addEntry() {
+        lastByEntry.add(NONE);
+        previousSibling.add(NONE);
     }
 
     void addByEntry(int base, int delta) {
-        previousSibling[delta] = lastByEntry[base];
-        lastByEntry[base] = delta;
+        previousSibling.set(delta, lastByEntry.set(base, delta));
     }
 
     void addById(ObjectId baseId, int delta) {
-        previousSibling[delta] = Objects.requireNonNullElse(lastById.put(baseId, delta), NONE);
+        int sibling = Objects.requireNonNullElse(lastById.put(baseId, delta), NONE);
+        previousSibling.set(delta, sibling);
     }
 
     /** Passes the deltas against an object to {@code visitor}. If two objects have one ID, only one gets its deltas. */
     void takeChildren(int baseKey, ObjectId baseId, IntConsumer visitor) {
         if (baseKey >= 0) {
-            visitList(lastByEntry[baseKey], visitor);
+            visitList(lastByEntry.getInt(baseKey), visitor);
         }
         visitList(Objects.requireNonNullElse(lastById.remove(baseId), NONE), visitor);
     }
@@ -45,7 +45,7 @@ final class DeltaChildren {
     }
 
     private void visitList(int last, IntConsumer visitor) {
-        for (int delta = last; delta != NONE; delta = previousSibling[delta]) {
+        for (int delta = last; delta != NONE; delta = previousSibling.getInt(delta)) {
             visitor.accept(delta);
         }
     }

@@ -11,6 +11,7 @@ import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.segment.DataChunkAddress;
 import dev.packtable.store.segment.ObjectLocation;
 import dev.packtable.store.support.Parallel;
+import dev.packtable.store.support.Tasks;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.DataLossException;
 import java.nio.ByteBuffer;
@@ -144,7 +145,7 @@ final class DuplicateChecker {
                         return true;
                     }));
             confirmation.run();
-            Parallel.getResult(confirmation);
+            Tasks.getResult(confirmation);
         }
     }
 }

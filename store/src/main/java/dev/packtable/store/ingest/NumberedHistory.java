@@ -28,7 +28,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** Numbers the new objects that the accepted tips of a push reach, and computes their graph data. Not thread-safe. */
 final class NumberedHistory {
     /** A smaller push is a change to existing history, and its deltas suit the fetches that follow. */
-    private static final int MIN_OBJECT_COUNT_FOR_SNAPSHOT = 10_000;
+    private static final int MIN_OBJECT_COUNT_FOR_TIP_TREE = 10_000;
 
     private final RepositoryState state;
     private final SpooledPack pack;
@@ -122,15 +122,15 @@ final class NumberedHistory {
                 numbers,
                 _ -> DeltaSource.NO_BASE,
                 _ -> group,
-                computeSnapshot(),
+                computeTipTree(),
                 listSuperseded(),
                 graph.listStoredNodes()));
     }
 
-    private RoaringBitmap computeSnapshot() {
+    private RoaringBitmap computeTipTree() {
         PushedNode tip = tips.length == 0 ? null : history.findNode(tips[0]);
         boolean isImport = state.getPool().getManifest().getSegments().isEmpty()
-                || numberedEntries.cardinality() >= MIN_OBJECT_COUNT_FOR_SNAPSHOT;
+                || numberedEntries.cardinality() >= MIN_OBJECT_COUNT_FOR_TIP_TREE;
         return isImport && tip != null && tip.type == OBJ_COMMIT
                 ? toBitmap(history.listTreeClosure(tip.root))
                 : new RoaringBitmap();

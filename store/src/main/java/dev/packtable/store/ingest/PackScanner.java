@@ -7,8 +7,10 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.Limits;
+import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.support.Codecs;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -22,7 +24,6 @@ import org.eclipse.jgit.lib.ObjectId;
 /** Reads one pack from a client into a spool, and finds its entries. Not thread-safe. Resolves no delta. */
 final class PackScanner {
     private static final int BUFFER_BYTES = 32 << 10;
-    private static final int SIGNATURE = 0x5041434b;
     private static final int DELTA_SIZES_MAX_BYTES = 16;
 
     private final InputStream input;
@@ -31,48 +32,27 @@ final class PackScanner {
     private final byte[] buffer = new byte[BUFFER_BYTES];
     private final byte[] inflated = new byte[BUFFER_BYTES];
     private final SpooledPack pack;
-    private final DeltaChildren children;
-    private final long[] entryOffsets;
+    private final long objectCount;
+    private final DeltaChildren children = new DeltaChildren();
+    private final LongArrayList entryOffsets = new LongArrayList();
     private int position;
     private int limit;
     private long expandedBytes;
 
     /** Continues after the {@code header} of a pack. */
-    PackScanner(byte[] header, InputStream input, SpooledPack pack, long maxPackBytes) {
+    PackScanner(PackHeader header, InputStream input, SpooledPack pack, long maxPackBytes) {
         this.input = input;
         this.pack = pack;
         this.maxPackBytes = maxPackBytes;
-        children = new DeltaChildren(pack.getEntryCount());
-        entryOffsets = new long[pack.getEntryCount()];
-        digest.update(header);
-    }
-
-    static byte[] readHeader(InputStream input) throws IOException {
-        byte[] header = input.readNBytes(3 * Integer.BYTES);
-        if (header.length < 3 * Integer.BYTES) {
-            throw new InvalidRequestException("the pack is truncated: its header is incomplete");
-        }
-        return header;
-    }
-
-    static long parseObjectCount(byte[] header) {
-        ByteBuffer fields = ByteBuffer.wrap(header);
-        if (fields.getInt() != SIGNATURE) {
-            throw new InvalidRequestException("the pack does not start with the signature PACK");
-        }
-        int version = fields.getInt();
-        if (version != 2 && version != 3) {
-            throw new InvalidRequestException(
-                    "the pack has the unsupported version " + Integer.toUnsignedString(version));
-        }
-        return Integer.toUnsignedLong(fields.getInt());
+        objectCount = header.objectCount();
+        digest.update(header.encode());
     }
 
     /** Reads through the trailer, and returns the deltas that wait for each base. */
     DeltaChildren scanEntries() throws IOException {
         try (Inflater inflater = new Inflater()) {
-            for (int entry = 0; entry < pack.getEntryCount(); entry++) {
-                scanEntry(entry, inflater);
+            while (pack.getEntryCount() < objectCount) {
+                scanEntry(pack.addEntry(), inflater);
             }
             checkTrailer();
         } catch (DataFormatException e) {
@@ -85,7 +65,8 @@ final class PackScanner {
     }
 
     private void scanEntry(int entry, Inflater inflater) throws DataFormatException {
-        entryOffsets[entry] = getOffset();
+        entryOffsets.add(getOffset());
+        children.addEntry();
         EntryHeader header = EntryHeader.parse(this::readByte);
         long payloadOffset = getOffset();
         skipPayload(inflater, header.inflatedSize());
@@ -108,7 +89,8 @@ final class PackScanner {
         if (baseId != null) {
             children.addById(baseId, entry);
         } else if (header.isDelta()) {
-            int base = Arrays.binarySearch(entryOffsets, 0, entry, entryOffsets[entry] - header.baseDistance());
+            int base = Arrays.binarySearch(
+                    entryOffsets.elements(), 0, entry, entryOffsets.getLong(entry) - header.baseDistance());
             if (base < 0) {
                 throw new InvalidRequestException(
                         "the delta base offset of pack entry " + entry + " is not that of an earlier entry");

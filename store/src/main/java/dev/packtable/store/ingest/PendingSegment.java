@@ -11,7 +11,7 @@ import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.support.Parallel;
+import dev.packtable.store.support.Tasks;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import java.util.HashMap;
@@ -55,16 +55,16 @@ final class PendingSegment {
         var segmentWrite = new FutureTask<>(() -> SegmentBuilder.writeSegment(pool, owner, content, progress));
         if (content.storedEntries().cardinality() <= MAX_SMALL_OBJECT_COUNT) {
             // The index takes two round trips and the segment one, which leaves time for the check.
-            Parallel.runBoth(() -> writeIndexCells(pool), () -> {
+            Tasks.runBoth(() -> writeIndexCells(pool), () -> {
                 segmentWrite.run();
                 checkForCollisionAttacks(content);
             });
         } else {
-            Parallel.runBoth(
+            Tasks.runBoth(
                     () -> writeIndexCells(pool),
-                    () -> Parallel.runBoth(segmentWrite, () -> checkForCollisionAttacks(content)));
+                    () -> Tasks.runBoth(segmentWrite, () -> checkForCollisionAttacks(content)));
         }
-        stored = Parallel.getResult(segmentWrite);
+        stored = Tasks.getResult(segmentWrite);
     }
 
     RoaringBitmap getExternalBases() {

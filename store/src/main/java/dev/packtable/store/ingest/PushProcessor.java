@@ -8,16 +8,18 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
+import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
+import dev.packtable.store.refs.RefNames;
 import dev.packtable.store.refs.RefTransaction;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Backoff;
-import dev.packtable.store.support.Parallel;
+import dev.packtable.store.support.Tasks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -63,21 +65,20 @@ public final class PushProcessor {
     }
 
     public PushOutcome pushPack(InputStream input) throws IOException {
-        byte[] header = PackScanner.readHeader(input);
-        long objectCount = PackScanner.parseObjectCount(header);
-        if (objectCount <= MAX_INLINE_OBJECT_COUNT) {
-            return ingestPack(header, objectCount, input);
+        PackHeader header = PackHeader.read(input);
+        if (header.objectCount() <= MAX_INLINE_OBJECT_COUNT) {
+            return ingestPack(header, input);
         }
         try {
-            return Parallel.callOnPlatformThread(() -> ingestPack(header, objectCount, input));
+            return Tasks.callOnPlatformThread(() -> ingestPack(header, input));
         } catch (UncheckedIOException e) {
             throw requireNonNull(e.getCause());
         }
     }
 
-    private PushOutcome ingestPack(byte[] header, long objectCount, InputStream input) throws IOException {
+    private PushOutcome ingestPack(PackHeader header, InputStream input) throws IOException {
         long startNanos = System.nanoTime();
-        try (SpooledPack pack = new SpooledPack(state.getPool(), objectCount)) {
+        try (SpooledPack pack = new SpooledPack(state.getPool(), header.objectCount())) {
             long maxPackBytes = state.getPool().getContext().options().maxPackBytes();
             DeltaChildren deltas = new PackScanner(header, input, pack, maxPackBytes).scanEntries();
             if (System.nanoTime() - startNanos > MAX_STATE_AGE.toNanos()) {
@@ -164,6 +165,8 @@ public final class PushProcessor {
             findRewinds(numbered);
             rejectForbiddenRewinds();
             commands.applyPolicy();
+            // A creation can depend on a deletion that the policy has rejected.
+            commands.checkAgainst(state);
             // Otherwise number again, so that nothing is stored that only a rejected command needs.
             if (commands.getPending().size() == pendingCount) {
                 return new PreparedObjects(
@@ -200,7 +203,9 @@ public final class PushProcessor {
 
     private void rejectForbiddenRewinds() {
         if (!state.getRecord().getAllowForcePush()) {
-            commands.rejectIf(command -> rewoundRefs.contains(command.name()), "non-fast-forward");
+            commands.rejectIf(
+                    command -> rewoundRefs.contains(command.name()) && RefNames.isBranchOrTag(command.name()),
+                    "non-fast-forward");
         }
     }
 

@@ -37,14 +37,16 @@ final class PushedHistory {
     private static final int MIN_BATCH_SIZE = 256;
     private static final int BATCHES_PER_WORKER = 4;
     private static final int MAX_DIFFED_PARENT_COUNT = 8;
-    private static final int BASE_INTRODUCED_LIMIT = 16_000_000;
-    private static final int INTRODUCED_LIMIT_PER_OBJECT = 20;
+    private static final long BASE_LINK_LIMIT =
+            Math.min(16_000_000, Runtime.getRuntime().maxMemory() / 64);
+    private static final int LINK_LIMIT_PER_OBJECT = 20;
 
     private final RepositoryState state;
     private final SpooledPack pack;
     private final PoolMatch match;
     private final ObjectReferences references;
     private final Graph graph;
+    private final AtomicLong linkCount = new AtomicLong();
     private final Int2ObjectMap<PushedNode> nodes = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, Boolean> connectedDuplicates = new HashMap<>();
 
@@ -157,30 +159,38 @@ final class PushedHistory {
         PushedNode[] parsed = new PushedNode[entries.length];
         Parallel.forEachIndex(entries.length, MIN_BATCH_SIZE, () -> {
             ContentReader reader = pack.createReader();
-            return i -> parsed[i] = pack.getType(entries[i]) == OBJ_COMMIT
-                    ? PushedNode.parseCommit(entries[i], reader.readBytes(entries[i]), references)
-                    : PushedNode.parseTag(entries[i], reader.readBytes(entries[i]), references);
+            return i -> {
+                byte[] content = reader.readBytes(entries[i]);
+                parsed[i] = pack.getType(entries[i]) == OBJ_COMMIT
+                        ? PushedNode.parseCommit(entries[i], content, references)
+                        : PushedNode.parseTag(entries[i], content, references);
+                countLinks(parsed[i].parents.length);
+            };
         });
         Arrays.stream(parsed).forEach(node -> nodes.put(node.handle, node));
     }
 
     private void diffNodes(List<PushedNode> order, ProgressListener listener) {
         ProgressCounter progress = new ProgressCounter(listener, "Checking connectivity", order.size());
-        long maxIntroducedCount = BASE_INTRODUCED_LIMIT + (long) INTRODUCED_LIMIT_PER_OBJECT * pack.getEntryCount();
-        AtomicLong introducedCount = new AtomicLong();
         // Consecutive commits read the same delta chains, so a worker takes long runs of them.
         int batchSize = Math.max(MIN_BATCH_SIZE, order.size() / (Parallel.CPU_WORKER_COUNT * BATCHES_PER_WORKER));
         Parallel.forEachIndex(order.size(), batchSize, () -> {
             TreeDiffer differ = new TreeDiffer(references, pack.createReader());
             return i -> {
                 diffNode(order.get(i), differ);
-                if (introducedCount.addAndGet(order.get(i).introduced.length) > maxIntroducedCount) {
-                    throw new InvalidRequestException("the pushed commits change more than the limit of "
-                            + maxIntroducedCount + " paths in total; push the history in parts");
-                }
+                countLinks(order.get(i).introduced.length);
                 progress.increment();
             };
         });
+    }
+
+    /** Bounds the memory of the nodes, which a small pack of deltas could otherwise exhaust. */
+    private void countLinks(int count) {
+        long maxLinkCount = BASE_LINK_LIMIT + (long) LINK_LIMIT_PER_OBJECT * pack.getEntryCount();
+        if (linkCount.addAndGet(count) > maxLinkCount) {
+            throw new InvalidRequestException("the pushed commits exceed the limit of " + maxLinkCount
+                    + " parents and changed paths in total; push the history in parts");
+        }
     }
 
     private void diffNode(PushedNode node, TreeDiffer differ) {

@@ -12,7 +12,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 
 /** Finds the objects that a tree has and its parents' trees do not have at the same path. Not thread-safe. */
@@ -30,12 +32,18 @@ final class TreeDiffer {
     int[] findIntroduced(int tree, IntList parentTreeKeys) {
         IntSet introduced = new IntOpenHashSet();
         introduced.add(tree);
-        diffTree(tree, parentTreeKeys, introduced, 0);
+        // A recursion would keep the trees of all levels in memory at once.
+        Deque<Comparison> pending = new ArrayDeque<>(List.of(new Comparison(tree, parentTreeKeys, 0)));
+        while (!pending.isEmpty()) {
+            diffTree(pending.pop(), introduced, pending);
+        }
         return introduced.toIntArray();
     }
 
-    private void diffTree(int tree, IntList parentTreeKeys, IntSet introduced, int depth) {
-        if (depth > Limits.MAX_TREE_DEPTH) {
+    private void diffTree(Comparison comparison, IntSet introduced, Deque<Comparison> pending) {
+        int tree = comparison.tree();
+        IntList parentTreeKeys = comparison.parentTreeKeys();
+        if (comparison.depth() > Limits.MAX_TREE_DEPTH) {
             throw new InvalidRequestException("trees are nested deeper than the limit of " + Limits.MAX_TREE_DEPTH);
         }
         int key = references.findContentKey(tree);
@@ -56,7 +64,7 @@ final class TreeDiffer {
             if (!cursor.isGitlink()) {
                 int child = references.getHandle(cursor.getId(), cursor.isTree() ? OBJ_TREE : OBJ_BLOB);
                 if (introduced.add(child) && cursor.isTree()) {
-                    diffTree(child, findParentSubtrees(cursor, parents), introduced, depth + 1);
+                    pending.push(new Comparison(child, findParentSubtrees(cursor, parents), comparison.depth() + 1));
                 }
             }
         }
@@ -83,4 +91,6 @@ final class TreeDiffer {
         }
         return keys;
     }
+
+    private record Comparison(int tree, IntList parentTreeKeys, int depth) {}
 }

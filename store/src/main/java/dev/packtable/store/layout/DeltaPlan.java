@@ -13,7 +13,7 @@ import java.util.Arrays;
  * Chooses the delta base of each entry of a new segment. Immutable once constructed.
  *
  * <p>It keeps the client's deltas, with three exceptions. An entry is stored whole if its base is unavailable, if its
- * chain is too long, or if it is in the snapshot and its base is not. Such an entry keeps its former base as a hint, and
+ * chain is too long, or if it is in the tip tree and its base is not. Such an entry keeps its former base as a hint, and
  * a later compaction makes it a delta again when the reason has passed.
  */
 final class DeltaPlan {
@@ -41,8 +41,8 @@ final class DeltaPlan {
         Arrays.setAll(baseHints, content.baseHints());
         Arrays.fill(depths, UNVISITED);
         applyBaseHints();
-        if (!content.snapshot().isEmpty()) {
-            content.storedEntries().stream().filter(content::isInSnapshot).forEach(this::detachFromHistory);
+        if (!content.tipTree().isEmpty()) {
+            content.storedEntries().stream().filter(content::isInTipTree).forEach(this::storeTipEntryWhole);
         }
         content.storedEntries().stream().forEach(this::computeDepth);
     }
@@ -83,7 +83,7 @@ final class DeltaPlan {
     private void applyBaseHints() {
         int[] hintedEntries = content.storedEntries().stream()
                 .filter(entry ->
-                        baseHints[entry] != NO_BASE && !content.isInSnapshot(entry) && pool.isLive(baseHints[entry]))
+                        baseHints[entry] != NO_BASE && !content.isInTipTree(entry) && pool.isLive(baseHints[entry]))
                 .toArray();
         Int2IntMap keysByNumber = new Int2IntOpenHashMap();
         for (int entry : hintedEntries) {
@@ -95,10 +95,10 @@ final class DeltaPlan {
         }
     }
 
-    /** Stores a snapshot entry whole, and in exchange makes the whole object at the root of its chain a delta against it. */
-    private void detachFromHistory(int entry) {
+    /** Stores a tip tree entry whole, and in exchange makes the whole object at the root of its chain a delta against it. */
+    private void storeTipEntryWhole(int entry) {
         int base = baseKeys[entry];
-        if (base == NO_BASE || content.isInSnapshot(base) || pack.getObjectSize(entry) > Deltas.MAX_ENCODABLE_BYTES) {
+        if (base == NO_BASE || content.isInTipTree(base) || pack.getObjectSize(entry) > Deltas.MAX_ENCODABLE_BYTES) {
             return;
         }
         storeWhole(entry);
@@ -109,7 +109,7 @@ final class DeltaPlan {
         if (root >= 0
                 && root != entry
                 && baseKeys[root] == NO_BASE
-                && !content.isInSnapshot(root)
+                && !content.isInTipTree(root)
                 && content.superseded().isEmpty()) {
             baseKeys[root] = entry;
             baseHints[entry] = NO_BASE;

@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Stores one segment, laid out by repository, snapshot membership, type and delta chain. Not thread-safe. */
+/** Stores one segment, laid out by repository, tip tree membership, type and delta chain. Not thread-safe. */
 public final class SegmentBuilder {
     private static final int NO_BASE = DeltaSource.NO_BASE;
     private static final int MAX_WINDOW_REENCODED_BYTES = 16 << 20;
@@ -101,7 +101,7 @@ public final class SegmentBuilder {
 
     private long getGroupKey(int entry) {
         return (Integer.toUnsignedLong(content.groups().applyAsInt(entry)) << 3)
-                | (content.isInSnapshot(entry) ? 0 : 4)
+                | (content.isInTipTree(entry) ? 0 : 4)
                 | (pack.getType(entry) - 1);
     }
 
@@ -136,7 +136,7 @@ public final class SegmentBuilder {
                 pack.getType(entry));
         writer.addObject(
                 info,
-                content.isInSnapshot(entry),
+                content.isInTipTree(entry),
                 new DeltaSource.Entry(content.getNumber(baseKey), encoded.payload()),
                 () -> baseKey >= 0
                         ? pack.getId(baseKey)

@@ -14,7 +14,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param numbers each entry's object number, or {@link #NO_NUMBER}; an entry that is not stored can have one
  * @param baseHints the number of a similar object, or {@link DeltaSource#NO_BASE}
  * @param groups the repository that an entry is laid out for
- * @param snapshot the objects that a depth-1 clone should be able to copy: they are kept together, and are deltas only
+ * @param tipTree the objects that a depth-1 clone should be able to copy: they are kept together, and are deltas only
  *     against each other
  * @param superseded the objects that replace lost copies
  */
@@ -24,7 +24,7 @@ public record SegmentContent(
         int[] numbers,
         IntUnaryOperator baseHints,
         IntUnaryOperator groups,
-        RoaringBitmap snapshot,
+        RoaringBitmap tipTree,
         RoaringBitmap superseded,
         List<GraphNode> nodes) {
     public static final int NO_NUMBER = DeltaSource.NO_BASE;
@@ -33,7 +33,7 @@ public record SegmentContent(
         return key >= 0 ? numbers[key] : SpooledPack.toNumber(key);
     }
 
-    boolean isInSnapshot(int key) {
-        return snapshot.contains(getNumber(key));
+    boolean isInTipTree(int key) {
+        return tipTree.contains(getNumber(key));
     }
 }

@@ -28,28 +28,24 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
 
     private final MemoryBudget.Reservation reservation;
     private final Spool spool;
-    private final long[] payloadOffsets;
-    private final int[] payloadLengths;
-    private final int[] inflatedSizes;
-    private final int[] objectSizes;
-    private final int[] baseKeys;
-    private final byte[] types;
-    private final byte[] ids;
     private PoolObjects poolObjects;
+    private final int maxEntryCount;
+    private int entryCount;
+    private long[] payloadOffsets = {};
+    private int[] payloadLengths = {};
+    private int[] inflatedSizes = {};
+    private int[] objectSizes = {};
+    private int[] baseKeys = {};
+    private byte[] types = {};
+    private byte[] ids = {};
 
-    /** Reserves memory for {@code entryCount} entries until {@link #close}. */
-    public SpooledPack(Pool pool, long entryCount) {
+    /** Reserves memory only as entries are added, since a client can declare entries that it never sends. */
+    public SpooledPack(Pool pool, long maxEntryCount) {
+        pool.getContext().memory().checkLimit(maxEntryCount);
+        this.maxEntryCount = (int) maxEntryCount;
         poolObjects = new PoolObjects(pool);
         spool = new Spool(pool.getContext().scratch());
-        reservation = pool.getContext().memory().reserve(entryCount);
-        int count = (int) entryCount;
-        payloadOffsets = new long[count];
-        payloadLengths = new int[count];
-        inflatedSizes = new int[count];
-        objectSizes = new int[count];
-        baseKeys = new int[count];
-        types = new byte[count];
-        ids = new byte[count * OBJECT_ID_LENGTH];
+        reservation = pool.getContext().memory().createReservation();
     }
 
     /** Converts an object number to a key. Leaves {@link #NO_BASE} unchanged. */
@@ -72,7 +68,23 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     }
 
     public int getEntryCount() {
-        return types.length;
+        return entryCount;
+    }
+
+    /** Appends an entry, and returns its index. */
+    public int addEntry() {
+        if (entryCount == types.length) {
+            int capacity = Math.min(maxEntryCount, Math.max(MemoryBudget.UNRESERVED_OBJECT_COUNT, 2 * entryCount));
+            reservation.growTo(capacity);
+            payloadOffsets = Arrays.copyOf(payloadOffsets, capacity);
+            payloadLengths = Arrays.copyOf(payloadLengths, capacity);
+            inflatedSizes = Arrays.copyOf(inflatedSizes, capacity);
+            objectSizes = Arrays.copyOf(objectSizes, capacity);
+            baseKeys = Arrays.copyOf(baseKeys, capacity);
+            types = Arrays.copyOf(types, capacity);
+            ids = Arrays.copyOf(ids, capacity * OBJECT_ID_LENGTH);
+        }
+        return entryCount++;
     }
 
     public void setPayload(int entry, long spoolOffset, int length, int inflatedSize, int objectSize) {

@@ -6,6 +6,7 @@ import dev.packtable.store.format.Payload;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.segment.ChunkSelection;
@@ -31,16 +32,17 @@ final class CompactionInput {
     private final int[] numbers;
     private final int[] baseHints;
     private final int[] groups;
-    private int entryCount;
+    private final int entryCount;
 
-    /** Fills {@code pack}, which has one entry for each of {@code objects}. */
+    /** Adds {@code objects} to the empty {@code pack}. */
     CompactionInput(Pool pool, RoaringBitmap objects, SpooledPack pack, ProgressListener progress) {
         this.pool = pool;
         this.pack = pack;
-        numbers = new int[pack.getEntryCount()];
-        baseHints = new int[pack.getEntryCount()];
-        groups = new int[pack.getEntryCount()];
-        pool.selectEntries(objects).stream()
+        entryCount = objects.getCardinality();
+        numbers = new int[entryCount];
+        baseHints = new int[entryCount];
+        groups = new int[entryCount];
+        pool.selectEntries(objects, SegmentEntry.OLDEST_FIRST).stream()
                 .gather(Gatherers.windowFixed(CHUNK_BATCH_SIZE))
                 .forEach(this::spoolChunks);
         pack.getSpool().seal();
@@ -52,7 +54,7 @@ final class CompactionInput {
     SegmentContent toContent(
             RoaringBitmap regrouped,
             int newGroup,
-            RoaringBitmap snapshot,
+            RoaringBitmap tipTree,
             RoaringBitmap superseded,
             List<GraphNode> nodes) {
         Arrays.setAll(groups, entry -> regrouped.contains(numbers[entry]) ? newGroup : groups[entry]);
@@ -64,7 +66,7 @@ final class CompactionInput {
                 numbers,
                 entry -> baseHints[entry],
                 entry -> groups[entry],
-                snapshot,
+                tipTree,
                 superseded,
                 nodes);
     }
@@ -89,7 +91,7 @@ final class CompactionInput {
     }
 
     private void spoolEntry(ObjectInfo info, int baseNumber, Payload payload) {
-        int entry = entryCount++;
+        int entry = pack.addEntry();
         numbers[entry] = info.number();
         baseHints[entry] = info.baseHint();
         groups[entry] = info.group();

@@ -26,8 +26,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Rewrites consecutive segments as one, without their dead objects. Thread-safe. */
 record Compactor(DeletionQueue deletions) {
-    /** A compaction of at least this fraction of a pool lays out upstream's tip snapshot. */
-    private static final int SNAPSHOT_FRACTION_DIVISOR = 32;
+    /** A compaction of at least this fraction of a pool lays out upstream's tip tree. */
+    private static final int TIP_TREE_FRACTION_DIVISOR = 32;
 
     /** Returns false, and changes nothing, if another writer replaced one of {@code inputs} meanwhile. */
     boolean compact(Pool pool, List<SegmentEntry> inputs, ProgressListener progress) {
@@ -80,18 +80,18 @@ record Compactor(DeletionQueue deletions) {
                 ? RoaringBitmap.and(kept, pool.listNumbers(segments.subList(0, segments.indexOf(inputs.getFirst()))))
                 : new RoaringBitmap();
         boolean isLarge = CompactionPolicy.getStoredBytes(inputs)
-                >= CompactionPolicy.getStoredBytes(segments) / SNAPSHOT_FRACTION_DIVISOR;
+                >= CompactionPolicy.getStoredBytes(segments) / TIP_TREE_FRACTION_DIVISOR;
         Optional<RepositoryState> upstream =
                 isLarge ? new PoolMembers(pool.getContext(), pool.getId()).findOldest() : Optional.empty();
         return input.toContent(
                 upstream.map(RepositoryState::getReachable).orElseGet(RoaringBitmap::new),
                 upstream.map(state -> state.getId().getLayoutGroup()).orElse(0),
-                upstream.flatMap(Compactor::findTipSnapshot).orElseGet(RoaringBitmap::new),
+                upstream.flatMap(Compactor::findTipTree).orElseGet(RoaringBitmap::new),
                 superseded,
                 nodes);
     }
 
-    private static Optional<RoaringBitmap> findTipSnapshot(RepositoryState state) {
+    private static Optional<RoaringBitmap> findTipTree(RepositoryState state) {
         return state.getRefs()
                 .find(state.getSettings().getHeadTarget())
                 .map(tip -> new TreeWalker(state.getPool())

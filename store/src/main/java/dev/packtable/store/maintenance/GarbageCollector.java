@@ -53,7 +53,9 @@ final class GarbageCollector {
         markMembers();
         RoaringBitmap garbage = RoaringBitmap.andNot(initialObjects, marked);
         if (!garbage.isEmpty() || initialPool.getManifest().getEpoch().hasCondemned()) {
-            StoredValue condemned = condemn(initialPool.refresh(), garbage);
+            // The rescues of an interrupted GC cover only its own condemned set. The second mark replaces them.
+            StoredValue condemned =
+                    condemn(initialPool.refresh(), garbage, List.of(Mutation.deleteRange(PoolCell.RESCUE.getRange())));
             markMembers();
             markNewObjects(initialObjects);
             garbage.andNot(marked);
@@ -84,10 +86,11 @@ final class GarbageCollector {
         marked.or(new TreeWalker(pool).walk(pool.filterByType(unmarked, type -> type == OBJ_TREE), Integer.MAX_VALUE));
     }
 
-    private static StoredValue condemn(Pool pool, RoaringBitmap garbage) {
+    private static StoredValue condemn(Pool pool, RoaringBitmap garbage, List<Mutation> otherMutations) {
         StoredValue condemned = pool.writeValue(Codecs.encodeBitmap(garbage));
-        if (!new PoolWrite(pool)
-                .putEpoch(pool.getManifest().getEpoch().toBuilder().setCondemned(condemned))
+        PoolWrite write = new PoolWrite(pool);
+        otherMutations.forEach(write::add);
+        if (!write.putEpoch(pool.getManifest().getEpoch().toBuilder().setCondemned(condemned))
                 .tryCommit()) {
             throw createPreemptedError(pool.getId());
         }
@@ -114,7 +117,7 @@ final class GarbageCollector {
                 return;
             }
             // Narrow the condemned set, or every further push to a rescued branch would conflict again.
-            condemned = condemn(pool, garbage);
+            condemned = condemn(pool, garbage, List.of());
         }
     }
 

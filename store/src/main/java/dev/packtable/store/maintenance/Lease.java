@@ -8,7 +8,7 @@ import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.LeaseRecord;
 import dev.packtable.store.support.Codecs;
-import dev.packtable.store.support.Parallel;
+import dev.packtable.store.support.Tasks;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
@@ -81,7 +81,7 @@ final class Lease implements AutoCloseable {
             if (lease.isPresent()) {
                 return lease.get();
             }
-            Parallel.sleep(POLL_INTERVAL);
+            Tasks.sleep(POLL_INTERVAL);
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.packtable.store.maintenance;
 
-import com.google.protobuf.ByteString;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
@@ -9,19 +8,13 @@ import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.RepositoryId;
 import dev.packtable.store.pool.StoreContext;
-import dev.packtable.store.proto.LeaseRecord;
 import dev.packtable.store.refs.RefFold;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.support.Parallel;
-import dev.packtable.table.Condition;
-import dev.packtable.table.MetadataTable;
-import dev.packtable.table.Mutation;
+import dev.packtable.store.support.Tasks;
 import dev.packtable.table.UnavailableException;
-import dev.packtable.table.VersionedCell;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -29,7 +22,6 @@ import java.util.concurrent.ThreadLocalRandom;
 /** Decides when maintenance runs, and runs it. Thread-safe. Pushes and deletes trigger it, and the sweep catches up. */
 public final class Maintenance implements AutoCloseable {
 
-    private static final ByteString SWEEP_KEY = ByteString.copyFromUtf8("sweep");
     private static final int SWEEP_CHECKS_PER_INTERVAL = 10;
     private static final int MEAN_PUSHES_PER_LOG_PAGE = 16;
     private static final int THROTTLED_SEGMENT_COUNT = 4096;
@@ -60,7 +52,7 @@ public final class Maintenance implements AutoCloseable {
                 throw new UnavailableException(
                         "the pool has over " + MAX_SEGMENT_COUNT + " segments that wait for compaction");
             }
-            Parallel.sleep(Duration.ofMillis(excessCount / 4));
+            Tasks.sleep(Duration.ofMillis(excessCount / 4));
         }
     }
 
@@ -144,23 +136,9 @@ public final class Maintenance implements AutoCloseable {
         }
     }
 
-    /** Sweeps if no front end has done so within the sweep interval. */
     private void sweepIfDue() {
-        MetadataTable metadata = context.tables().metadata();
-        Optional<VersionedCell> cell = metadata.readCell(SWEEP_KEY, SWEEP_KEY);
-        LeaseRecord claim = LeaseRecord.newBuilder()
-                .setExpiryEpochMillis(System.currentTimeMillis()
-                        + context.options().sweepInterval().toMillis())
-                .build();
-        Condition unclaimed = new Condition.VersionEquals(
-                SWEEP_KEY, cell.map(VersionedCell::version).orElse(0L));
-        if (Lease.findActive(cell.stream().toList()).isEmpty()
-                && metadata.write(
-                                SWEEP_KEY,
-                                List.of(unclaimed),
-                                List.of(new Mutation.Put(SWEEP_KEY, claim.toByteString())))
-                        .isApplied()) {
-            Sweeper sweeper = new Sweeper(context);
+        Sweeper sweeper = new Sweeper(context);
+        if (sweeper.tryClaimPass()) {
             Set<PoolId> pools = sweeper.findGarbage();
             tasks.schedule("sweep", sweeper, context.options().gracePeriod(), sweeper::deleteGarbage);
             // Repeats what a crashed front end had scheduled.

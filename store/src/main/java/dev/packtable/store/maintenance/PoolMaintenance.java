@@ -80,7 +80,10 @@ record PoolMaintenance(StoreContext context, PoolId poolId, Compactor compactor)
                 }
             }
             if (shouldCollect) {
-                dropDeadObjects(lease, 0, progress);
+                Backoff backoff = new Backoff("GC");
+                while (!dropDeadObjects(lease, 0, progress)) {
+                    backoff.awaitRetry();
+                }
             }
             return removedCount;
         }
@@ -129,18 +132,23 @@ record PoolMaintenance(StoreContext context, PoolId poolId, Compactor compactor)
         return inputs.isEmpty() || compactor.compact(pool, inputs, progress);
     }
 
-    /** Rewrites each segment with more garbage than {@code minFraction}, the newest first, which frees older delta bases. */
-    private void dropDeadObjects(Lease lease, double minFraction, ProgressListener progress) {
+    /**
+     * Rewrites each segment with more garbage than {@code minFraction}, the newest first, which frees older delta bases.
+     * Returns false if another compaction replaced one of them first.
+     */
+    private boolean dropDeadObjects(Lease lease, double minFraction, ProgressListener progress) {
         for (SegmentEntry entry : lease.listClaimedSegments(readPool()).reversed()) {
             Pool pool = readPool();
             Segment segment = pool.getSegment(entry);
             int deadCount = RoaringBitmap.andCardinality(
                     pool.getDead(), RoaringBitmap.or(segment.getNumbers(), segment.getExternalBases()));
             if (deadCount > minFraction * entry.record().getObjectCount()
-                    && pool.getManifest().getSegments().contains(entry)) {
-                compactor.compact(pool, List.of(entry), progress);
+                    && !(pool.getManifest().getSegments().contains(entry)
+                            && compactor.compact(pool, List.of(entry), progress))) {
+                return false;
             }
         }
+        return true;
     }
 
     /** A pool without members cannot gain one, since a fork needs a parent. The sweep deletes its index cells. */

@@ -11,18 +11,25 @@ import dev.packtable.store.pool.PoolReferences;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.EpochRecord;
+import dev.packtable.store.proto.LeaseRecord;
 import dev.packtable.table.CellKey;
+import dev.packtable.table.Condition;
 import dev.packtable.table.ContentTable;
+import dev.packtable.table.DataLossException;
 import dev.packtable.table.KeyRange;
+import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.VersionedCell;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds the cells that no metadata refers to: those of failed pushes, dropped segments, replaced snapshots and deleted
@@ -32,6 +39,8 @@ import java.util.function.Predicate;
  * floor, after which such an owner can never be published, and only then are its cells garbage.
  */
 final class Sweeper {
+    private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
+    private static final ByteString SWEEP_KEY = ByteString.copyFromUtf8("sweep");
     private static final int SCAN_PAGE_SIZE = 4096;
 
     private final StoreContext context;
@@ -39,6 +48,24 @@ final class Sweeper {
 
     Sweeper(StoreContext context) {
         this.context = context;
+    }
+
+    /** Returns whether this pass should run: no other front end has started one within the sweep interval. */
+    boolean tryClaimPass() {
+        MetadataTable metadata = context.tables().metadata();
+        Optional<VersionedCell> cell = metadata.readCell(SWEEP_KEY, SWEEP_KEY);
+        LeaseRecord claim = LeaseRecord.newBuilder()
+                .setExpiryEpochMillis(System.currentTimeMillis()
+                        + context.options().sweepInterval().toMillis())
+                .build();
+        Condition unclaimed = new Condition.VersionEquals(
+                SWEEP_KEY, cell.map(VersionedCell::version).orElse(0L));
+        return Lease.findActive(cell.stream().toList()).isEmpty()
+                && metadata.write(
+                                SWEEP_KEY,
+                                List.of(unclaimed),
+                                List.of(new Mutation.Put(SWEEP_KEY, claim.toByteString())))
+                        .isApplied();
     }
 
     /** Decides what is garbage, and returns every pool that has chunks. */
@@ -60,7 +87,15 @@ final class Sweeper {
     void deleteGarbage() {
         if (!garbageOwners.isEmpty()) {
             // Index cells go first: a pool is found only through its chunks.
-            garbageOwners.stream().map(OwnerId::pool).distinct().forEach(this::deleteIndexCells);
+            for (PoolId pool :
+                    garbageOwners.stream().map(OwnerId::pool).distinct().toList()) {
+                try {
+                    deleteIndexCells(pool);
+                } catch (DataLossException e) {
+                    LOG.error("cannot sweep pool {}; run verify: {}", pool, e.getMessage());
+                    garbageOwners.removeIf(owner -> owner.pool().equals(pool));
+                }
+            }
             deleteCells(
                     context.tables().chunks(),
                     KeyRange.ALL,

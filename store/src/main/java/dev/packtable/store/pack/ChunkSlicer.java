@@ -75,12 +75,12 @@ final class ChunkSlicer {
 
     /** Copies selected entries from {@code start} until one may need a change, and returns its index or {@code end}. */
     private int copyUnchangedEntries(int start, int end) {
-        int firstUsableBase = plan.useOffsetDeltas() ? start : end;
+        int firstUsableBase = plan.allowsOffsetDeltas() ? start : end;
         int shift = outputOffset - chunk.getOffset(start);
         int entry = start;
         for (; entry < end; entry++) {
             int localBase = chunk.getLocalBase(entry);
-            if (localBase >= 0 ? localBase < firstUsableBase : !plan.isUsableBase(chunk.getBaseNumber(entry))) {
+            if (localBase >= 0 ? localBase < firstUsableBase : !plan.hasUsableBase(selection.chunk(), chunk, entry)) {
                 break;
             }
             outputOffsets[entry] = chunk.getOffset(entry) + shift;
@@ -92,7 +92,7 @@ final class ChunkSlicer {
     private void appendEntry(int entry) {
         int localBase = chunk.getLocalBase(entry);
         if (localBase >= firstMeasuredEntry
-                && plan.useOffsetDeltas()
+                && plan.allowsOffsetDeltas()
                 && selection.entries().get(localBase)) {
             int distance = outputOffset - outputOffsets[localBase];
             if (distance == chunk.getOffset(entry) - chunk.getOffset(localBase)) {
@@ -102,7 +102,7 @@ final class ChunkSlicer {
             }
             return;
         }
-        if (!plan.isUsableBase(chunk.getBaseNumber(entry))) {
+        if (!plan.hasUsableBase(selection.chunk(), chunk, entry)) {
             appendWholeObject(entry);
         } else if (localBase >= 0) {
             replaceHeader(entry, size -> EntryHeader.ofRefDelta(size, readId(localBase)));
@@ -163,6 +163,6 @@ final class ChunkSlicer {
     }
 
     private byte[] readChunk(ChunkAddress address) {
-        return plan.pool().getContext().chunks().read(address);
+        return plan.getPool().getContext().chunks().read(address);
     }
 }

@@ -34,7 +34,7 @@ public final class FetchPlanner {
     private final RequestedObjects objects;
     private final List<NumberedObject> wants;
     private final RoaringBitmap clientShallows;
-    private final ShallowBoundary cut;
+    private final ShallowBoundary shallow;
 
     public FetchPlanner(RepositoryState state, FetchRequest request) {
         this.state = state;
@@ -49,12 +49,13 @@ public final class FetchPlanner {
         objects = new RequestedObjects(state, request.wants(), otherIds);
         wants = request.wants().stream().map(objects::getOrThrow).distinct().toList();
         clientShallows = objects.findCommits(request.shallowIds());
-        cut = computeBoundary();
+        shallow = computeBoundary();
     }
 
     public ShallowUpdate getShallowUpdate() {
         return new ShallowUpdate(
-                listCommitIds(RoaringBitmap.andNot(cut.boundary(), clientShallows)), listCommitIds(getUnshallowed()));
+                listCommitIds(RoaringBitmap.andNot(shallow.boundary(), clientShallows)),
+                listCommitIds(getUnshallowed()));
     }
 
     public PackResponse planPack() {
@@ -66,7 +67,7 @@ public final class FetchPlanner {
         }
         ShallowClosure closure = new ShallowClosure(pool);
         RoaringBitmap common = closure.compute(haves, clientShallows);
-        RoaringBitmap selected = closure.compute(tips, RoaringBitmap.or(clientShallows, cut.boundary()));
+        RoaringBitmap selected = closure.compute(tips, RoaringBitmap.or(clientShallows, shallow.boundary()));
         selected.andNot(common);
         boolean isFiltered = !request.filter().equals(ObjectFilter.NONE);
         if (isFiltered) {
@@ -80,7 +81,8 @@ public final class FetchPlanner {
         if (request.includeTags()) {
             addFollowedTags(selected);
         }
-        RoaringBitmap clientBases = request.isThin() && !isFiltered ? common : new RoaringBitmap();
+        RoaringBitmap clientBases =
+                request.isThin() && !isFiltered ? RoaringBitmap.andNot(common, selected) : new RoaringBitmap();
         return new PackStreamer(
                 new PackPlan(pool, selected, clientBases, request.useOffsetDeltas()), getShallowUpdate());
     }
@@ -115,7 +117,7 @@ public final class FetchPlanner {
     }
 
     private RoaringBitmap getUnshallowed() {
-        return RoaringBitmap.and(clientShallows, cut.interior());
+        return RoaringBitmap.and(clientShallows, shallow.interior());
     }
 
     private RoaringBitmap applyFilter(RoaringBitmap selected) {

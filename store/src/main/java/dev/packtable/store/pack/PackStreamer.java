@@ -3,12 +3,13 @@ package dev.packtable.store.pack;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.ShallowUpdate;
+import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.support.Codecs;
-import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.SharedCache;
+import dev.packtable.store.support.Tasks;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -21,12 +22,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
-import org.eclipse.jgit.lib.Constants;
 
 /** Streams a planned pack with a bounded parallel prefetch. Not thread-safe. Reads O(chunks) cells. */
 final class PackStreamer implements PackResponse {
-    private static final int PACK_VERSION = 2;
-    private static final int HEADER_BYTES = 12;
     private static final int BATCH_BYTES = 512 << 10;
     private static final int MAX_PREFETCHED_BATCH_COUNT = 6;
     private static final int MIN_OBJECT_COUNT_TO_CACHE_TRAILER = 1000;
@@ -34,14 +32,11 @@ final class PackStreamer implements PackResponse {
     private final PackPlan plan;
     private final StoreContext context;
     private final ShallowUpdate shallowUpdate;
-    private final List<ChunkSelection> selections;
 
     PackStreamer(PackPlan plan, ShallowUpdate shallowUpdate) {
         this.plan = plan;
         this.shallowUpdate = shallowUpdate;
-        context = plan.pool().getContext();
-        // The newest segments go first: compaction drops them soonest, and a slow client can outlast the grace period.
-        selections = plan.pool().selectEntries(plan.selected());
+        context = plan.getPool().getContext();
     }
 
     @Override
@@ -51,12 +46,14 @@ final class PackStreamer implements PackResponse {
 
     @Override
     public int getObjectCount() {
-        return plan.selected().getCardinality();
+        return plan.getObjectCount();
     }
 
     @Override
     public long getEstimatedBytes() {
-        return selections.stream().mapToLong(ChunkSelection::estimateBytes).sum();
+        return plan.getSelections().stream()
+                .mapToLong(ChunkSelection::estimateBytes)
+                .sum();
     }
 
     @Override
@@ -80,13 +77,8 @@ final class PackStreamer implements PackResponse {
     }
 
     private void writeContent(OutputStream output) throws IOException {
-        List<List<ChunkSelection>> batches = splitIntoBatches(selections);
-        byte[] header = new byte[HEADER_BYTES];
-        ByteBuffer.wrap(header)
-                .put(Constants.PACK_SIGNATURE)
-                .putInt(PACK_VERSION)
-                .putInt(getObjectCount());
-        output.write(header);
+        List<List<ChunkSelection>> batches = splitIntoBatches(plan.getSelections());
+        output.write(PackHeader.of(getObjectCount()).encode());
         Queue<Supplier<List<PackPart>>> pending = new ArrayDeque<>();
         for (int i = 0; i < batches.size(); i++) {
             List<ChunkSelection> batch = batches.get(i);
@@ -105,14 +97,14 @@ final class PackStreamer implements PackResponse {
         return batch.stream()
                 .anyMatch(selection ->
                         !context.chunks().isCached(selection.chunk().data())
-                                || (plan.clientBases().isEmpty()
+                                || (!plan.isThin()
                                         && 2 * selection.estimateBytes()
                                                 < selection.chunk().data().size()));
     }
 
     private Supplier<List<PackPart>> startPrefetch(List<ChunkSelection> batch) {
-        Future<List<PackPart>> parts = Parallel.start(() -> loadParts(batch));
-        return () -> Parallel.getResult(parts);
+        Future<List<PackPart>> parts = Tasks.start(() -> loadParts(batch));
+        return () -> Tasks.getResult(parts);
     }
 
     private static List<List<ChunkSelection>> splitIntoBatches(List<ChunkSelection> selections) {
@@ -136,7 +128,7 @@ final class PackStreamer implements PackResponse {
                         .map(selection -> selection.chunk().data())
                         .toList());
         List<PackPart> parts = new ArrayList<>();
-        WholeObjectEncoder encoder = new WholeObjectEncoder(plan.pool());
+        WholeObjectEncoder encoder = new WholeObjectEncoder(plan.getPool());
         for (int i = 0; i < batch.size(); i++) {
             new ChunkSlicer(plan, batch.get(i), new DataChunk(chunks.get(i)), encoder, parts).appendParts();
         }

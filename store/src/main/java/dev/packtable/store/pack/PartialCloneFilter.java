@@ -8,6 +8,7 @@ import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.graph.TreeWalker;
 import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.Parallel;
@@ -55,7 +56,7 @@ record PartialCloneFilter(Pool pool, ObjectFilter filter) {
 
     private RoaringBitmap findSmallBlobs(RoaringBitmap blobs) {
         ChunkStore chunks = pool.getContext().chunks();
-        List<ChunkSelection> selections = pool.selectEntries(blobs);
+        List<ChunkSelection> selections = pool.selectEntries(blobs, SegmentEntry.OLDEST_FIRST);
         IntList numbers = IntLists.synchronize(new IntArrayList());
         Parallel.forEachBatch(selections.size(), INDEX_BATCH_SIZE, (start, end) -> {
             for (ChunkSelection selection : selections.subList(start, end)) {

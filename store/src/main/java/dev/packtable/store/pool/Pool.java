@@ -18,14 +18,12 @@ import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.Search;
 import dev.packtable.table.Mutation;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -121,16 +119,18 @@ public final class Pool {
         return getSegment(getSegmentOrThrow(number)).locate(number);
     }
 
-    /** Returns the entries of {@code numbers}, the newest segment first. */
-    public List<ChunkSelection> selectEntries(RoaringBitmap numbers) {
-        List<ChunkSelection> selections = new ArrayList<>();
-        forEachPart(numbers, (segment, part) -> selections.addAll(segment.selectEntries(part)));
-        return selections;
+    /** Returns the entries of {@code numbers} by segment, and in stored order within each. */
+    public List<ChunkSelection> selectEntries(RoaringBitmap numbers, Comparator<SegmentEntry> segmentOrder) {
+        return partitionAndLoad(numbers).entrySet().stream()
+                .sorted(Map.Entry.comparingByKey(segmentOrder))
+                .flatMap(part -> getSegment(part.getKey()).selectEntries(part.getValue()).stream())
+                .toList();
     }
 
     public RoaringBitmap filterByType(RoaringBitmap numbers, IntPredicate isSelected) {
         RoaringBitmap selected = new RoaringBitmap();
-        forEachPart(numbers, (segment, part) -> selected.or(segment.filterByType(part, isSelected)));
+        partitionAndLoad(numbers)
+                .forEach((entry, part) -> selected.or(getSegment(entry).filterByType(part, isSelected)));
         return selected;
     }
 
@@ -146,9 +146,9 @@ public final class Pool {
         return numbers;
     }
 
-    /** Splits {@code numbers} by the segment that serves them, the newest segment first. */
+    /** Splits {@code numbers} by the segment that serves them, the oldest segment first. */
     public Map<SegmentEntry, RoaringBitmap> partition(RoaringBitmap numbers) {
-        Map<SegmentEntry, RoaringBitmap> parts = new TreeMap<>(Comparator.comparingLong(entry -> -entry.getMinRank()));
+        Map<SegmentEntry, RoaringBitmap> parts = new TreeMap<>(SegmentEntry.OLDEST_FIRST);
         RoaringBitmap remaining = numbers.clone();
         Predicate<SegmentEntry> mayOverlap = entry -> remaining.intersects(
                 entry.record().getMinNumber(), entry.record().getMaxNumber() + 1L);
@@ -187,7 +187,7 @@ public final class Pool {
         }
         List<Segment> segments = context.derivedCache().getAll(missing, this::readSegments);
         for (int i = 0; i < missing.size(); i++) {
-            loadedSegments.put(missing.get(i), segments.get(i));
+            loadedSegments.putIfAbsent(missing.get(i), segments.get(i));
         }
     }
 
@@ -217,10 +217,10 @@ public final class Pool {
                 : getSegment(entry).getNumbers();
     }
 
-    private void forEachPart(RoaringBitmap numbers, BiConsumer<Segment, RoaringBitmap> action) {
+    private Map<SegmentEntry, RoaringBitmap> partitionAndLoad(RoaringBitmap numbers) {
         Map<SegmentEntry, RoaringBitmap> parts = partition(numbers);
         loadSegments(parts.keySet());
-        parts.forEach((entry, part) -> action.accept(getSegment(entry), part));
+        return parts;
     }
 
     private List<Segment> readSegments(List<SegmentEntry> entries) {

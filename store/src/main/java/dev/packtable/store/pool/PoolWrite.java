@@ -1,9 +1,9 @@
 package dev.packtable.store.pool;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.proto.EpochRecord;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.Nonces;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
@@ -55,7 +55,7 @@ public final class PoolWrite {
                     reachable.get(),
                     pool.readBitmap(pool.getManifest().getEpoch().getCondemned()));
             if (!rescued.isEmpty()) {
-                put(PoolCell.RESCUE.getKey(PoolId.createNonce()), Codecs.encodeBitmap(rescued));
+                put(PoolCell.RESCUE.getKey(Nonces.createNonce()), Codecs.encodeBitmap(rescued));
             }
         }
         return this;

@@ -3,6 +3,7 @@ package dev.packtable.store.pool;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.Nonces;
 import java.nio.ByteBuffer;
 
 /** Identifies a repository for as long as it is a member of {@code pool}. Members sort by age. */
@@ -12,7 +13,7 @@ public record RepositoryId(PoolId pool, long member) {
     public static RepositoryId createRandom(PoolId pool) {
         return new RepositoryId(
                 pool,
-                (System.currentTimeMillis() << RANDOM_BITS) | (PoolId.createNonce() >>> (Long.SIZE - RANDOM_BITS)));
+                (System.currentTimeMillis() << RANDOM_BITS) | (Nonces.createNonce() >>> (Long.SIZE - RANDOM_BITS)));
     }
 
     public static RepositoryId parse(ByteString bytes) {

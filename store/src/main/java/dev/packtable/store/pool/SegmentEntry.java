@@ -6,6 +6,7 @@ import dev.packtable.store.segment.Segment;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.VersionedCell;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param version the version of that cell
  */
 public record SegmentEntry(ByteString key, long version, SegmentRecord record) implements SharedCache.Key<Segment> {
+    public static final Comparator<SegmentEntry> OLDEST_FIRST = Comparator.comparingLong(SegmentEntry::getMinRank);
+
     static SegmentEntry parse(VersionedCell cell) {
         return new SegmentEntry(cell.key(), cell.version(), Codecs.parseRecord(SegmentRecord.parser(), cell.value()));
     }

@@ -60,7 +60,7 @@ public record StoreContext(
 
     /** Returns a context on the same tables, with small caches of its own. */
     public StoreContext withEmptyCaches() {
-        SharedCache cache = new SharedCache(options.cacheBytes() / 4);
+        SharedCache cache = new SharedCache(Math.max(8 << 20, options.cacheBytes() / 4));
         return new StoreContext(
                 tables,
                 options,

@@ -13,7 +13,8 @@ public record InheritedRefs(RefSnapshot snapshot, List<RefEntry> overlay) {
     /** Shares the parent's snapshot. Stores a layer only to omit hidden refs, or if the overlay is unusually large. */
     public static InheritedRefs create(RepositoryState parent) {
         List<RefEntry> hiddenRefs = parent.getSettings().hiddenRefPrefixes().stream()
-                .filter(prefix -> RefNames.isShared(prefix) || R_HEADS.startsWith(prefix) || R_TAGS.startsWith(prefix))
+                .filter(prefix ->
+                        RefNames.isBranchOrTag(prefix) || R_HEADS.startsWith(prefix) || R_TAGS.startsWith(prefix))
                 .flatMap(prefix -> parent.getRefs().list(prefix, ""))
                 .map(entry -> RefEntry.ofDeletion(entry.name()))
                 .toList();

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.chunk.ChunkStore;
-import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
@@ -14,6 +13,7 @@ import dev.packtable.store.proto.RefLogPage;
 import dev.packtable.store.proto.RefLogRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.Nonces;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.ReadResult;
@@ -78,7 +78,7 @@ public final class RefLog {
             kind = PoolCell.LARGE_REF_LOG;
             value = state.getPool().writeValue(value).toByteString();
         }
-        write.put(kind.getKey(state.getId().member(), PoolId.createNonce()), value);
+        write.put(kind.getKey(state.getId().member(), Nonces.createNonce()), value);
     }
 
     /** Returns the first {@code limit} entries after {@code afterSequence}. Reads only the pages that hold them. */

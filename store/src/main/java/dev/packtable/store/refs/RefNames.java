@@ -19,6 +19,7 @@ public final class RefNames {
     public static boolean isValid(String name) {
         return name.length() <= MAX_BYTES
                 && name.startsWith("refs/")
+                && name.indexOf('/', "refs/".length()) >= 0
                 && !FORBIDDEN.matcher(name).find();
     }
 
@@ -31,8 +32,7 @@ public final class RefNames {
         return ancestors;
     }
 
-    /** Returns whether forks inherit the ref. */
-    static boolean isShared(String name) {
+    public static boolean isBranchOrTag(String name) {
         return name.startsWith(R_HEADS) || name.startsWith(R_TAGS);
     }
 }

@@ -201,7 +201,7 @@ public final class RepositoryState {
         SortedMap<String, RefEntry> changes = new TreeMap<>();
         for (List<RefEntry> entries : List.of(listOverlay(0), updates)) {
             for (RefEntry entry : entries) {
-                if (RefNames.isShared(entry.name()) == isShared) {
+                if (RefNames.isBranchOrTag(entry.name()) == isShared) {
                     changes.put(entry.name(), entry);
                 }
             }

@@ -2,7 +2,6 @@ package dev.packtable.store.repository;
 
 import dev.packtable.store.Deepen;
 import dev.packtable.store.FetchRequest;
-import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ObjectFilter;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushPolicy;
@@ -25,7 +24,7 @@ import dev.packtable.store.support.Backoff;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
-import dev.packtable.table.UnavailableException;
+import dev.packtable.table.UnknownOutcomeException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -42,9 +41,9 @@ import java.util.stream.Stream;
  */
 record Detacher(StoreContext context, NameRegistry names) {
     /** Returns the new pool. */
-    PoolId detach(NameRegistry.Holding holding, ProgressListener progress) {
+    PoolId detach(NameRegistry.ResolvedName resolved, ProgressListener progress) {
         RepositoryId copyId = RepositoryId.createRandom(PoolId.createRandom());
-        RepositoryState source = holding.state();
+        RepositoryState source = resolved.state();
         List<Mutation> cells = new ArrayList<>(Pool.listInitialCells());
         RepositoryRecord unrestricted = RepositoryRecord.newBuilder()
                 .setName(source.getRecord().getName())
@@ -56,7 +55,10 @@ record Detacher(StoreContext context, NameRegistry names) {
             for (Backoff backoff = new Backoff("detaching"); !tryMove(source, copyId, progress); backoff.awaitRetry()) {
                 source = source.refresh();
             }
-        } catch (UnavailableException | InvalidRequestException e) {
+        } catch (UnknownOutcomeException e) {
+            // The pointer may have been written, so the copy must stay.
+            throw e;
+        } catch (RuntimeException e) {
             context.writeMetadata(copyId.pool(), List.of(), List.of(Mutation.deleteRange(KeyRange.ALL)));
             throw e;
         }
@@ -134,11 +136,12 @@ record Detacher(StoreContext context, NameRegistry names) {
 
     /** Points the name straight to the copy. Until that is done, readers follow the pointer. */
     private void removePointer(RepositoryState source, RepositoryId copyId) {
-        NameRegistry.Holding holding = names.getHolding(source.getSettings().name());
-        if (holding.state().getId().equals(copyId)
+        NameRegistry.ResolvedName resolved =
+                names.resolveName(source.getSettings().name());
+        if (resolved.state().getId().equals(copyId)
                 && names.tryReplace(
-                                holding.reservation().name(),
-                                holding.reservation().version(),
+                                resolved.reservation().name(),
+                                resolved.reservation().version(),
                                 copyId)
                         .isPresent()) {
             context.writeMetadata(

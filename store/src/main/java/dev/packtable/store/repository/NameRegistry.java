@@ -5,7 +5,6 @@ import dev.packtable.store.NameTakenException;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.RepositorySettings;
-import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.RepositoryId;
 import dev.packtable.store.pool.StoreContext;
@@ -13,6 +12,7 @@ import dev.packtable.store.proto.NameReservation;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Backoff;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.Nonces;
 import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.Condition;
@@ -55,21 +55,22 @@ final class NameRegistry {
     RepositoryState getState(RepositoryName name) {
         RepositoryId cachedId = context.derivedCache().getIfPresent(new NameKey(name));
         return Optional.ofNullable(cachedId)
-                .flatMap(id -> findHolder(name, id))
-                .orElseGet(() -> getHolding(name).state());
+                .flatMap(id -> findRepository(name, id))
+                .orElseGet(() -> resolveName(name).state());
     }
 
     /** Reads a repository together with its reservation. */
-    Holding getHolding(RepositoryName name) {
+    ResolvedName resolveName(RepositoryName name) {
         Optional<Reservation> previous = Optional.empty();
         // The reservation is read again, because the repository can move to another pool between the two reads.
         for (var current = readReservation(name);
                 current.isPresent() && !current.equals(previous);
                 current = readReservation(name)) {
-            Optional<RepositoryState> holder = findHolder(name, current.get().id());
-            if (holder.isPresent()) {
-                context.derivedCache().put(new NameKey(name), holder.get().getId());
-                return new Holding(current.get(), holder.get());
+            Optional<RepositoryState> repository =
+                    findRepository(name, current.get().id());
+            if (repository.isPresent()) {
+                context.derivedCache().put(new NameKey(name), repository.get().getId());
+                return new ResolvedName(current.get(), repository.get());
             }
             previous = current;
         }
@@ -97,7 +98,7 @@ final class NameRegistry {
     }
 
     Optional<Reservation> tryReplace(RepositoryName name, long expectedVersion, RepositoryId id) {
-        long nonce = PoolId.createNonce();
+        long nonce = Nonces.createNonce();
         ByteString value = NameReservation.newBuilder()
                 .setRepositoryId(id.toBytes())
                 .setNonce(nonce)
@@ -130,8 +131,8 @@ final class NameRegistry {
         while (found.size() < limit) {
             RangeQuery query = new RangeQuery(range, 0, limit - found.size());
             List<Reservation> page = readFromAllPartitions(query);
-            Parallel.map(page, reservation -> findHolder(reservation.name(), reservation.id()))
-                    .forEach(holder -> holder.ifPresent(state -> found.add(state.getSettings())));
+            Parallel.map(page, reservation -> findRepository(reservation.name(), reservation.id()))
+                    .forEach(repository -> repository.ifPresent(state -> found.add(state.getSettings())));
             if (page.size() < query.limit()) {
                 break;
             }
@@ -171,13 +172,13 @@ final class NameRegistry {
                         .isApplied();
     }
 
-    private Optional<RepositoryState> findHolder(RepositoryName name, RepositoryId id) {
+    private Optional<RepositoryState> findRepository(RepositoryName name, RepositoryId id) {
         return RepositoryState.read(context, id).flatMap(state -> followMoves(name, state));
     }
 
     private Optional<RepositoryState> followMoves(RepositoryName name, RepositoryState state) {
         return state.hasMoved()
-                ? findHolder(name, RepositoryId.parse(state.getRecord().getMovedTo()))
+                ? findRepository(name, RepositoryId.parse(state.getRecord().getMovedTo()))
                 : Optional.of(state).filter(found -> found.getRecord().getName().equals(name.value()));
     }
 
@@ -203,7 +204,7 @@ final class NameRegistry {
     }
 
     /** A repository, and the reservation through which it holds its name. */
-    record Holding(Reservation reservation, RepositoryState state) {}
+    record ResolvedName(Reservation reservation, RepositoryState state) {}
 
     record Reservation(RepositoryName name, RepositoryId id, long nonce, long version) {
         private static Reservation parse(VersionedCell cell) {

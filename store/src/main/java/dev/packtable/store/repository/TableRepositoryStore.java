@@ -106,8 +106,8 @@ public final class TableRepositoryStore implements RepositoryStore {
     @Override
     public Repository updateSettings(RepositoryName name, UnaryOperator<RepositorySettings> change) {
         for (Backoff backoff = new Backoff("updating " + name); ; backoff.awaitRetry()) {
-            NameRegistry.Holding holding = names.getHolding(name);
-            RepositoryState state = holding.state();
+            NameRegistry.ResolvedName resolved = names.resolveName(name);
+            RepositoryState state = resolved.state();
             RepositorySettings settings = change.apply(state.getSettings());
             PoolWrite write =
                     state.startWrite().add(state.replaceRecord(applySettings(state.getRecord().toBuilder(), settings)));
@@ -117,7 +117,7 @@ public final class TableRepositoryStore implements RepositoryStore {
             }
             if (write.tryCommit()) {
                 if (isRenamed) {
-                    names.release(holding.reservation());
+                    names.release(resolved.reservation());
                 }
                 return openAfterWrite(state.getId());
             }
@@ -127,10 +127,10 @@ public final class TableRepositoryStore implements RepositoryStore {
     @Override
     public void delete(RepositoryName name) {
         for (Backoff backoff = new Backoff("deleting " + name); ; backoff.awaitRetry()) {
-            NameRegistry.Holding holding = names.getHolding(name);
-            if (holding.state().startRemoval().tryCommit()) {
-                names.release(holding.reservation());
-                maintenance.onGarbage(holding.state().getId().pool());
+            NameRegistry.ResolvedName resolved = names.resolveName(name);
+            if (resolved.state().startRemoval().tryCommit()) {
+                names.release(resolved.reservation());
+                maintenance.onGarbage(resolved.state().getId().pool());
                 return;
             }
         }
@@ -144,11 +144,11 @@ public final class TableRepositoryStore implements RepositoryStore {
     @Override
     public MaintenanceReport runMaintenance(
             RepositoryName name, Set<MaintenanceTask> tasks, ProgressListener progress) {
-        NameRegistry.Holding holding = names.getHolding(name);
-        PoolId pool = holding.state().getId().pool();
+        NameRegistry.ResolvedName resolved = names.resolveName(name);
+        PoolId pool = resolved.state().getId().pool();
         if (tasks.contains(MaintenanceTask.DETACH)) {
-            pool = new Detacher(context, names).detach(holding, progress);
-            maintenance.onGarbage(holding.state().getId().pool());
+            pool = new Detacher(context, names).detach(resolved, progress);
+            maintenance.onGarbage(resolved.state().getId().pool());
         }
         return maintenance.runTasks(pool, tasks, progress);
     }

@@ -3,11 +3,9 @@ package dev.packtable.store.segment;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
-import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Codecs;
-import dev.packtable.store.support.RecordPage;
 import dev.packtable.table.CellKey;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +26,7 @@ public final class Segment {
     private final RoaringBitmap numbers;
     private final ByteString externalBases;
     private final List<DataChunkAddress> dataChunks;
-    private final List<ChunkAddress> snapshotIndexes;
+    private final List<ChunkAddress> tipTreeIndexes;
     private final PageDirectory locator;
     private final PageDirectory graph;
 
@@ -46,8 +44,8 @@ public final class Segment {
                                 .map(part -> ChunkAddress.of(owner, part))
                                 .toList()))
                 .toList();
-        snapshotIndexes = IntStream.range(0, dataChunks.size())
-                .filter(i -> header.getDataChunks(i).getHasSnapshotObjects())
+        tipTreeIndexes = IntStream.range(0, dataChunks.size())
+                .filter(i -> header.getDataChunks(i).getHasTipTreeObjects())
                 .mapToObj(i -> dataChunks.get(i).index())
                 .toList();
         locator = new PageDirectory(owner, header.getLocatorPagesList());
@@ -85,16 +83,16 @@ public final class Segment {
         return keys;
     }
 
-    /** Returns the number of objects that {@link #readSnapshotObjects} returns. */
-    public int getSnapshotObjectCount() {
-        return snapshotIndexes.stream()
+    /** Returns the number of objects that {@link #readTipTreeObjects} returns. */
+    public int getTipTreeObjectCount() {
+        return tipTreeIndexes.stream()
                 .mapToInt(index -> index.size() / ObjectInfo.BYTES)
                 .sum();
     }
 
-    /** Reads the local indexes of the chunks that hold the tip snapshot. */
-    public Stream<ObjectInfo> readSnapshotObjects() {
-        return chunks.readAll(snapshotIndexes).stream()
+    /** Reads the local indexes of the chunks that hold the tip tree. */
+    public Stream<ObjectInfo> readTipTreeObjects() {
+        return chunks.readAll(tipTreeIndexes).stream()
                 .flatMap(index -> IntStream.range(0, index.length / ObjectInfo.BYTES)
                         .mapToObj(entry -> ObjectInfo.parse(index, entry)));
     }
@@ -142,18 +140,9 @@ public final class Segment {
         return selected.get();
     }
 
-    /** Returns the page that {@link #parseNode} needs for the commit or tag {@code number}. */
+    /** Returns the page that {@link GraphPage#parseNode} needs for the commit or tag {@code number}. */
     public ChunkAddress getGraphPage(int number) {
         return graph.pages().get(graph.findPage(number));
-    }
-
-    public static GraphNode parseNode(byte[] graphPage, int number) {
-        RecordPage page = new RecordPage(graphPage);
-        int row = page.findFirstRow(i -> page.getInt(i, 1) >= number);
-        if (row == page.getRowCount() || page.getInt(row, 1) != number) {
-            throw new IllegalStateException("object number " + number + " has no graph node");
-        }
-        return Codecs.parseRecord(GraphNode.parser(), page.getRecord(row));
     }
 
     private void visitLocations(RoaringBitmap subset, LocationVisitor visitor) {

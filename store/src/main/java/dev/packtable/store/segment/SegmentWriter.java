@@ -30,7 +30,6 @@ import org.roaringbitmap.RoaringBitmap;
 public final class SegmentWriter {
     private static final int MAX_INLINE_BYTES = 64 << 10;
     private static final int MIN_GROUP_CHUNK_BYTES = 32 << 10;
-    private static final int GRAPH_PAGE_BYTES = 16 << 10;
     private static final int MAX_ENTRY_OVERHEAD_BYTES = EntryHeader.MAX_BYTES + 5 * Integer.BYTES;
 
     private final ChunkWriter chunks;
@@ -43,7 +42,7 @@ public final class SegmentWriter {
     private final long[] locatorRows;
     private int objectCount;
     private int inlineBytes;
-    private boolean hasSnapshotObjects;
+    private boolean hasTipTreeObjects;
 
     public SegmentWriter(ChunkWriter chunks, int expectedObjectCount) {
         this.chunks = chunks;
@@ -51,7 +50,7 @@ public final class SegmentWriter {
     }
 
     /** Appends an object. {@code baseId} is asked only for a delta whose base is in another chunk. */
-    public void addObject(ObjectInfo info, boolean isInSnapshot, DeltaSource.Entry entry, Supplier<ObjectId> baseId) {
+    public void addObject(ObjectInfo info, boolean isInTipTree, DeltaSource.Entry entry, Supplier<ObjectId> baseId) {
         int number = info.number();
         int type = info.type();
         ByteBuffer payload = entry.payload().deflated();
@@ -63,7 +62,7 @@ public final class SegmentWriter {
         locatorRows[objectCount++] =
                 LocatorPage.createRow(number, header.getDataChunksCount(), dataChunk.getRowCount(), type);
         localIndex.writeBytes(info.encode());
-        hasSnapshotObjects |= isInSnapshot;
+        hasTipTreeObjects |= isInTipTree;
         addEntryHeader(number, type, entry, baseId);
         if (entryBytes > ChunkStore.MAX_CHUNK_BYTES) {
             finishChunk(chunks.writeParts(payload));
@@ -130,8 +129,8 @@ public final class SegmentWriter {
                 .setData(storeChunk(dataChunk.build()))
                 .setIndex(storeChunk(localIndex.toByteArray()))
                 .addAllContinuations(continuations)
-                .setHasSnapshotObjects(hasSnapshotObjects));
-        hasSnapshotObjects = false;
+                .setHasTipTreeObjects(hasTipTreeObjects));
+        hasTipTreeObjects = false;
         localIndex.reset();
         entriesByNumber.clear();
         entryOffsets.clear();
@@ -140,9 +139,8 @@ public final class SegmentWriter {
     private void writeGraphPages(List<GraphNode> nodes) {
         RecordPage.Builder page = new RecordPage.Builder();
         for (int i = 0; i < nodes.size(); i++) {
-            page.addRow(page.getOffset(), nodes.get(i).getNumber());
-            page.append(ByteBuffer.wrap(nodes.get(i).toByteArray()));
-            if (page.getSizeBytes() >= GRAPH_PAGE_BYTES || i == nodes.size() - 1) {
+            GraphPage.appendNode(page, nodes.get(i));
+            if (page.getSizeBytes() >= GraphPage.TARGET_BYTES || i == nodes.size() - 1) {
                 int firstNumber = nodes.get(i + 1 - page.getRowCount()).getNumber();
                 header.addGraphPages(storePage(firstNumber, page.build()));
             }

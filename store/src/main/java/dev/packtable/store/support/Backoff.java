@@ -21,7 +21,6 @@ public final class Backoff {
         if (++attemptCount == MAX_ATTEMPT_COUNT) {
             throw new UnavailableException(operation + " conflicted with other writes " + attemptCount + " times");
         }
-        Parallel.sleep(
-                Duration.ofMillis(ThreadLocalRandom.current().nextInt(Math.min(attemptCount, MAX_DELAY_MILLIS))));
+        Tasks.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(Math.min(attemptCount, MAX_DELAY_MILLIS))));
     }
 }

@@ -6,6 +6,9 @@ import java.util.concurrent.Semaphore;
 
 /** Limits the number of objects that all pushes and compactions of one process track at once. Thread-safe. */
 public final class MemoryBudget {
+    /** Admission control bounds the pushes of up to this size, so a large push cannot keep them out. */
+    public static final int UNRESERVED_OBJECT_COUNT = 1024;
+
     private static final int HEAP_BYTES_PER_OBJECT = 200;
 
     private final int maxObjectCount;
@@ -27,17 +30,29 @@ public final class MemoryBudget {
         }
     }
 
-    public Reservation reserve(long objectCount) {
-        checkLimit(objectCount);
-        if (!permits.tryAcquire((int) objectCount)) {
-            throw new UnavailableException("other pushes hold the memory that " + objectCount + " objects need");
-        }
-        return () -> permits.release((int) objectCount);
+    public Reservation createReservation() {
+        return new Reservation();
     }
 
-    /** Reserved memory. Close it once. */
-    public interface Reservation extends AutoCloseable {
+    /** The memory of one push or compaction. Not thread-safe. Close it once. */
+    public final class Reservation implements AutoCloseable {
+        private int reservedCount;
+
+        private Reservation() {}
+
+        public void growTo(int objectCount) {
+            if (objectCount > UNRESERVED_OBJECT_COUNT) {
+                if (!permits.tryAcquire(objectCount - reservedCount)) {
+                    throw new UnavailableException(
+                            "other pushes hold the memory that " + objectCount + " objects need");
+                }
+                reservedCount = objectCount;
+            }
+        }
+
         @Override
-        void close();
+        public void close() {
+            permits.release(reservedCount);
+        }
     }
 }

@@ -1,21 +1,8 @@
 package dev.packtable.store.support;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.packtable.table.UnavailableException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -38,10 +25,6 @@ public final class Parallel {
 
     private static final ScopedValue<Integer> WORKER_COUNT_OVERRIDE = ScopedValue.newInstance();
 
-    /** A virtual thread is never preempted, so long computations on them would starve short requests. */
-    private static final Executor PLATFORM_THREADS = Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("store-worker-", 0).factory());
-
     private Parallel() {}
 
     /** Runs {@code task} with a quarter of the workers in its CPU-bound loops, which leaves the cores to requests. */
@@ -62,17 +45,6 @@ public final class Parallel {
         return results;
     }
 
-    /** Runs {@code first} on this thread while {@code second} runs on a platform thread. */
-    public static void runBoth(Runnable first, Runnable second) {
-        CompletableFuture<?> other = CompletableFuture.runAsync(second, PLATFORM_THREADS);
-        try {
-            first.run();
-        } finally {
-            other.handle((_, _) -> true).join();
-        }
-        getResult(other);
-    }
-
     /** Splits the indexes below {@code count} into batches, and passes them to {@code task} on virtual threads. */
     public static void forEachBatch(int count, int batchSize, BatchTask task) {
         runLoop(
@@ -91,39 +63,6 @@ public final class Parallel {
                 count,
                 batchSize,
                 bodyFactory);
-    }
-
-    /** Starts {@code task} on a platform thread. The caller bounds the number of its tasks. */
-    public static <T> Future<T> start(Callable<T> task) {
-        FutureTask<T> future = new FutureTask<>(task);
-        PLATFORM_THREADS.execute(future);
-        return future;
-    }
-
-    /** Runs {@code task} to its end, even if the caller is interrupted. */
-    public static <T> T callOnPlatformThread(Callable<T> task) {
-        FutureTask<T> future = new FutureTask<>(task);
-        CompletableFuture.runAsync(future, PLATFORM_THREADS).join();
-        return getResult(future);
-    }
-
-    /** Returns the result of {@code future}, or throws its exception unwrapped. */
-    public static <T> T getResult(Future<T> future) {
-        try {
-            return future.get();
-        } catch (ExecutionException e) {
-            throw toUnchecked(requireNonNull(e.getCause()));
-        } catch (InterruptedException e) {
-            throw restoreInterrupt(e);
-        }
-    }
-
-    public static void sleep(Duration duration) {
-        try {
-            Thread.sleep(duration);
-        } catch (InterruptedException e) {
-            throw restoreInterrupt(e);
-        }
     }
 
     private static void runLoop(
@@ -158,23 +97,8 @@ public final class Parallel {
         }
         Throwable cause = failure.get();
         if (cause != null) {
-            throw toUnchecked(cause);
+            throw Tasks.toUnchecked(cause);
         }
-    }
-
-    private static RuntimeException toUnchecked(Throwable cause) {
-        return switch (cause) {
-            case Error error -> throw error;
-            case RuntimeException unchecked -> unchecked;
-            case IOException io -> new UncheckedIOException(io);
-            case InterruptedException interrupted -> restoreInterrupt(interrupted);
-            default -> new IllegalStateException(cause);
-        };
-    }
-
-    private static UnavailableException restoreInterrupt(InterruptedException cause) {
-        Thread.currentThread().interrupt();
-        return new UnavailableException("the request was cancelled", cause);
     }
 
     /** Work on the indexes from {@code start}, inclusive, to {@code end}, exclusive. */

@@ -1,0 +1,30 @@
+package dev.packtable.store.segment;
+
+import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.RecordPage;
+import java.nio.ByteBuffer;
+
+/** The format of a page of graph nodes, which are sorted by number. */
+public final class GraphPage {
+    /** Pages are small, because a request needs few nodes from each. */
+    static final int TARGET_BYTES = 16 << 10;
+
+    private static final int NUMBER_COLUMN = 1;
+
+    private GraphPage() {}
+
+    static void appendNode(RecordPage.Builder page, GraphNode node) {
+        page.addRow(page.getOffset(), node.getNumber());
+        page.append(ByteBuffer.wrap(node.toByteArray()));
+    }
+
+    public static GraphNode parseNode(byte[] bytes, int number) {
+        RecordPage page = new RecordPage(bytes);
+        int row = page.findFirstRow(i -> page.getInt(i, NUMBER_COLUMN) >= number);
+        if (row == page.getRowCount() || page.getInt(row, NUMBER_COLUMN) != number) {
+            throw new IllegalStateException("object number " + number + " has no graph node");
+        }
+        return Codecs.parseRecord(GraphNode.parser(), page.getRecord(row));
+    }
+}
