@@ -49,7 +49,7 @@ final class OverloadTest extends FrontendTestBase {
         startClone();
         waitForGauge("running", "large", 1);
         Socket queued = startClone();
-        Socket vanishing = startClone();
+        Socket disconnecting = startClone();
         waitForGauge("queued", "large", 2);
 
         assertThat(readResponse(startClone())).contains("503 Service Unavailable", "retry-after", "overloaded");
@@ -57,7 +57,7 @@ final class OverloadTest extends FrontendTestBase {
         runGit("-C work push " + frontend.getGitUrl() + " main");
         assertThat(runGit("ls-remote " + frontend.getGitUrl())).contains(tipId);
 
-        vanishing.close();
+        disconnecting.close();
         waitForGauge("queued", "large", 1);
         waitUntil(() -> queued.getInputStream().available() > 0);
         packStart.complete(null);
@@ -82,7 +82,7 @@ final class OverloadTest extends FrontendTestBase {
     }
 
     @Test
-    void endsCloneOfVanishedClient() throws Exception {
+    void endsCloneOfDisconnectedClient() throws Exception {
         packStart.complete(null);
         packMebibytes = Integer.MAX_VALUE;
         Socket socket = startClone();
@@ -146,8 +146,10 @@ final class OverloadTest extends FrontendTestBase {
         Socket socket = startClone();
         waitForGauge("running", "large", 1);
 
+        frontend.sendGet(null, "/readyz").assertStatus(200);
         Thread drain = Thread.startVirtualThread(frontend.server::close);
 
+        waitUntil(() -> frontend.sendGet(null, "/readyz").getStatus() == 503);
         assertThat(drain.join(Duration.ofSeconds(1))).isFalse();
         packStart.complete(null);
         assertThat(readResponse(socket)).contains("TRAILER");

@@ -1,7 +1,7 @@
 package dev.packtable.frontend.access;
 
-import dev.packtable.frontend.request.ByteStrings;
 import dev.packtable.frontend.request.Json;
+import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.frontend.request.RefUpdateJson;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RepositoryName;
@@ -60,9 +60,9 @@ final class PreReceiveCallback implements AutoCloseable {
         try {
             Map<String, String> reasons = requestReasons(request);
             for (RefCommand command : commands) {
-                String reason = reasons.get(ByteStrings.toText(command.name()));
+                String reason = reasons.get(Latin1Strings.toText(command.name()));
                 if (reason != null) {
-                    rejections.put(command.name(), "pre-receive callback declined: " + ByteStrings.fromText(reason));
+                    rejections.put(command.name(), "pre-receive callback declined: " + Latin1Strings.fromText(reason));
                 }
             }
         } catch (IOException | RuntimeException e) {

@@ -21,7 +21,7 @@ public final class AdmissionController {
     /** If every slow-client slot is taken too, it is disconnected after this long. */
     private static final Duration EVICTION_STALL = Duration.ofSeconds(5);
 
-    private final Map<Workload, FairQueue<Ticket>> queues = new EnumMap<>(Workload.class);
+    private final Map<Workload, FairQueue<AdmissionPermit>> queues = new EnumMap<>(Workload.class);
     private final MeterRegistry registry;
     private final Counter evictions;
     private final int requestMemoryBytes;
@@ -35,7 +35,7 @@ public final class AdmissionController {
         requestMemory = new Semaphore(requestMemoryBytes);
         slowClientSlots = new Semaphore(limits.slowClientSlots());
         for (Workload workload : Workload.values()) {
-            FairQueue<Ticket> queue = limits.createQueue(workload);
+            FairQueue<AdmissionPermit> queue = limits.createQueue(workload);
             queues.put(workload, queue);
             Tags tags = Tags.of("workload", workload.getLabel());
             registry.gauge("packtable.admission.running", tags, queue, FairQueue::getRunningCount);
@@ -43,14 +43,14 @@ public final class AdmissionController {
         }
     }
 
-    /** Returns a ticket that holds nothing yet. Requests with the same {@code fairnessKey} have one share together. */
-    public Ticket createTicket(ActiveRequest request, String fairnessKey) {
-        return new Ticket(this, request, fairnessKey);
+    /** Returns a permit that holds nothing yet. Requests with the same {@code fairnessKey} have one share together. */
+    public AdmissionPermit createPermit(ActiveRequest request, String fairnessKey) {
+        return new AdmissionPermit(this, request, fairnessKey);
     }
 
-    /** Takes capacity back from slow and vanished clients where requests are queued. Call it a few times a second. */
+    /** Takes capacity back from slow and disconnected clients where requests are queued. Call it a few times a second. */
     public void reclaimSlots() {
-        for (FairQueue<Ticket> queue : queues.values()) {
+        for (FairQueue<AdmissionPermit> queue : queues.values()) {
             if (queue.getQueuedCount() > 0) {
                 queue.listQueued().stream()
                         .filter(claim ->
@@ -61,9 +61,9 @@ public final class AdmissionController {
         }
     }
 
-    private void reclaimFromSlowClients(FairQueue<Ticket> queue) {
+    private void reclaimFromSlowClients(FairQueue<AdmissionPermit> queue) {
         int evictedCount = 0;
-        for (FairQueue.Claim<Ticket> claim : queue.listRunning()) {
+        for (FairQueue.Claim<AdmissionPermit> claim : queue.listRunning()) {
             ActiveRequest request = claim.getOwner().getRequest();
             Duration stall = request.getStallDuration();
             if (queue.getQueuedCount() <= evictedCount || stall.compareTo(SLOW_CLIENT_STALL) < 0) {
@@ -79,7 +79,7 @@ public final class AdmissionController {
         }
     }
 
-    FairQueue<Ticket> getQueue(Workload workload) {
+    FairQueue<AdmissionPermit> getQueue(Workload workload) {
         return requireNonNull(queues.get(workload));
     }
 

@@ -31,7 +31,7 @@ public record AdmissionLimits(
                 Math.clamp(heapBytes / 6, 1 << 20, 1 << 30));
     }
 
-    FairQueue<Ticket> createQueue(Workload workload) {
+    FairQueue<AdmissionPermit> createQueue(Workload workload) {
         return switch (workload) {
             case SMALL -> new FairQueue<>(smallSlots, maxQueuedRequests);
             case LARGE -> new FairQueue<>(largeSlots, maxQueuedRequests / 4);

@@ -2,7 +2,7 @@ package dev.packtable.frontend.api;
 
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
-import dev.packtable.frontend.admission.Ticket;
+import dev.packtable.frontend.admission.AdmissionPermit;
 import dev.packtable.frontend.http.Exchange;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.store.InvalidRequestException;
@@ -10,7 +10,7 @@ import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 
 /** One authenticated and admitted API request. */
-record ApiCall(Exchange exchange, Grant grant, Ticket ticket) {
+record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit) {
     private static final int DEFAULT_PAGE_SIZE = 100;
     private static final int MAX_PAGE_SIZE = 1_000;
 

@@ -10,7 +10,7 @@ import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.AdmissionController;
-import dev.packtable.frontend.admission.Ticket;
+import dev.packtable.frontend.admission.AdmissionPermit;
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.http.Exchange;
 import dev.packtable.frontend.http.Route;
@@ -87,9 +87,9 @@ public final class ApiRoutes {
             String fairnessKey = path.startsWith(REPOSITORY)
                     ? exchange.getPathParameter("owner") + "/" + exchange.getPathParameter("name")
                     : kind;
-            try (Ticket ticket = admission.createTicket(exchange.getRequest(), fairnessKey)) {
-                ticket.acquireSlot(Workload.SMALL);
-                endpoint.serve(new ApiCall(exchange, grant, ticket));
+            try (AdmissionPermit permit = admission.createPermit(exchange.getRequest(), fairnessKey)) {
+                permit.acquireSlot(Workload.SMALL);
+                endpoint.serve(new ApiCall(exchange, grant, permit));
                 exchange.finish();
             }
         });

@@ -60,7 +60,7 @@ final class BrowseEndpoints {
         RepositoryBrowser browser = openBrowser(call);
         GitObject blob = browser.getBlob(browser.resolveCommit(getRevision(call)), getPath(call));
         if (blob.getSize() > MAX_SMALL_BLOB_BYTES) {
-            call.ticket().acquireSlot(Workload.LARGE);
+            call.permit().acquireSlot(Workload.LARGE);
         }
         call.exchange().setHeader(HttpHeaderNames.CONTENT_LENGTH, blob.getSize());
         try (InputStream content = blob.openStream()) {
@@ -84,7 +84,7 @@ final class BrowseEndpoints {
         String extension = call.exchange().getQueryParameter("format", "tar.gz");
         ArchiveFormat format = ArchiveFormat.fromExtension(extension);
         RevCommit commit = browser.resolveCommit(getRevision(call));
-        call.ticket().acquireSlot(Workload.LARGE);
+        call.permit().acquireSlot(Workload.LARGE);
         String directoryName = call.exchange().getPathParameter("name") + "-"
                 + commit.abbreviate(12).name();
         call.exchange()
@@ -114,7 +114,7 @@ final class BrowseEndpoints {
         return new RepositoryBrowser(
                 access.openReadable(call.grant(), call.getRepositoryName()),
                 call.grant(),
-                call.ticket()::reserveMemory);
+                call.permit()::reserveMemory);
     }
 
     private static String getRevision(ApiCall call) {

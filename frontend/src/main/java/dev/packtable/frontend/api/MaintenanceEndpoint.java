@@ -70,7 +70,7 @@ final class MaintenanceEndpoint {
         if (tasks == null || tasks.isEmpty()) {
             throw new InvalidRequestException("tasks must have at least one of compact, gc, verify and detach");
         }
-        call.ticket().acquireSlot(Workload.LARGE);
+        call.permit().acquireSlot(Workload.LARGE);
         Function<ProgressListener, ReportJson> maintenance =
                 progress -> ReportJson.from(store.runMaintenance(name, tasks, progress), call.grant());
         if (String.valueOf(call.exchange().getHeader(HttpHeaderNames.ACCEPT)).contains(STREAM_TYPE)) {

@@ -5,8 +5,8 @@ import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.access.VisibleRefs;
-import dev.packtable.frontend.request.ByteStrings;
 import dev.packtable.frontend.request.Json;
+import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.frontend.request.RefUpdateJson;
@@ -33,7 +33,7 @@ final class RefEndpoints {
     record RefJson(String name, String id, @Nullable String peeledId) {
         static RefJson from(Ref ref) {
             return new RefJson(
-                    ByteStrings.toText(ref.name()),
+                    Latin1Strings.toText(ref.name()),
                     ref.id().name(),
                     ref.peeledId() == null ? null : ref.peeledId().name());
         }
@@ -116,7 +116,7 @@ final class RefEndpoints {
         List<String> rejections = new ArrayList<>();
         for (int i = 0; i < results.size(); i++) {
             if (results.get(i) instanceof RefResult.Rejected(String reason)) {
-                rejections.add(ByteStrings.toText(commands.get(i).name() + ": " + reason));
+                rejections.add(Latin1Strings.toText(commands.get(i).name() + ": " + reason));
             }
         }
         if (!rejections.isEmpty()) {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.packtable.frontend.request.ByteStrings;
+import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
@@ -41,7 +41,7 @@ record RepositoryChange(
             throw new InvalidRequestException("a list may have " + MAX_PREFIX_COUNT
                     + " ref prefixes; each starts with refs/ and has at most " + MAX_PREFIX_LENGTH + " characters");
         }
-        return prefixes.stream().map(ByteStrings::fromText).toList();
+        return prefixes.stream().map(Latin1Strings::fromText).toList();
     }
 
     private static String parseBranch(String branch) {
@@ -49,6 +49,6 @@ record RepositoryChange(
             throw new InvalidRequestException(
                     "default_branch must be a valid branch name of at most " + MAX_BRANCH_LENGTH + " characters");
         }
-        return ByteStrings.fromText(branch);
+        return Latin1Strings.fromText(branch);
     }
 }

@@ -2,7 +2,7 @@ package dev.packtable.frontend.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.packtable.frontend.request.ByteStrings;
+import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.PoolStatistics;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositorySettings;
@@ -26,12 +26,12 @@ record RepositoryJson(
     static RepositoryJson from(RepositorySettings settings, @Nullable PoolStatistics pool) {
         return new RepositoryJson(
                 settings.name().value(),
-                ByteStrings.toText(settings.defaultBranch()),
+                Latin1Strings.toText(settings.defaultBranch()),
                 settings.isPublic(),
                 settings.allowForcePush(),
-                settings.hiddenRefPrefixes().stream().map(ByteStrings::toText).toList(),
+                settings.hiddenRefPrefixes().stream().map(Latin1Strings::toText).toList(),
                 settings.protectedRefPrefixes().stream()
-                        .map(ByteStrings::toText)
+                        .map(Latin1Strings::toText)
                         .toList(),
                 pool);
     }

@@ -6,7 +6,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.VisibleRefs;
-import dev.packtable.frontend.request.ByteStrings;
+import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.GitObject;
@@ -78,7 +78,7 @@ public final class RepositoryBrowser {
         for (; entries.size() < limit && !parser.eof(); parser.next(1)) {
             FileMode mode = parser.getEntryFileMode();
             entries.add(new TreeEntry(
-                    ByteStrings.toText(getEntryName(parser)),
+                    Latin1Strings.toText(getEntryName(parser)),
                     TreeEntry.formatMode(mode.getBits()),
                     Constants.typeString(mode.getObjectType()),
                     parser.getEntryObjectId().name()));
@@ -126,6 +126,6 @@ public final class RepositoryBrowser {
     }
 
     private static ProblemException createNotFound(String kind, String name) {
-        return new ProblemException(Problem.NOT_FOUND, kind + " '" + ByteStrings.toText(name) + "' not found");
+        return new ProblemException(Problem.NOT_FOUND, kind + " '" + Latin1Strings.toText(name) + "' not found");
     }
 }

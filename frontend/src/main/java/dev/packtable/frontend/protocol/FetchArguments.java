@@ -34,18 +34,19 @@ final class FetchArguments {
     }
 
     void parseLine(String line) {
-        String argument = Lines.getArgument(line);
-        switch (Lines.getKeyword(line)) {
+        String argument = ProtocolLines.getArgument(line);
+        switch (ProtocolLines.getKeyword(line)) {
             case "want" -> parseWant(argument);
-            case "shallow" -> shallowIds.add(Lines.parseObjectId(argument));
-            case "deepen" -> depth = (int) Lines.parseNumber("deepen", argument, 1, Integer.MAX_VALUE);
+            case "shallow" -> shallowIds.add(ProtocolLines.parseObjectId(argument));
+            case "deepen" -> depth = (int) ProtocolLines.parseNumber("deepen", argument, 1, Integer.MAX_VALUE);
             case "deepen-since" ->
-                sinceEpochSeconds = OptionalLong.of(Lines.parseNumber("deepen-since", argument, 0, Long.MAX_VALUE));
+                sinceEpochSeconds =
+                        OptionalLong.of(ProtocolLines.parseNumber("deepen-since", argument, 0, Long.MAX_VALUE));
             case "deepen-not" -> excludedRefNames.add(argument);
             case "filter" -> filter = FilterParser.parseFilter(argument);
             case "thin-pack", "ofs-delta", "include-tag", "no-progress", "deepen-relative", "wait-for-done", "done" ->
                 flags.add(line);
-            default -> throw Lines.createSyntaxError("unexpected line", line);
+            default -> throw ProtocolLines.createSyntaxError("unexpected line", line);
         }
     }
 
@@ -79,9 +80,9 @@ final class FetchArguments {
     }
 
     private void parseWant(String argument) {
-        wants.add(Lines.parseObjectId(Lines.getKeyword(argument)));
+        wants.add(ProtocolLines.parseObjectId(ProtocolLines.getKeyword(argument)));
         if (wants.size() == 1) {
-            flags.addAll(Lines.parseCapabilities(Lines.getArgument(argument)));
+            flags.addAll(ProtocolLines.parseCapabilities(ProtocolLines.getArgument(argument)));
         }
     }
 
@@ -107,7 +108,7 @@ final class FetchArguments {
     private ObjectId resolveExcludedRef(Repository repository, String name) {
         List<Ref> matches = new VisibleRefs(repository, grant).expandName(name);
         if (matches.size() != 1) {
-            throw Lines.createSyntaxError(
+            throw ProtocolLines.createSyntaxError(
                     matches.isEmpty() ? "deepen-not is not a ref:" : "ambiguous deepen-not", name);
         }
         return matches.getFirst().id();

@@ -21,7 +21,7 @@ final class FilterParser {
 
     static ObjectFilter parseFilter(String specification) {
         if (specification.length() > MAX_LENGTH) {
-            throw Lines.createSyntaxError("more than " + MAX_LENGTH + " bytes in filter", specification);
+            throw ProtocolLines.createSyntaxError("more than " + MAX_LENGTH + " bytes in filter", specification);
         }
         Matcher blobLimit = BLOB_LIMIT.matcher(specification);
         String argument = specification.substring(specification.indexOf(':') + 1);
@@ -30,17 +30,17 @@ final class FilterParser {
         } else if (blobLimit.matches()) {
             int shift =
                     10 * List.of("", "k", "m", "g").indexOf(blobLimit.group(2).toLowerCase(Locale.ROOT));
-            long limit = Lines.parseNumber("blob size limit", blobLimit.group(1), 0, Long.MAX_VALUE >> shift);
+            long limit = ProtocolLines.parseNumber("blob size limit", blobLimit.group(1), 0, Long.MAX_VALUE >> shift);
             return new ObjectFilter(limit << shift, Integer.MAX_VALUE);
         } else if (specification.startsWith("tree:")) {
-            long depth = Lines.parseNumber("tree depth", argument, 0, Long.MAX_VALUE);
+            long depth = ProtocolLines.parseNumber("tree depth", argument, 0, Long.MAX_VALUE);
             return new ObjectFilter(Long.MAX_VALUE, Math.clamp(depth, 0, Integer.MAX_VALUE));
         } else if (specification.startsWith("combine:")) {
             return Arrays.stream(argument.split("\\+", -1))
                     .map(part -> parseFilter(decodePart(part)))
                     .reduce(ObjectFilter.NONE, ObjectFilter::combineWith);
         }
-        throw Lines.createSyntaxError(
+        throw ProtocolLines.createSyntaxError(
                 "the supported filters are blob:none, blob:limit, tree and combine, not", specification);
     }
 
@@ -48,7 +48,7 @@ final class FilterParser {
         try {
             return URLDecoder.decode(part, ISO_8859_1);
         } catch (IllegalArgumentException e) {
-            throw Lines.createSyntaxError("invalid percent-encoding in filter", part);
+            throw ProtocolLines.createSyntaxError("invalid percent-encoding in filter", part);
         }
     }
 }

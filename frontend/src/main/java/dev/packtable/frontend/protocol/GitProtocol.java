@@ -37,7 +37,7 @@ public final class GitProtocol {
                 request,
                 call,
                 streams,
-                admission.createTicket(request, call.repositoryName().value()));
+                admission.createPermit(request, call.repositoryName().value()));
     }
 
     Heartbeats getHeartbeats() {

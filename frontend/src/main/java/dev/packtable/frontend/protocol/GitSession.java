@@ -2,7 +2,7 @@ package dev.packtable.frontend.protocol;
 
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.VisibleRefs;
-import dev.packtable.frontend.admission.Ticket;
+import dev.packtable.frontend.admission.AdmissionPermit;
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.Heartbeats;
@@ -20,15 +20,15 @@ public final class GitSession implements AutoCloseable {
     private final ActiveRequest request;
     private final GitCall call;
     private final GitStreams streams;
-    private final Ticket ticket;
+    private final AdmissionPermit permit;
     private final PacketWriter writer;
 
-    GitSession(GitProtocol protocol, ActiveRequest request, GitCall call, GitStreams streams, Ticket ticket) {
+    GitSession(GitProtocol protocol, ActiveRequest request, GitCall call, GitStreams streams, AdmissionPermit permit) {
         this.protocol = protocol;
         this.request = request;
         this.call = call;
         this.streams = streams;
-        this.ticket = ticket;
+        this.permit = permit;
         this.writer = new PacketWriter(streams.output());
     }
 
@@ -52,7 +52,7 @@ public final class GitSession implements AutoCloseable {
                             ? UploadPackV0.getRefFormat(call.isStateless())
                             : ReceivePack.REF_FORMAT);
         }
-        ticket.releaseSlot();
+        permit.releaseSlot();
     }
 
     /** Serves what follows the advertisement: one round if the call is stateless, otherwise all. Does not flush the end. */
@@ -62,7 +62,7 @@ public final class GitSession implements AutoCloseable {
         } else if (call.isVersion2()) {
             while (new UploadPackV2(this).serveCommand() && !call.isStateless()) {
                 writer.flush();
-                ticket.close();
+                permit.close();
             }
         } else {
             new UploadPackV0(this).serve();
@@ -76,12 +76,12 @@ public final class GitSession implements AutoCloseable {
 
     @Override
     public void close() {
-        ticket.close();
+        permit.close();
     }
 
     /** Waits for a slot, and then reads the repository's current state. */
     Repository openRepository(Workload workload) {
-        ticket.acquireSlot(workload);
+        permit.acquireSlot(workload);
         return protocol.getAccess().openReadable(call.grant(), call.repositoryName());
     }
 
@@ -91,7 +91,7 @@ public final class GitSession implements AutoCloseable {
     }
 
     PacketReader createReader() {
-        return new PacketReader(streams.input(), ticket::reserveMemory);
+        return new PacketReader(streams.input(), permit::reserveMemory);
     }
 
     /** Runs {@code sender} and flushes about once a second, if the client can receive progress. */
@@ -116,8 +116,8 @@ public final class GitSession implements AutoCloseable {
         return streams.input();
     }
 
-    Ticket getTicket() {
-        return ticket;
+    AdmissionPermit getPermit() {
+        return permit;
     }
 
     PacketWriter getWriter() {

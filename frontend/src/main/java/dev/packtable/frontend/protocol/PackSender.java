@@ -51,7 +51,7 @@ final class PackSender {
             if (isLarge) {
                 session.getRequest().setKind("large_fetch");
                 phase = "Queued behind other clones";
-                session.getTicket().acquireSlot(Workload.LARGE);
+                session.getPermit().acquireSlot(Workload.LARGE);
             }
         }
         writeProgress("Counting objects: " + pack.getObjectCount() + ", done.\n");

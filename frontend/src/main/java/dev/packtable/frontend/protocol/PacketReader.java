@@ -94,7 +94,8 @@ final class PacketReader {
                 || length == 1
                 || (length >= PacketWriter.HEADER_BYTES && length <= PacketWriter.MAX_PACKET_BYTES);
         if (headerLength < PacketWriter.HEADER_BYTES || !isValid) {
-            throw Lines.createSyntaxError("invalid pkt-line length", new String(buffer, 0, headerLength, ISO_8859_1));
+            throw ProtocolLines.createSyntaxError(
+                    "invalid pkt-line length", new String(buffer, 0, headerLength, ISO_8859_1));
         }
         return length;
     }

@@ -1,6 +1,6 @@
 package dev.packtable.frontend.protocol;
 
-import dev.packtable.frontend.request.ByteStrings;
+import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RefCommand;
 import java.io.IOException;
@@ -54,19 +54,20 @@ final class PushArguments {
     private void parseCommand(String line) {
         int nulIndex = line.indexOf('\0');
         if (nulIndex >= 0 && commands.isEmpty()) {
-            capabilities = Lines.parseCapabilities(line.substring(nulIndex + 1));
+            capabilities = ProtocolLines.parseCapabilities(line.substring(nulIndex + 1));
         }
         String[] fields = (nulIndex < 0 ? line : line.substring(0, nulIndex)).split(" ", 3);
         if (fields.length < 3 || line.length() > MAX_COMMAND_LENGTH) {
-            throw Lines.createSyntaxError("expected old ID, new ID and ref name, not", line);
+            throw ProtocolLines.createSyntaxError("expected old ID, new ID and ref name, not", line);
         }
-        commands.add(new RefCommand(fields[2], Lines.parseObjectId(fields[0]), Lines.parseObjectId(fields[1])));
+        commands.add(new RefCommand(
+                fields[2], ProtocolLines.parseObjectId(fields[0]), ProtocolLines.parseObjectId(fields[1])));
     }
 
     private void addOption(String option) {
         if (options.size() == MAX_OPTION_COUNT) {
             throw new InvalidRequestException("a push may have at most " + MAX_OPTION_COUNT + " push options");
         }
-        options.add(ByteStrings.toText(option));
+        options.add(Latin1Strings.toText(option));
     }
 }

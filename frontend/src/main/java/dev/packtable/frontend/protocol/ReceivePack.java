@@ -51,7 +51,7 @@ final class ReceivePack {
         }
         session.getRequest().setKind("push");
         List<RefResult> results = pushOrRefuse();
-        session.getTicket().releaseSlot();
+        session.getPermit().releaseSlot();
         if (hasShownProgress) {
             writer.writeProgress("Processing the push: done.\n");
         }
@@ -104,14 +104,14 @@ final class ReceivePack {
     }
 
     private void writeReport(List<RefResult> results) throws IOException {
-        writeReportLine("unpack " + Lines.sanitize(unpackStatus, PacketWriter.MAX_MESSAGE_LENGTH));
+        writeReportLine("unpack " + ProtocolLines.sanitize(unpackStatus, PacketWriter.MAX_MESSAGE_LENGTH));
         for (int i = 0; i < results.size(); i++) {
             String name = arguments.getCommands().get(i).name();
             writeReportLine(
                     switch (results.get(i)) {
                         case RefResult.Updated _ -> "ok " + name;
                         case RefResult.Rejected(String reason) ->
-                            "ng " + name + " " + Lines.sanitize(reason, PacketWriter.MAX_MESSAGE_LENGTH);
+                            "ng " + name + " " + ProtocolLines.sanitize(reason, PacketWriter.MAX_MESSAGE_LENGTH);
                     });
         }
         writer.getDataStream().write("0000".getBytes(ISO_8859_1));

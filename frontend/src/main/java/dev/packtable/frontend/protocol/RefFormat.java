@@ -23,10 +23,10 @@ sealed interface RefFormat {
             Set<String> flags = new HashSet<>();
             List<String> prefixes = new ArrayList<>();
             reader.readArguments(line -> {
-                switch (Lines.getKeyword(line)) {
-                    case "ref-prefix" -> prefixes.add(Lines.getArgument(line));
+                switch (ProtocolLines.getKeyword(line)) {
+                    case "ref-prefix" -> prefixes.add(ProtocolLines.getArgument(line));
                     case "symrefs", "peel", "unborn" -> flags.add(line);
-                    default -> throw Lines.createSyntaxError("unexpected line", line);
+                    default -> throw ProtocolLines.createSyntaxError("unexpected line", line);
                 }
             });
             return new Version2(

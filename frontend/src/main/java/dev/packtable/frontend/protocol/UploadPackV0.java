@@ -74,10 +74,10 @@ final class UploadPackV0 {
         List<ObjectId> haves = new ArrayList<>();
         String line = reader.readLine();
         for (; line != null && line.startsWith("have "); line = reader.readLine()) {
-            haves.add(Lines.parseObjectId(Lines.getArgument(line)));
+            haves.add(ProtocolLines.parseObjectId(ProtocolLines.getArgument(line)));
         }
         if (line != null && !line.equals("done")) {
-            throw Lines.createSyntaxError("expected have or done, not", line);
+            throw ProtocolLines.createSyntaxError("expected have or done, not", line);
         }
         acknowledgeHaves(repository, haves);
         if (line != null) {

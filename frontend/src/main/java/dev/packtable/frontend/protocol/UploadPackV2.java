@@ -49,7 +49,7 @@ final class UploadPackV2 {
         }
         String command = "";
         for (; line != null; line = reader.readLine()) {
-            Lines.checkObjectFormat(line);
+            ProtocolLines.checkObjectFormat(line);
             if (line.startsWith(COMMAND_PREFIX)) {
                 command = line.substring(COMMAND_PREFIX.length());
             }
@@ -57,7 +57,7 @@ final class UploadPackV2 {
         switch (command) {
             case "ls-refs" -> serveLsRefs();
             case "fetch" -> serveFetch();
-            default -> throw Lines.createSyntaxError("unknown command", command);
+            default -> throw ProtocolLines.createSyntaxError("unknown command", command);
         }
         return true;
     }
@@ -85,7 +85,7 @@ final class UploadPackV2 {
 
     private void parseFetchArgument(String line) {
         if (line.startsWith("have ")) {
-            haves.add(Lines.parseObjectId(Lines.getArgument(line)));
+            haves.add(ProtocolLines.parseObjectId(ProtocolLines.getArgument(line)));
         } else {
             arguments.parseLine(line);
         }

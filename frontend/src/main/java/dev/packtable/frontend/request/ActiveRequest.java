@@ -1,5 +1,6 @@
 package dev.packtable.frontend.request;
 
+import dev.packtable.table.DataLossException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -68,7 +69,10 @@ public final class ActiveRequest {
         Problem problem = connection.isOpen()
                 ? Problem.fromFailure(failure, id)
                 : new Problem(Problem.CLIENT_DISCONNECTED, "connection closed: " + failure);
-        if (problem.status() == Problem.INTERNAL_ERROR) {
+        if (failure instanceof DataLossException) {
+            // Every read of the cell fails alike, so a stack trace for each would only fill the disk.
+            LOGGER.error("request {} failed: {}", id, failure.getMessage());
+        } else if (problem.status() == Problem.INTERNAL_ERROR) {
             LOGGER.error("request {} failed", id, failure);
         }
         status = problem.status();

@@ -12,14 +12,14 @@ public record RefUpdateJson(
         @Nullable String newId) {
     public static RefUpdateJson from(RefCommand command) {
         return new RefUpdateJson(
-                ByteStrings.toText(command.name()),
+                Latin1Strings.toText(command.name()),
                 command.oldId().name(),
                 command.newId().name());
     }
 
     public RefCommand toCommand() {
         return new RefCommand(
-                ByteStrings.fromText(Json.requireField(name, "name")),
+                Latin1Strings.fromText(Json.requireField(name, "name")),
                 parseId(oldId, "old_id"),
                 parseId(newId, "new_id"));
     }

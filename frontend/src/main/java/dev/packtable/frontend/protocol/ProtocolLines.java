@@ -8,12 +8,12 @@ import java.util.regex.Pattern;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** Parses the values in protocol lines, and makes text safe to put in one. */
-final class Lines {
+final class ProtocolLines {
     private static final int MAX_QUOTED_LENGTH = 100;
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cntrl}");
     private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,18}");
 
-    private Lines() {}
+    private ProtocolLines() {}
 
     /** Returns the text before the first space, or the whole line. */
     static String getKeyword(String line) {
@@ -45,7 +45,7 @@ final class Lines {
     /** Parses the capability list of protocol v0. */
     static Set<String> parseCapabilities(String text) {
         Set<String> capabilities = new HashSet<>(Arrays.asList(text.split(" ", 64)));
-        capabilities.forEach(Lines::checkObjectFormat);
+        capabilities.forEach(ProtocolLines::checkObjectFormat);
         return capabilities;
     }
 

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Converts between text and the store's byte strings, in which each {@code char} is one byte. */
-public final class ByteStrings {
-    private ByteStrings() {}
+public final class Latin1Strings {
+    private Latin1Strings() {}
 
     public static String fromText(String text) {
         return new String(text.getBytes(UTF_8), ISO_8859_1);

@@ -5,15 +5,15 @@ import dev.packtable.table.UnavailableException;
 import org.jspecify.annotations.Nullable;
 
 /** What one request holds: at most one slot, and request memory. Only the request's thread calls the public methods. */
-public final class Ticket implements AutoCloseable {
+public final class AdmissionPermit implements AutoCloseable {
     private final AdmissionController controller;
     private final ActiveRequest request;
     private final String fairnessKey;
-    private FairQueue.@Nullable Claim<Ticket> currentClaim;
+    private FairQueue.@Nullable Claim<AdmissionPermit> currentClaim;
     private @Nullable Runnable slotReleaser;
     private int reservedBytes;
 
-    Ticket(AdmissionController controller, ActiveRequest request, String fairnessKey) {
+    AdmissionPermit(AdmissionController controller, ActiveRequest request, String fairnessKey) {
         this.controller = controller;
         this.request = request;
         this.fairnessKey = fairnessKey;
@@ -26,8 +26,8 @@ public final class Ticket implements AutoCloseable {
      */
     public void acquireSlot(Workload workload) {
         releaseSlot();
-        FairQueue<Ticket> queue = controller.getQueue(workload);
-        FairQueue.Claim<Ticket> claim = queue.claimSlot(fairnessKey, this);
+        FairQueue<AdmissionPermit> queue = controller.getQueue(workload);
+        FairQueue.Claim<AdmissionPermit> claim = queue.claimSlot(fairnessKey, this);
         synchronized (this) {
             currentClaim = claim;
             slotReleaser = () -> queue.release(claim);
@@ -61,7 +61,7 @@ public final class Ticket implements AutoCloseable {
         reservedBytes += byteCount;
     }
 
-    /** Releases the slot and the memory. The ticket can be used again. */
+    /** Releases the slot and the memory. The permit can be used again. */
     @Override
     public void close() {
         releaseSlot();
@@ -74,7 +74,7 @@ public final class Ticket implements AutoCloseable {
     }
 
     /** Exchanges the slot of {@code claim} for another, which is released at once if {@code claim} already was. */
-    synchronized void replaceSlot(FairQueue.Claim<Ticket> claim, Runnable newSlotReleaser) {
+    synchronized void replaceSlot(FairQueue.Claim<AdmissionPermit> claim, Runnable newSlotReleaser) {
         if (claim.equals(currentClaim)) {
             releaseSlot();
             slotReleaser = newSlotReleaser;

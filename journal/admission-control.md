@@ -1,0 +1,42 @@
+# Admission control on a front end
+
+A burst of clones must not block polls and pushes, exhaust a small heap, or shut out other repositories.
+
+## Choices
+
+| Question | Chosen | Rejected without building it |
+| --- | --- | --- |
+| Which requests are large? | Plan first, and then move to the `large` queue if the pack is over 2 MiB | Guessing from the request: a fetch with haves can be as large as a clone. |
+| Slow clients | A 250 ms timer moves a stalled request to a slow-client slot, and only while others are queued | A minimum transfer rate, which disconnects users on bad links from an idle server. |
+| Disconnected clients | The next write fails | Interrupting the thread, which would also fail a chunk load that other requests share. |
+| Large requests | One memory budget, charged per 16 KiB of pkt-lines | A limit per request only: a million wants must fit, and that size times the slots exceeds any heap. |
+| Fairness key | The repository | The pool, where one busy fork would delay all its siblings. A burst over many forks therefore gets many shares. |
+
+The first version called a pack large above 10,000 objects. A pack of a few huge blobs then held a slot meant for polls,
+so e44b1c9 uses estimated bytes.
+
+## Three times the load
+
+One front end with a 96 MiB heap, 3 storage nodes, and 45 MB clones of JGit's main branch. Three closed-loop clients
+measure the peak for 15 s. Poisson arrivals at three times that rate follow for 25 s, beside one polling client. The two
+cores had other work (load average 14 to 16) and the JIT was still warming up, so only neighbouring rows can be compared,
+and only roughly.
+
+| Phase | Clones per second | Per CPU second of the front end | Completed; refused with 503 | Poll p50; p99 in ms |
+| --- | --- | --- | --- | --- |
+| Peak | 5.0 | 7.5 | 78; 0 | 39; 221 |
+| 3x | 4.4 | 6.7 | 160; 230 | 46; 268 |
+| Peak | 4.5 | 8.3 | 71; 0 | 29; 249 |
+| 3x | 5.8 | 9.1 | 192; 154 | 26; 216 |
+| Peak | 6.6 | 13.4 | 102; 0 | 27; 175 |
+
+The queue emptied 6.7 s and 3.4 s after the last arrival. No response was short, and the peak RSS was 224 MiB.
+
+An earlier run, with a 512 MiB heap, fell from 7.4 to 4.2 clones a second in one phase, while the load average rose from
+15 to 21, and had a poll of 3.3 s. Separate slots were not enough, because the clones kept the carrier threads: see
+[response-streaming.md](response-streaming.md).
+
+## Fuzzing
+
+Jazzer 0.30 ran `ProtocolFuzzTest` for 241 s and 2.0 million inputs, against an empty repository, and found nothing. It
+needs `-Dio.netty.noUnsafe=true`: Jazzer's `Unsafe` hook throws while Netty's allocator initializes, which voided the first run.
