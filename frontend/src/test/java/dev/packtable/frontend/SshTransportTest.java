@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.ssh.HostKeys;
+import dev.packtable.table.UnavailableException;
 import java.nio.file.Files;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +51,15 @@ final class SshTransportTest extends TransportTestBase {
         frontend.callApi("DELETE", "/ssh-keys/" + id, "").assertStatus(204);
         frontend.callApi("GET", "/ssh-keys/" + id, "").assertStatus(404);
         assertThat(runFailingGit("ls-remote " + getUrl("acme/app"))).contains("Permission denied");
+    }
+
+    @Test
+    void reportsOutageAndServesNobodyWhileKeysCannotBeRead() throws Exception {
+        generateKey("ecdsa", 256);
+        frontend.interceptor.injectFailure("readCell", new UnavailableException("no quorum"));
+
+        assertThat(runFailingGit("ls-remote " + getUrl("acme/app"))).contains("retry later: no quorum");
+        assertThat(frontend.interceptor.openCount).hasValue(0);
     }
 
     @Test

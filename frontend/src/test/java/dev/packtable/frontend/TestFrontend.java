@@ -16,6 +16,7 @@ import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
 import dev.packtable.store.repository.TableRepositoryStore;
+import dev.packtable.table.MetadataTable;
 import dev.packtable.table.memory.InMemoryContentTable;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -95,7 +96,7 @@ final class TestFrontend implements AutoCloseable {
                         ANY_PORT, ADMIN_TOKEN, SIGNING_KEY, tls, false, ssh, preReceiveUrl, drainTimeout, limits),
                 new FrontendServices(
                         interceptor.wrap(RepositoryStore.class, store),
-                        tables.metadata(),
+                        interceptor.wrap(MetadataTable.class, tables.metadata()),
                         registry,
                         () -> isReady,
                         () -> clusterStatus.get()));

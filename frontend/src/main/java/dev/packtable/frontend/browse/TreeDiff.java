@@ -39,6 +39,8 @@ public final class TreeDiff {
     public record FileVersion(String path, String mode, String id) {}
 
     /**
+     * One changed file.
+     *
      * @param patch in the format of {@code git diff}; a binary file or one of over 1 MiB has no hunks
      */
     public record FileChange(
