@@ -84,6 +84,7 @@ abstract sealed class PlannedObject {
         }
 
         /** Merges the changes from {@code base} to {@code theirs} into this tree. Theirs wins a conflict. */
+        @SuppressWarnings("ReferenceEquality") // Trees are interned.
         Tree mergeChanges(Tree base, Tree theirs) {
             if (base == this) {
                 return theirs;

@@ -34,7 +34,7 @@ record ImportScenarios(Testbed testbed) {
     private static final int FORK_COUNT = 200;
 
     void measureImport() throws IOException {
-        BaseHistory history = testbed.getSources().loadBigHistory();
+        BaseHistory history = testbed.getHistories().loadBigHistory();
         Report report = testbed.getReport();
         testbed.runAlternately(testbed.getHosts(), host -> {
             Pool pool = Pool.createModel(Testbed.createOwnerName("import"), history, 0, 0);
@@ -61,7 +61,7 @@ record ImportScenarios(Testbed testbed) {
 
     void measureFork() throws IOException {
         PacktableHost host = testbed.getPacktable();
-        BaseHistory history = testbed.getSources().loadGeneratedHistory(1000, 0);
+        BaseHistory history = testbed.getHistories().loadGeneratedHistory(1000, 0);
         String parent = Testbed.createOwnerName("refs") + "/upstream";
         host.createRepository(parent, history.defaultBranch());
         history.pushAllRefs(host, parent);

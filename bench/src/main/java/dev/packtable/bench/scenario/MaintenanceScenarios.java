@@ -69,7 +69,7 @@ record MaintenanceScenarios(Testbed testbed) {
         Report report = testbed.getReport();
         Pool pool = Pool.createModel(
                 Testbed.createOwnerName("gc"),
-                testbed.getSources().loadBigHistory(),
+                testbed.getHistories().loadBigHistory(),
                 settings.forkCount,
                 settings.seed);
         pool.createRepositories(host, settings.forkCommitCount);

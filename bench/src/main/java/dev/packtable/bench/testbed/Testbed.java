@@ -45,7 +45,7 @@ public final class Testbed implements Closeable {
 
     private final Settings settings;
     private final Report report;
-    private final Sources sources;
+    private final BaseHistories histories;
     private final Path scratchDirectory;
     private final Deque<Closeable> resources = new ConcurrentLinkedDeque<>();
     private final List<GitHost> hosts = new ArrayList<>();
@@ -56,7 +56,7 @@ public final class Testbed implements Closeable {
     public Testbed(Settings settings, Report report) throws IOException {
         this.settings = settings;
         this.report = report;
-        sources = new Sources(settings);
+        histories = new BaseHistories(settings);
         scratchDirectory = Files.createTempDirectory(Files.createDirectories(settings.resolvePath("")), "scratch");
         resources.push(() -> Directories.deleteRecursively(scratchDirectory));
     }
@@ -73,7 +73,7 @@ public final class Testbed implements Closeable {
                         settings.serverCpus,
                         settings.clientCpus,
                         settings.useTls ? "; TLS" : ""));
-        sources.loadBigHistory();
+        histories.loadBigHistory();
         pinClients();
         if (settings.systems.contains(SystemName.PACKTABLE)) {
             hosts.add(startPacktable());
@@ -91,8 +91,8 @@ public final class Testbed implements Closeable {
         return report;
     }
 
-    public Sources getSources() {
-        return sources;
+    public BaseHistories getHistories() {
+        return histories;
     }
 
     public Path getScratchDirectory() {
@@ -116,7 +116,7 @@ public final class Testbed implements Closeable {
         if (targets.isEmpty()) {
             Map<GitHost, Population> populations = new LinkedHashMap<>();
             for (GitHost host : hosts) {
-                populations.put(host, sources.createPopulation());
+                populations.put(host, histories.createPopulation());
             }
             Parallel.forEach(
                     List.copyOf(populations.entrySet()),

@@ -15,11 +15,11 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The base histories. Each is generated or copied once, and kept for later runs. Thread-safe. */
-public final class Sources {
+public final class BaseHistories {
     private final Settings settings;
     private final Map<String, BaseHistory> histories = new ConcurrentHashMap<>();
 
-    Sources(Settings settings) {
+    BaseHistories(Settings settings) {
         this.settings = settings;
     }
 
