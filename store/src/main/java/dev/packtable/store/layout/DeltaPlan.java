@@ -19,7 +19,10 @@ import java.util.Arrays;
 final class DeltaPlan {
     private static final int NO_BASE = DeltaSource.NO_BASE;
     private static final int MAX_DEPTH = 100;
+
+    /** The lower limit for a delta that is computed here, or that extends another segment's chain. */
     private static final int MAX_NEW_DELTA_DEPTH = 50;
+
     private static final byte UNVISITED = -1;
     private static final byte VISITING = -2;
 
@@ -138,7 +141,8 @@ final class DeltaPlan {
             int baseDepth = base >= 0
                     ? depths[base]
                     : new PoolObjects(pool).readInfo(content.getNumber(base)).deltaDepth();
-            if (baseDepth == VISITING || baseDepth >= (isPayloadReusable(next) ? MAX_DEPTH : MAX_NEW_DELTA_DEPTH)) {
+            if (baseDepth == VISITING
+                    || baseDepth >= ((base >= 0 && isPayloadReusable(next)) ? MAX_DEPTH : MAX_NEW_DELTA_DEPTH)) {
                 storeWhole(next);
                 depths[next] = 0;
             } else {

@@ -43,6 +43,8 @@ record Compactor(DeletionQueue deletions) {
         metrics.counter("packtable.maintenance.compaction.written.bytes")
                 .increment((double) output.record().getStoredBytes());
         if (!publish(pool, inputs, owner, output)) {
+            metrics.counter("packtable.maintenance.compaction.wasted.bytes")
+                    .increment((double) output.record().getStoredBytes());
             return false;
         }
         metrics.counter("packtable.maintenance.compactions").increment();

@@ -123,7 +123,8 @@ public final class Maintenance implements AutoCloseable {
         if (compactingPools.add(pool)) {
             try {
                 createPoolMaintenance(pool)
-                        .compactWhileDue(major -> tasks.schedule("major compaction", pool, Duration.ZERO, major));
+                        .compactWhileDue(major ->
+                                tasks.schedule("major compaction of pool " + pool, major, Duration.ZERO, major));
             } finally {
                 compactingPools.remove(pool);
             }

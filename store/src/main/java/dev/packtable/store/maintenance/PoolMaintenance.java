@@ -15,6 +15,7 @@ import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
@@ -32,7 +33,7 @@ record PoolMaintenance(StoreContext context, PoolId poolId, Compactor compactor)
 
     /** Runs the minor compactions that are due, and passes a due major one to {@code majorExecutor}. */
     void compactWhileDue(Executor majorExecutor) {
-        if (selectMinorInputs(readWithMajorLease(), majorExecutor).isEmpty()) {
+        if (selectUnclaimedInputs(readWithMajorLease()).isEmpty()) {
             return;
         }
         Lease.tryAcquire(context, poolId, Lease.Kind.MINOR).ifPresent(lease -> {
@@ -41,8 +42,9 @@ record PoolMaintenance(StoreContext context, PoolId poolId, Compactor compactor)
                 List<SegmentEntry> inputs;
                 do {
                     read = readWithMajorLease();
-                    inputs = selectMinorInputs(read, majorExecutor);
-                } while (compactReadable(read.pool(), inputs));
+                    inputs = selectUnclaimedInputs(read);
+                } while ((CompactionPolicy.isMajor(inputs) && tryStartMajor(majorExecutor))
+                        || compactReadable(read.pool(), inputs));
             }
         });
     }
@@ -89,29 +91,27 @@ record PoolMaintenance(StoreContext context, PoolId poolId, Compactor compactor)
         }
     }
 
-    private List<SegmentEntry> selectMinorInputs(PoolRead read, Executor majorExecutor) {
+    private List<SegmentEntry> selectUnclaimedInputs(PoolRead read) {
         long claimedRank = Lease.findActive(read.cells().getFirst())
                 .map(LeaseRecord::getMaxRank)
                 .orElse(0L);
-        List<SegmentEntry> inputs = CompactionPolicy.selectDue(
+        return CompactionPolicy.selectDue(
                 read.pool().getManifest().getSegments().stream()
                         .filter(segment -> segment.getMinRank() > claimedRank)
                         .toList(),
                 getMaxObjectCount());
-        if (CompactionPolicy.isMajor(inputs) && claimedRank == 0) {
-            majorExecutor.execute(this::compactMajor);
-            return List.of();
-        }
-        return inputs;
     }
 
-    private void compactMajor() {
-        Lease.tryAcquire(context, poolId, Lease.Kind.MAJOR).ifPresent(lease -> {
+    /** Called under the minor lease, so that no running minor compaction replaces an input and wastes the work. */
+    private boolean tryStartMajor(Executor majorExecutor) {
+        Optional<Lease> majorLease = Lease.tryAcquire(context, poolId, Lease.Kind.MAJOR);
+        majorLease.ifPresent(lease -> majorExecutor.execute(() -> {
             try (lease) {
                 Pool pool = readPool();
                 compactReadable(pool, CompactionPolicy.selectDue(lease.listClaimedSegments(pool), getMaxObjectCount()));
             }
-        });
+        }));
+        return majorLease.isPresent();
     }
 
     /** Returns whether all {@code inputs} were compacted. If one has lost data, the newer ones are still merged. */
