@@ -68,7 +68,10 @@ public final class CellStore {
 
     final KeyValueStore store;
     final ValueFiles files;
-    final LongAdder deletedCellCount = new LongAdder();
+    /** Counts what was deleted from the store itself, as opposed to value files. */
+    final LongAdder deletedRecordBytes = new LongAdder();
+
+    final AtomicBoolean written = new AtomicBoolean();
     /** Set when a value file may have gained garbage. A crash leaves some, so it starts out set. */
     final AtomicBoolean mayHaveGarbage = new AtomicBoolean(true);
 
@@ -99,8 +102,9 @@ public final class CellStore {
                 })
                 .whenComplete((_, failure) -> {
                     appended.forEach(files::release);
+                    written.set(true);
                     if (failure != null || write.getDeletedKeysCount() > 0) {
-                        deletedCellCount.add(write.getDeletedKeysCount());
+
                         mayHaveGarbage.set(true);
                     }
                 });
@@ -126,16 +130,20 @@ public final class CellStore {
         return record;
     }
 
-    private static void addDelete(Batch batch, byte[] key) {
+    private void addDelete(Batch batch, byte[] key) {
         batch.delete(key);
+        deletedRecordBytes.add((long) key.length + HEADER_BYTES);
         if (key[0] == ContentKeys.LARGE_VALUE_TABLE_ID) {
             batch.delete(toLocationKey(key));
+            byte[] record = store.get(key);
+            deletedRecordBytes.add(record == null ? 0 : record.length);
         }
     }
 
-    static void addTabletDelete(Batch batch, Tablet tablet) {
+    void addTabletDelete(Batch batch, Tablet tablet) {
         byte[] start = tablet.getStartKey().toByteArray();
         byte[] end = tablet.getEndKey().toByteArray();
+        deletedRecordBytes.add(store.estimateBytes(start, end));
         batch.deleteRange(start, end).deleteRange(toLocationKey(start), toLocationKey(end));
     }
 

@@ -3,6 +3,7 @@ package dev.packtable.cluster.content;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.ContentStoreRecord;
+import dev.packtable.cluster.proto.Hint;
 import dev.packtable.cluster.proto.MapRecord;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.WriteCells;
@@ -118,7 +119,7 @@ public final class ContentReplicas {
                             .getContentTablet(tablet.getStartKey())
                             .getHosts()
                             .contains(nodeId)) {
-                CellStore.addTabletDelete(batch, tablet);
+                cells.addTabletDelete(batch, tablet);
             }
         }
         Set<String> formerPeerIds = view.map().getPeerIds(nodeId);
@@ -138,25 +139,30 @@ public final class ContentReplicas {
         CompletableFuture<Done> fence = new CompletableFuture<>();
         view = new ReplicaView(
                 nodeId, map, self != null && self.getContentStoreId() == storeId, completeTabletIds, fence);
-        Futures.onSuccess(persistView(batch), fence::complete);
+        Futures.onSuccess(store.write(addViewRecord(batch)), fence::complete);
     }
 
-    private CompletableFuture<Done> persistView(Batch batch) {
+    private Batch addViewRecord(Batch batch) {
         ContentStoreRecord record = ContentStoreRecord.newBuilder()
                 .setStoreId(storeId)
                 .setMap(view.map().getRecord())
                 .addAllCompleteTabletIds(view.completeTabletIds())
                 .build();
-        return store.write(batch.put(RECORD_KEY, record.toByteArray()));
+        return batch.put(RECORD_KEY, record.toByteArray());
     }
 
-    /** Records that this node has copied every cell from enough complete replicas at the tablet's epoch. */
+    /**
+     * Records that this node has copied every cell from enough complete replicas at the tablet's epoch. Its peers get a hint
+     * to compare keys with it, because the replica that it replaces may have held the last hints of writes that they missed.
+     */
     public synchronized CompletableFuture<Done> markComplete(Tablet tablet) {
         view.checkCurrent(tablet.getId(), tablet.getEpoch());
         Set<Long> completeTabletIds = new TreeSet<>(view.completeTabletIds());
         completeTabletIds.add(tablet.getId());
         view = new ReplicaView(nodeId, view.map(), true, completeTabletIds, view.fence());
-        return persistView(new Batch());
+        byte[] hint =
+                Hint.newBuilder().addCaughtUpRanges(tablet.getRecord()).build().toByteArray();
+        return commit(tablet.getId(), tablet.getEpoch(), addViewRecord(new Batch()), hint);
     }
 
     /** Applies {@code write} if {@code tabletEpoch} is current. May block on the disk. */

@@ -73,7 +73,9 @@ public final class ContentService {
 
     private static boolean isSmall(Request request) {
         int keyCount = switch (request.getBodyCase()) {
-            case WRITE_CELLS -> request.getWriteCells().getCellsCount();
+            case WRITE_CELLS ->
+                request.getWriteCells().getCellsCount()
+                        + request.getWriteCells().getDeletedKeysCount();
             case READ_CELLS -> request.getReadCells().getKeysCount();
             case READ_ROWS -> request.getReadRows().getKeysCount();
             default -> Integer.MAX_VALUE;

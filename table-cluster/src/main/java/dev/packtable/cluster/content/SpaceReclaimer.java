@@ -21,7 +21,10 @@ import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Frees the disk space of deleted cells. It copies the live values out of files that are a quarter garbage. */
+/**
+ * Frees the disk space of deleted cells, by copying the live values out of sparse files and by compacting the store. A
+ * node that is taking writes tolerates more garbage than an idle one, since freeing a little costs much copying.
+ */
 public final class SpaceReclaimer {
     private static final Logger LOG = LoggerFactory.getLogger(SpaceReclaimer.class);
     private static final Duration MIN_PASS_INTERVAL = Duration.ofSeconds(3);
@@ -30,6 +33,10 @@ public final class SpaceReclaimer {
 
     private static final long MAX_COPIED_BYTES_PER_PASS = 256 << 20;
 
+    private static final double BUSY_GARBAGE_RATIO = 0.3;
+    private static final double IDLE_GARBAGE_RATIO = 0.03;
+    private static final int PASSES_UNTIL_IDLE = 5;
+
     private final CellStore cells;
     private final Scheduler scheduler;
     private final Executor workers;
@@ -37,6 +44,7 @@ public final class SpaceReclaimer {
     private final Set<Integer> emptiedFileIds = new HashSet<>();
 
     private int skippedPassCount;
+    private long passesWithoutWrites;
 
     public SpaceReclaimer(CellStore cells, Scheduler scheduler, Executor workers) {
         this.cells = cells;
@@ -60,15 +68,19 @@ public final class SpaceReclaimer {
     Done runPass() {
         emptiedFileIds.forEach(cells.files::delete);
         emptiedFileIds.clear();
-        if (cells.mayHaveGarbage.getAndSet(false) || ++skippedPassCount > MAX_SKIPPED_PASSES) {
+        passesWithoutWrites = cells.written.getAndSet(false) ? 0 : passesWithoutWrites + 1;
+        if (cells.mayHaveGarbage.getAndSet(false)
+                || passesWithoutWrites == PASSES_UNTIL_IDLE
+                || ++skippedPassCount > MAX_SKIPPED_PASSES) {
             skippedPassCount = 0;
-            cells.store.reclaimSpace(cells.deletedCellCount.sumThenReset());
-            emptyFiles(selectSparseFiles());
+            double maxGarbageRatio = passesWithoutWrites < PASSES_UNTIL_IDLE ? BUSY_GARBAGE_RATIO : IDLE_GARBAGE_RATIO;
+            cells.store.reclaimSpace(cells.deletedRecordBytes.sumThenReset(), maxGarbageRatio);
+            emptyFiles(selectSparseFiles(maxGarbageRatio));
         }
         return Done.DONE;
     }
 
-    private Set<Integer> selectSparseFiles() {
+    private Set<Integer> selectSparseFiles(double maxGarbageRatio) {
         // Listed before the scan, so that the scan sees every location in a file that counts as settled.
         List<ValueFiles.FileStatus> files = new ArrayList<>(cells.files.listFiles());
         Map<Integer, Long> liveBytes = new HashMap<>();
@@ -79,7 +91,8 @@ public final class SpaceReclaimer {
         });
         cells.fileBytes = histogram;
         ToLongFunction<ValueFiles.FileStatus> getLiveBytes = file -> liveBytes.getOrDefault(file.fileId(), 0L);
-        files.removeIf(file -> getLiveBytes.applyAsLong(file) > file.sizeBytes() * 3 / 4);
+        files.removeIf(
+                file -> getLiveBytes.applyAsLong(file) > (long) ((1 - maxGarbageRatio) * (double) file.sizeBytes()));
         files.sort(Comparator.comparingLong(getLiveBytes));
         Set<Integer> selectedIds = new HashSet<>();
         long copiedBytes = 0;

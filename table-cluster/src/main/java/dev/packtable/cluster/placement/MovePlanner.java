@@ -6,6 +6,7 @@ import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.NodeState;
 import dev.packtable.cluster.proto.ReplicaReport;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,7 @@ final class MovePlanner {
     private final TabletMap map;
     private final ClusterReports reports;
     private final List<NodeRecord> usableNodes;
+    private final Map<String, Long> lowestLoads = new HashMap<>();
     private final NodeLoads loads = new NodeLoads();
     private final NodeLoads incomingMoveCounts = new NodeLoads();
 
@@ -121,6 +123,11 @@ final class MovePlanner {
                 .toList();
         for (String sourceId : sourceIds) {
             List<NodeRecord> peers = getPeers(tablet, sourceId);
+            // Selecting a node costs a pass over all of them, which a balanced cluster should not pay for each replica.
+            if (NodeLoads.countInZone(peers, getNode(sourceId).getZone()) == 0
+                    && !evensLoad(tablet, sourceId, getLowestLoad(table))) {
+                continue;
+            }
             Optional<NodeRecord> destination = loads.selectNode(tablet, peers, usableNodes);
             if (destination.isPresent() && isImprovement(tablet, peers, getNode(sourceId), destination.get())) {
                 startMove(tablet, sourceId, destination.get().getId());
@@ -129,13 +136,27 @@ final class MovePlanner {
         }
     }
 
+    private long getLowestLoad(String table) {
+        return lowestLoads.computeIfAbsent(
+                table,
+                _ -> usableNodes.stream()
+                        .mapToLong(node -> loads.get(table, node.getId()))
+                        .min()
+                        .orElse(0));
+    }
+
     /** Sizes are estimates, so a move must gain a clear margin, or tablets would move back and forth. */
+    private boolean evensLoad(Tablet tablet, String sourceId, long destinationLoad) {
+        long sourceLoad = loads.get(tablet.getTableName(), sourceId);
+        return sourceLoad - destinationLoad > Math.max(getLoad(tablet) * 3 / 2, sourceLoad / 5);
+    }
+
     private boolean isImprovement(Tablet tablet, List<NodeRecord> peers, NodeRecord source, NodeRecord destination) {
         int zoneGain =
                 NodeLoads.countInZone(peers, source.getZone()) - NodeLoads.countInZone(peers, destination.getZone());
-        long sourceLoad = loads.get(tablet.getTableName(), source.getId());
-        long loadDifference = sourceLoad - loads.get(tablet.getTableName(), destination.getId());
-        return zoneGain > 0 || (zoneGain == 0 && loadDifference > Math.max(getLoad(tablet) * 3 / 2, sourceLoad / 5));
+        return zoneGain > 0
+                || (zoneGain == 0
+                        && evensLoad(tablet, source.getId(), loads.get(tablet.getTableName(), destination.getId())));
     }
 
     private List<NodeRecord> getPeers(Tablet tablet, @Nullable String sourceId) {

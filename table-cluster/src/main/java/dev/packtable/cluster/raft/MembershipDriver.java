@@ -130,7 +130,8 @@ final class MembershipDriver {
     }
 
     private void changeMembers(RaftGroupMembers expected, Endpoint member, MembershipChangeMode mode) {
-        if (!isLatest(expected)) {
+        // If the target of a transfer is removed, MicroRaft never ends the transfer and refuses writes from then on.
+        if (!isLatest(expected) || replica.isTransferringLeadership()) {
             return;
         }
         Futures.onCompletion(

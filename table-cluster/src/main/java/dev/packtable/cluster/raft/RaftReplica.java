@@ -11,6 +11,7 @@ import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.proto.WriteOutcome;
 import dev.packtable.cluster.rpc.RpcException;
+import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.runtime.Futures;
 import io.microraft.Ordered;
 import io.microraft.RaftEndpoint;
@@ -52,6 +53,7 @@ final class RaftReplica implements Transport {
 
     private long uncommittedBytes;
     private @Nullable Endpoint successor;
+    private CompletableFuture<?> lastTransfer = Done.asFuture();
 
     RaftReplica(StoredReplica stored, RaftContext context) {
         groupId = stored.record().getGroupId();
@@ -185,11 +187,15 @@ final class RaftReplica implements Transport {
         finishWrite(0);
     }
 
+    boolean isTransferringLeadership() {
+        return !lastTransfer.isDone();
+    }
+
     private void finishWrite(int sizeBytes) {
         uncommittedBytes -= sizeBytes;
         if (uncommittedBytes == 0 && successor != null) {
             // MembershipDriver tries again if the transfer fails.
-            var _ = node.transferLeadership(successor);
+            lastTransfer = node.transferLeadership(successor);
             successor = null;
         }
     }

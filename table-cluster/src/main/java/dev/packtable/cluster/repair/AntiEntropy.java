@@ -1,9 +1,13 @@
 package dev.packtable.cluster.repair;
 
+import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.proto.Hint;
 import dev.packtable.cluster.proto.PullHints;
 import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.TabletRecord;
+import dev.packtable.cluster.runtime.Batches;
 import dev.packtable.cluster.runtime.Done;
+import dev.packtable.table.KeyRange;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -85,8 +89,20 @@ public final class AntiEntropy {
                     Hint.Builder combined = Hint.newBuilder();
                     hints.forEach(combined::mergeFrom);
                     return copier.copyMissing(combined.getWritten(), peerId)
-                            .thenCompose(_ -> copier.deleteCells(combined.getDeletedKeysList()));
+                            .thenCompose(_ -> copier.deleteCells(combined.getDeletedKeysList()))
+                            .thenCompose(_ -> compareRanges(peerId, combined.getCaughtUpRangesList()));
                 });
+    }
+
+    /** A range may have been split, or have left either node, since the hint was written. */
+    private CompletableFuture<Done> compareRanges(String peerId, List<TabletRecord> ranges) {
+        List<Tablet> tablets = copier.replicas.getView().getContentTablets().stream()
+                .filter(tablet -> tablet.getHosts().contains(peerId))
+                .filter(tablet -> ranges.stream()
+                        .anyMatch(range ->
+                                new KeyRange(range.getStartKey(), range.getEndKey()).contains(tablet.getStartKey())))
+                .toList();
+        return Batches.runSequentially(tablets, copier.scheduler, tablet -> copier.copyTablet(tablet, peerId));
     }
 
     private CompletableFuture<List<Hint>> callPeer(String peerId, PullHints.Builder pull) {

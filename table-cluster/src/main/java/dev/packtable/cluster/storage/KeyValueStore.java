@@ -27,6 +27,9 @@ public interface KeyValueStore {
 
     long estimateBytes(byte[] start, byte[] end);
 
-    /** Says that more entries were deleted. The store frees their space in the background once that is worthwhile. */
-    void reclaimSpace(long deletedCount);
+    /**
+     * Adds {@code deletedBytes} to the size of the entries that were deleted. Once that exceeds {@code maxGarbageRatio} of
+     * the store, their space is freed in the background.
+     */
+    void reclaimSpace(long deletedBytes, double maxGarbageRatio);
 }

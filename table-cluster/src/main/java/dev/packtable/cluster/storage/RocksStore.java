@@ -51,7 +51,7 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     private final Runnable beforeCommit;
     private final CompactRangeOptions fullCompaction = registerResource(new CompactRangeOptions());
     private CompletableFuture<?> runningCompaction = Done.asFuture();
-    private long unreclaimedCount;
+    private long unreclaimedBytes;
 
     /**
      * Opens or creates the store.
@@ -179,12 +179,13 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
 
     /** RocksDB compacts only as new writes arrive, so an idle store would keep deleted data indefinitely. */
     @Override
-    public synchronized void reclaimSpace(long deletedCount) {
-        unreclaimedCount += deletedCount;
+    public synchronized void reclaimSpace(long deletedBytes, double maxGarbageRatio) {
+        unreclaimedBytes += deletedBytes;
         try {
-            if (runningCompaction.isDone()
-                    && unreclaimedCount > database.getLongProperty("rocksdb.estimate-num-keys") / 2) {
-                unreclaimedCount = 0;
+            long storedBytes = database.getLongProperty("rocksdb.live-sst-files-size")
+                    + database.getLongProperty("rocksdb.cur-size-all-mem-tables");
+            if (runningCompaction.isDone() && unreclaimedBytes > (long) (maxGarbageRatio * (double) storedBytes)) {
+                unreclaimedBytes = 0;
                 runningCompaction = CompletableFuture.runAsync(
                         this::compactFully,
                         Thread.ofPlatform().name("table-compaction").daemon()::start);

@@ -141,7 +141,7 @@ public final class SequencedStore implements KeyValueStore {
     }
 
     @Override
-    public void reclaimSpace(long deletedCount) {
-        store.reclaimSpace(deletedCount);
+    public void reclaimSpace(long deletedBytes, double maxGarbageRatio) {
+        store.reclaimSpace(deletedBytes, maxGarbageRatio);
     }
 }

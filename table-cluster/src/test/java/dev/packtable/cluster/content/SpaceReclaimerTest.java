@@ -61,7 +61,7 @@ class SpaceReclaimerTest {
     }
 
     /** Writes {@code count} cells, deletes all but ten, and returns those. */
-    private List<ContentCell> writeAndDeleteMost(int count, int valueSize) {
+    private List<ContentCell> writeAndKeepTen(int count, int valueSize) {
         WriteCells write = createWrite(count, valueSize);
         cells.write(write, store::write).join();
         List<ByteString> deletedKeys =
@@ -87,7 +87,7 @@ class SpaceReclaimerTest {
 
     @Test
     void freesDeletedValuesInFiles() throws IOException {
-        List<ContentCell> kept = writeAndDeleteMost(50, VALUE_BYTES);
+        List<ContentCell> kept = writeAndKeepTen(50, VALUE_BYTES);
         runPasses();
         assertThat(sumFileSizes(directory.resolve("values"))).isBetween(10L * VALUE_BYTES, 10L * VALUE_BYTES + 100);
         assertReadable(kept);
@@ -95,7 +95,7 @@ class SpaceReclaimerTest {
 
     @Test
     void freesDeletedValuesInRocksDb() {
-        List<ContentCell> kept = writeAndDeleteMost(1000, 5000);
+        List<ContentCell> kept = writeAndKeepTen(1000, 5000);
         runPasses();
         org.awaitility.Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> sumFileSizes(directory) < 500_000);
         assertReadable(kept);
@@ -112,5 +112,15 @@ class SpaceReclaimerTest {
         written.join();
         runPasses();
         assertReadable(write.getCellsList());
+    }
+
+    @Test
+    void freesLittleGarbageOnlyWhenIdle() throws IOException {
+        List<ContentCell> kept = writeAndKeepTen(11, VALUE_BYTES);
+        runPasses();
+        assertThat(sumFileSizes(directory.resolve("values"))).isGreaterThan(11L * VALUE_BYTES);
+        runPasses();
+        assertThat(sumFileSizes(directory.resolve("values"))).isLessThan(11L * VALUE_BYTES);
+        assertReadable(kept);
     }
 }

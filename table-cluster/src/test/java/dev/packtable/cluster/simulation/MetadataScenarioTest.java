@@ -13,6 +13,7 @@ import dev.packtable.table.WriteResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -241,5 +242,27 @@ class MetadataScenarioTest {
         assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(1)))
                 .hasMessageContaining("NoNodeFailure")
                 .hasCauseInstanceOf(InvalidProtocolBufferException.class);
+    }
+
+    @Test
+    void targetOfLeadershipTransferMayLoseItsDisk() {
+        SimulatedNode preferred = cluster.getNode(
+                cluster.initialMap.getTablet(METADATA_GROUP_ID).getReplicas().getFirst());
+        preferred.kill();
+        client.putValue("old");
+        preferred.start();
+        AtomicBoolean transferring = new AtomicBoolean();
+        cluster.network.interceptor = (_, request) -> {
+            transferring.compareAndSet(
+                    false,
+                    request.getTabletId() == METADATA_GROUP_ID
+                            && request.getRaft().getKind() == RaftEnvelope.Kind.TRIGGER_ELECTION);
+            return Duration.ZERO;
+        };
+        simulation.runUntil("a transfer starts", transferring::get);
+        preferred.emptyDisk();
+        preferred.start();
+        client.putValue("new");
+        cluster.runUntilCaughtUp();
     }
 }

@@ -116,5 +116,5 @@ final class SimulatedStore implements KeyValueStore {
     }
 
     @Override
-    public void reclaimSpace(long deletedCount) {}
+    public void reclaimSpace(long deletedBytes, double maxGarbageRatio) {}
 }

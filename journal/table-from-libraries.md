@@ -1,0 +1,31 @@
+# Building the table from RocksDB, MicroRaft and Netty
+
+## Problem
+
+The store needs write-once cells of up to megabytes, and a linearizable conditional write on the path of every Git request. The headline figure is the CPU of all processes, and 60 storage nodes must fit in about 200 MiB each.
+
+## Running on Cassandra or HBase
+
+Neither was built or measured. This is a judgment from how they are designed.
+
+- Cassandra's linearizable reads and conditional writes are Paxos rounds per partition, which contend with each other. One pool is one partition, with thousands of reads and writes a second. A leader that batches both suits that better.
+- Cassandra does not keep a node whose disk was rolled back out of quorums, and that is a fault we promise to survive.
+- HBase has the single-row atomic write, but brings HDFS and ZooKeeper, and a region is unavailable while it is reassigned. A dead node should cost a chunk read one hedge.
+- Both pass large values through a compacting store and the Java heap. [The value file measurements](value-files.md) show what that costs even in an embedded store.
+- Neither is meant for 200 MiB, or for a one-command demo.
+
+The price is that quorums, repair and placement are our code. `table-api` stays within what those systems offer, so that a second backend remains possible.
+
+## Netty framing against gRPC
+
+gRPC was not built, so there is no number for it. Two needs decided it. A chunk must go from the page cache to the socket by sendfile, and gRPC's marshallers take streams. And the handler must run on the thread that owns the Raft state, or on the one that read the request. The framing is a size, a Protocol Buffers header and raw attachments. We had to write the timeouts, keepalives and reconnection that gRPC would have supplied, and [the first timeout policy was wrong](table-overload.md).
+
+## One thread of control, and a caller that runs its own operation
+
+The replication code is asynchronous and takes a `Scheduler`. On a node that is a Netty event loop. On a client it is the calling thread, which drains a queue until its operation ends, so operations need no locks and SHA-256 runs off the event loops. In tests it is a simulation with virtual time, so the same code runs there unchanged.
+
+## Footprint
+
+Three node processes with a 56 MiB heap, a 32 MiB budget, the serial collector and C1 only: 104 MiB resident and 25 threads when idle, with 92 KiB on disk. Through all of `TableBenchmark` (500 MiB of chunks, 2 million index cells) the peak was 187 to 199 MiB.
+
+Sixty idle nodes in one process used 4 ms of CPU per second each. That profile showed the planner at 7% of the total, because it searched all nodes for each replica each second. It now skips a replica that no move could improve.
