@@ -20,6 +20,7 @@ public record StorageSettings(
         Path stateDir,
         Optional<ByteSize> memoryBudget,
         Optional<ByteSize> minFreeDisk,
+        Optional<ByteSize> tabletSplitSize,
         Optional<Duration> deadNodeTimeout,
         Optional<Boolean> allowPlaintext,
         ClusterSettings cluster) {
@@ -52,6 +53,7 @@ public record StorageSettings(
                 memoryBudget.map(ByteSize::bytes).orElse(defaultMemoryBudget),
                 deadNodeTimeout.orElse(StorageNodeConfig.DEFAULT_DEAD_NODE_TIMEOUT),
                 minFreeDisk.map(ByteSize::bytes).orElse(StorageNodeConfig.DEFAULT_MIN_FREE_DISK_BYTES),
+                tabletSplitSize.map(ByteSize::bytes).orElse(StorageNodeConfig.DEFAULT_TABLET_SPLIT_BYTES),
                 cluster.toNetworkConfig());
     }
 }
