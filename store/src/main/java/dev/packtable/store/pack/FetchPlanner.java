@@ -71,7 +71,9 @@ public final class FetchPlanner {
         selected.andNot(common);
         boolean isFiltered = !request.filter().equals(ObjectFilter.NONE);
         if (isFiltered) {
-            selected = applyFilter(selected);
+            boolean isShallow = !clientShallows.isEmpty() || !shallow.boundary().isEmpty();
+            RoaringBitmap shallowHaves = isShallow ? RequestedObjects.filterCommits(haves) : new RoaringBitmap();
+            selected = applyFilter(selected, new PartialCloneFilter(pool, request.filter(), common, shallowHaves));
         }
         // A partial clone can lack a tree or blob that its commits reach.
         wants.stream()
@@ -120,11 +122,11 @@ public final class FetchPlanner {
         return RoaringBitmap.and(clientShallows, shallow.interior());
     }
 
-    private RoaringBitmap applyFilter(RoaringBitmap selected) {
+    private RoaringBitmap applyFilter(RoaringBitmap selected, PartialCloneFilter filter) {
         RoaringBitmap exempt = new RoaringBitmap();
         peelWants().stream().filter(FetchPlanner::isTreeOrBlob).forEach(want -> exempt.add(want.number()));
         RoaringBitmap wantedTrees = pool.filterByType(exempt, type -> type == OBJ_TREE);
-        return RoaringBitmap.or(exempt, new PartialCloneFilter(pool, request.filter()).apply(selected, wantedTrees));
+        return RoaringBitmap.or(exempt, filter.apply(selected, wantedTrees));
     }
 
     private void addFollowedTags(RoaringBitmap selected) {

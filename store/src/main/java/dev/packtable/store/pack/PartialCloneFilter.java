@@ -9,6 +9,7 @@ import dev.packtable.store.graph.Graph;
 import dev.packtable.store.graph.TreeWalker;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.Parallel;
@@ -18,8 +19,13 @@ import it.unimi.dsi.fastutil.ints.IntLists;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Removes from a selection what an {@link ObjectFilter} omits. */
-record PartialCloneFilter(Pool pool, ObjectFilter filter) {
+/**
+ * Removes from a selection what an {@link ObjectFilter} omits.
+ *
+ * @param common the objects that the client's haves reach
+ * @param shallowHaves the have commits of a shallow request, whose history need not be adjacent to the selection
+ */
+record PartialCloneFilter(Pool pool, ObjectFilter filter, RoaringBitmap common, RoaringBitmap shallowHaves) {
     private static final int INDEX_BATCH_SIZE = 16;
 
     /** As in stock git, the children of {@code wantedTrees} count as depth 0. */
@@ -42,14 +48,21 @@ record PartialCloneFilter(Pool pool, ObjectFilter filter) {
         RoaringBitmap result = pool.filterGraphObjects(selected);
         if (filter.treeDepthLimit() > 0) {
             RoaringBitmap rootTrees = new RoaringBitmap();
-            new Graph(pool)
-                    .forEachNode(
-                            pool.filterByType(result, type -> type == OBJ_COMMIT),
-                            node -> rootTrees.add(node.getRoot()));
+            RoaringBitmap edgeCommits = shallowHaves.clone();
+            Graph graph = new Graph(pool);
+            graph.forEachNode(shallowHaves, have -> have.getParentsList().forEach(edgeCommits::remove));
+            graph.forEachNode(pool.filterByType(result, type -> type == OBJ_COMMIT), node -> {
+                rootTrees.add(node.getRoot());
+                node.getParentsList().stream().filter(common::contains).forEach(edgeCommits::add);
+            });
             TreeWalker trees = new TreeWalker(pool);
             result.or(trees.walk(rootTrees, filter.treeDepthLimit()));
             result.or(trees.walk(wantedTrees, filter.treeDepthLimit() + 1));
-            result.and(selected);
+            // The client lacks an object that its history has only below the limit. Like stock git, subtract
+            // only the trees at the edge of that history.
+            for (GraphNode edge : graph.getNodes(IntList.of(edgeCommits.toArray()))) {
+                result.andNot(trees.getClosure(edge.getRoot()));
+            }
         }
         return result;
     }
