@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
                 "Runs clients on a local cluster under faults, and checks their history. Exits with 1 if any seed fails.")
 public final class ChaosCommand implements Callable<Integer> {
     private static final int PORTS_PER_SEED = 80;
-    private static final int MAX_PRINTED_VIOLATIONS_PER_INVARIANT = 3;
+    private static final int MAX_PRINTED_VIOLATIONS_PER_KIND = 2;
 
     @Spec
     @SuppressWarnings("NullAway.Init")
@@ -186,11 +186,11 @@ public final class ChaosCommand implements Callable<Integer> {
     private static List<String> describeViolations(List<Violation> violations) {
         List<String> lines = new ArrayList<>();
         violations.stream()
-                .collect(Collectors.groupingBy(Violation::invariant, TreeMap::new, Collectors.toList()))
-                .forEach((invariant, group) -> {
-                    lines.add(group.size() + " violations of " + invariant);
+                .collect(Collectors.groupingBy(Violation::describeKind, TreeMap::new, Collectors.toList()))
+                .forEach((kind, group) -> {
+                    lines.add(group.size() + " violations of " + kind);
                     group.stream()
-                            .limit(MAX_PRINTED_VIOLATIONS_PER_INVARIANT)
+                            .limit(MAX_PRINTED_VIOLATIONS_PER_KIND)
                             .forEach(violation -> lines.add(violation.toString().indent(2)));
                 });
         return lines;

@@ -84,7 +84,11 @@ final class ChaosRun {
         switch (options.scenario) {
             case FAULTS -> injectFaults();
             case STALE_REPLICA -> restoreStaleReplica();
-            case CORRUPT_REPLICA -> restoreCorruptReplica();
+            case CORRUPT_REPLICA -> {
+                importBulkRepositories();
+                restoreCorruptReplica(Fault.FLIP_CHUNK_BITS);
+                restoreCorruptReplica(Fault.FLIP_BITS);
+            }
             case PUSH_STEPS -> killFrontendAtEachStep();
             default -> Timing.sleep(Duration.ofDays(1));
         }
@@ -116,27 +120,30 @@ final class ChaosRun {
             cluster.waitUntilReady();
             cluster.waitUntilReplicated();
         });
+        assertBulkReplicas();
+    }
+
+    private void assertBulkReplicas() {
         assertStep(Invariant.REPLICAS_CONVERGE, "the returned replica has every cell", () -> {
             requireNoRepair(BULK_REPOSITORY);
             requireNoRepair(LARGE_BLOB_REPOSITORY);
         });
     }
 
-    /** The audit checks that the replica ends with every cell. */
-    private void restoreCorruptReplica() throws IOException {
-        importBulkRepositories();
+    private void restoreCorruptReplica(Fault fault) throws IOException {
         cloneDuring(() -> {
-            injector.injectFault(Fault.FLIP_BITS);
+            injector.injectFault(fault);
             cluster.waitUntilReady();
             long repairedCount = probes.verifyPool(BULK_REPOSITORY) + probes.verifyPool(LARGE_BLOB_REPOSITORY);
             Progress.log("seed %d: verify repaired %d copies", seed, repairedCount);
             cluster.waitUntilReplicated();
         });
+        assertBulkReplicas();
     }
 
     private void importBulkRepositories() throws IOException {
         probes.importBlobs(BULK_REPOSITORY, BULK_OBJECT_COUNT, 200);
-        probes.importBlobs(LARGE_BLOB_REPOSITORY, 50, 200 << 10);
+        probes.importBlobs(LARGE_BLOB_REPOSITORY, 50, Probes.LARGE_BLOB_BYTES);
     }
 
     private void cloneDuring(Parallel.Task task) throws IOException {

@@ -6,6 +6,12 @@ import java.util.Locale;
 
 /** An operation whose response breaks an invariant. */
 public record Violation(Invariant invariant, String reason, Operation operation) {
+    /** Returns a label that violations with one cause tend to share. */
+    public String describeKind() {
+        return invariant + " by " + operation.request().getClass().getSimpleName() + " with "
+                + operation.response().outcome();
+    }
+
     @Override
     public String toString() {
         return String.format(

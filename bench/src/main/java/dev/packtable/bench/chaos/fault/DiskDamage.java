@@ -21,12 +21,12 @@ final class DiskDamage {
 
     private DiskDamage() {}
 
-    /** Flips a bit in about half of the large blobs, and one at a random offset in about a quarter of the files. */
-    static void flipBits(Path directory, RandomGenerator random) throws IOException {
+    /** Flips a bit in about half of the large blobs, and one at a random offset in {@code fileFraction} of the files. */
+    static void flipBits(Path directory, double fileFraction, RandomGenerator random) throws IOException {
         for (Path file : listFiles(directory)) {
             ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
             flipMarkedBits(content, random::nextBoolean);
-            if (random.nextInt(4) == 0) {
+            if (random.nextDouble() < fileFraction) {
                 flipBit(content, random.nextInt(content.limit()));
             }
             Files.write(file, content.array());
@@ -35,7 +35,7 @@ final class DiskDamage {
 
     /** Flips a bit of each {@link GeneratedCommit#CHUNK_MARKER} in {@code data} that {@code selector} accepts. */
     static void flipMarkedBits(ByteBuffer data, BooleanSupplier selector) {
-        String text = new String(data.array(), 0, data.limit(), ISO_8859_1);
+        String text = ISO_8859_1.decode(data.duplicate()).toString();
         String marker = GeneratedCommit.CHUNK_MARKER;
         for (int offset = text.indexOf(marker); offset >= 0; offset = text.indexOf(marker, offset + 1)) {
             if (selector.getAsBoolean()) {

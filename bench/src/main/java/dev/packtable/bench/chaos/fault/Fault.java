@@ -20,6 +20,7 @@ public enum Fault {
     OLD_DISK_ELECTION,
     EMPTY_DISK,
     LOSE_ONLY_REACHABLE_NODE,
+    FLIP_CHUNK_BITS,
     FLIP_BITS,
     TRUNCATE_LOGS,
     DEAD_NODE,
@@ -33,6 +34,7 @@ public enum Fault {
                     OLD_DISK_ELECTION,
                     EMPTY_DISK,
                     LOSE_ONLY_REACHABLE_NODE,
+                    FLIP_CHUNK_BITS,
                     FLIP_BITS,
                     TRUNCATE_LOGS,
                     REPLACE_NODE -> true;

@@ -42,7 +42,7 @@ public final class FaultInjector {
             Collections.swap(storageIds, 0, storageIds.indexOf(corruptNodeId));
         }
         corruptNodeId = switch (fault) {
-            case FLIP_BITS -> storageIds.getFirst();
+            case FLIP_CHUNK_BITS, FLIP_BITS -> storageIds.getFirst();
             case EMPTY_DISK, LOSE_ONLY_REACHABLE_NODE, REPLACE_NODE -> null;
             default -> corruptNodeId;
         };
@@ -54,7 +54,7 @@ public final class FaultInjector {
         try {
             history.recordOperation("test", new Request.InjectFault(fault.name(), nodeIds), () -> {
                 try {
-                    injection.runFault(fault);
+                    runFault(fault, injection);
                     return Response.OK;
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
@@ -67,13 +67,46 @@ public final class FaultInjector {
 
     /** Returns whether the push was acknowledged before its front end had exchanged {@code transferCount} messages. */
     public boolean killFrontendInPush(int transferCount) throws IOException {
-        return new Injection(
+        return new ProcessFaults(new Injection(
                         cluster,
                         probes,
                         history,
                         seeds.split(),
                         cluster.listStorageIds(),
-                        cluster.listFrontendIds().getFirst())
+                        cluster.listFrontendIds().getFirst()))
                 .killFrontendInPush(transferCount);
+    }
+
+    private static void runFault(Fault fault, Injection injection) throws IOException {
+        ProcessFaults processes = new ProcessFaults(injection);
+        NetworkFaults network = new NetworkFaults(injection);
+        DiskFaults disks = new DiskFaults(injection);
+        PlacementFaults placement = new PlacementFaults(injection);
+        switch (fault) {
+            case KILL_NODE -> processes.killStorageNodes(1);
+            case KILL_TWO_NODES -> processes.killStorageNodes(2);
+            case PAUSE_NODE -> processes.pauseStorageNode();
+            case PAUSE_FRONTEND -> processes.pauseFrontend();
+            case KILL_FRONTEND_IN_PUSH -> processes.killFrontendAtRandomStep();
+            case RESTART_CLUSTER -> processes.restartCluster();
+            case PARTITION -> network.partitionBothWays();
+            case ONE_WAY_PARTITION -> network.partitionOneWay();
+            case RANDOM_LINKS -> network.blockRandomLinks();
+            case LOSE_QUORUM -> network.loseQuorum();
+            case DELAY -> network.delayLinks();
+            case CORRUPT_REPLIES -> network.corruptReplies();
+            case FULL_DISK -> disks.fillDisks();
+            case WRITE_ERRORS -> disks.failWrites();
+            case OLD_DISK -> disks.restartWithOldDisk();
+            case OLD_DISK_ELECTION -> disks.offerElectionWithOldDisk();
+            case EMPTY_DISK -> disks.restartWithEmptyDisk();
+            case LOSE_ONLY_REACHABLE_NODE -> disks.loseOnlyReachableNode();
+            case FLIP_CHUNK_BITS -> disks.flipBits(0);
+            case FLIP_BITS -> disks.flipBits(0.25);
+            case TRUNCATE_LOGS -> disks.truncateLogs();
+            case DEAD_NODE -> placement.exceedDeadNodeTimeout();
+            case REPLACE_NODE -> placement.replaceNode();
+            case SPLIT_TABLETS -> placement.splitTablets();
+        }
     }
 }

@@ -162,7 +162,8 @@ public final class ProxiedCluster implements Closeable {
         editConfig(id, config -> {
             config.withObjectProperty("cluster").set("dial_overrides", overrides);
             if (isStorageNode(id)) {
-                config.put("dead_node_timeout", FaultInjector.DEAD_NODE_TIMEOUT.toSeconds() + "s");
+                config.put("dead_node_timeout", FaultInjector.DEAD_NODE_TIMEOUT.toSeconds() + "s")
+                        .put("tablet_split_size", "4MiB");
                 return;
             }
             config.put("grace_period", "5s").put("sweep_interval", "10s");

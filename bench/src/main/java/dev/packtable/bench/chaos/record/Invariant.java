@@ -1,18 +1,18 @@
 package dev.packtable.bench.chaos.record;
 
-/** What a run checks. docs/guarantees.md states each promise in full. */
+/** What a run checks. docs/guarantees.md defines the promises P1 to P6. */
 public enum Invariant {
-    /** P1. */
+    /** P1: an acknowledged push is durable, and visible on every front end. */
     NO_ACKNOWLEDGED_PUSH_LOST,
-    /** P2. */
+    /** P2: the history of every ref can be read in full. */
     REACHABLE_HISTORY_READABLE,
-    /** P3. */
+    /** P3: every object served hashes to its ID. */
     OBJECTS_MATCH_IDS,
-    /** P4. */
+    /** P4: ref updates are compare-and-swap, and no client sees a branch move backward. */
     REFS_LINEARIZABLE,
-    /** P5. */
+    /** P5: a fault can cause a refusal, but no wrong result. */
     FAILURES_ARE_REFUSALS,
-    /** P6. */
+    /** P6: a repository serves only what its own refs reach. */
     FORKS_ISOLATED,
     REF_LOG_COMPLETE,
     REPLICAS_CONVERGE,

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
@@ -26,11 +27,13 @@ final class ClientRound {
     private static final List<List<String>> MAINTENANCE_TASKS =
             List.of(List.of("gc"), List.of("compact"), List.of("gc", "compact"), List.of("detach"), List.of("verify"));
     private static final int TAG_COUNT = 30;
+    private static final int MAX_POLL_COUNT = 30;
     private static final int MAX_REPOSITORY_COUNT = 12;
     private static final int MAX_RESENT_COMMIT_COUNT = 100;
 
     private enum Action {
         ADVANCE_BRANCH(25, ClientRound::advanceBranch),
+        READ_OWN_PUSH(2, ClientRound::readOwnPush),
         RACE_PUSHES(8, ClientRound::racePushes),
         PUSH_TO_TWO_REPOSITORIES(4, ClientRound::pushToTwoRepositories),
         RESEND_COMMITS(4, ClientRound::resendCommits),
@@ -40,7 +43,7 @@ final class ClientRound {
         COPY_PULL_REF(2, ClientRound::copyPullRef),
         CLONE(4, ClientRound::cloneRepository),
         READ_TIP(18, round -> round.readCommit(round.selectTip())),
-        PROBE_BY_READ(6, round -> round.readCommit(round.catalog.selectRecentCommit(round.random))),
+        PROBE_BY_READ(6, round -> round.readCommit(round.state.selectRecentCommit(round.random))),
         PROBE_BY_PUSH(3, ClientRound::probeByPush),
         USE_STOCK_GIT(1, ClientRound::useStockGit),
         CHANGE_REPOSITORIES(4, ClientRound::changeRepositories),
@@ -62,7 +65,7 @@ final class ClientRound {
     }
 
     private final Workload workload;
-    private final Catalog catalog;
+    private final WorkloadState state;
     private final RecordingClient client;
     private final RandomGenerator random;
     private final String name;
@@ -71,7 +74,7 @@ final class ClientRound {
     private ClientRound(
             Workload workload, RecordingClient client, RandomGenerator random, String name, Map<String, String> refs) {
         this.workload = workload;
-        this.catalog = workload.getCatalog();
+        this.state = workload.getState();
         this.client = client;
         this.random = random;
         this.name = name;
@@ -79,12 +82,12 @@ final class ClientRound {
     }
 
     static void runRound(Workload workload, RecordingClient client, RandomGenerator random) throws IOException {
-        String name = workload.getCatalog().selectName(random);
+        String name = workload.getState().selectName(random);
         Response listing = client.listRefs(name, selectElement(List.of(RecordingClient.Listing.values()), random));
         if (listing.outcome() == Outcome.NOT_FOUND) {
             // The name is either dropped, or reused for an empty repository in a new pool.
             if (random.nextInt(5) > 0 || !client.createRepository(name).hasSucceeded()) {
-                workload.getCatalog().removeName(name);
+                workload.getState().removeName(name);
             }
         } else if (listing.hasSucceeded()) {
             Action action = listing.refs().isEmpty() ? Action.RACE_PUSHES : selectElement(Action.WEIGHTED, random);
@@ -94,6 +97,22 @@ final class ClientRound {
 
     private void advanceBranch() {
         client.sendPush(name, createFastForward(selectBranch()));
+    }
+
+    /** Polls refs during a push through any front end and right after it, which exposes even a short-lived cache. */
+    private void readOwnPush() {
+        Push push = createFastForward(selectBranch());
+        AtomicBoolean isAnswered = new AtomicBoolean();
+        workload.sendConcurrently(random, other -> {
+            other.sendPush(name, push);
+            isAnswered.set(true);
+        });
+        for (int count = 0; count < MAX_POLL_COUNT && !isAnswered.get(); count++) {
+            if (!client.listRefs(name, RecordingClient.Listing.REST).hasSucceeded()) {
+                return;
+            }
+        }
+        client.listRefs(name, RecordingClient.Listing.REST);
     }
 
     private void racePushes() {
@@ -106,10 +125,10 @@ final class ClientRound {
 
     /** Sends the same new objects to two repositories at once. */
     private void pushToTwoRepositories() {
-        String otherName = catalog.selectName(random);
+        String otherName = state.selectName(random);
         Map<String, String> otherRefs =
                 client.listRefs(otherName, RecordingClient.Listing.RECEIVE_PACK).refs();
-        GeneratedCommit commit = catalog.createCommit(findBase(selectTip(), otherRefs), random);
+        GeneratedCommit commit = state.createCommit(findBase(selectTip(), otherRefs), random);
         Push otherPush = createTopicPush(otherRefs, commit, commit.parent);
         workload.sendConcurrently(random, other -> other.sendPush(otherName, otherPush));
         client.sendPush(name, createTopicPush(refs, commit, commit.parent));
@@ -117,7 +136,7 @@ final class ClientRound {
 
     /** Pushes objects that the pool may hold for another fork, or that GC may be removing. */
     private void resendCommits() {
-        GeneratedCommit tip = catalog.selectRecentCommit(random);
+        GeneratedCommit tip = state.selectRecentCommit(random);
         GeneratedCommit base = findBase(tip, refs);
         List<GeneratedCommit> missing =
                 tip.streamAncestry().takeWhile(commit -> commit != base).toList();
@@ -130,13 +149,13 @@ final class ClientRound {
 
     private void forcePush() {
         String branch = selectBranch();
-        GeneratedCommit base = selectAncestor(catalog.getCommit(getId(refs, branch)));
-        client.sendPush(name, Push.ofCommits(branch, getId(refs, branch), catalog.createCommit(base, random), base));
+        GeneratedCommit base = selectAncestor(state.getCommit(getId(refs, branch)));
+        client.sendPush(name, Push.ofCommits(branch, getId(refs, branch), state.createCommit(base, random), base));
     }
 
     private void deleteRef() {
         String refName = random.nextInt(4) == 0 ? selectElement(List.copyOf(refs.keySet()), random) : selectTopic();
-        if (refs.containsKey(refName) && !refName.equals(Catalog.MAIN)) {
+        if (refs.containsKey(refName) && !refName.equals(WorkloadState.MAIN)) {
             client.sendPush(name, Push.ofDeletion(refName, getId(refs, refName)));
         }
     }
@@ -155,7 +174,7 @@ final class ClientRound {
     }
 
     private void copyPullRef() {
-        String source = catalog.selectName(random);
+        String source = state.selectName(random);
         String refName = "refs/pull/" + random.nextInt(4) + "/head";
         String id = client.listRefs(source, RecordingClient.Listing.REST).refs().get(selectBranch());
         if (id != null && !id.equals(refs.get(refName))) {
@@ -189,31 +208,30 @@ final class ClientRound {
 
     /** Names a commit of any repository as a ref's value, or as a parent and delta base, without sending it. */
     private void probeByPush() {
-        GeneratedCommit foreign = catalog.selectRecentCommit(random);
-        GeneratedCommit tip = random.nextBoolean() || refs.containsValue(foreign.id)
-                ? catalog.createCommit(foreign, random)
-                : foreign;
+        GeneratedCommit foreign = state.selectRecentCommit(random);
+        GeneratedCommit tip =
+                random.nextBoolean() || refs.containsValue(foreign.id) ? state.createCommit(foreign, random) : foreign;
         client.sendPush(name, createTopicPush(refs, tip, foreign));
     }
 
     private void useStockGit() throws IOException {
         try (StockGitClient git = new StockGitClient(client, name, random.nextBoolean() ? 0 : 2)) {
-            String oldId = git.cloneRepository().refs().get(Catalog.MAIN);
+            String oldId = git.cloneRepository().refs().get(WorkloadState.MAIN);
             if (oldId != null) {
-                GeneratedCommit base = catalog.getCommit(oldId);
-                git.sendPush(Push.ofCommits(Catalog.MAIN, oldId, catalog.createCommit(base, random), base));
+                GeneratedCommit base = state.getCommit(oldId);
+                git.sendPush(Push.ofCommits(WorkloadState.MAIN, oldId, state.createCommit(base, random), base));
             }
         }
     }
 
     private void changeRepositories() {
-        boolean isPermanent = Catalog.PERMANENT_NAMES.contains(name);
+        boolean isPermanent = WorkloadState.PERMANENT_NAMES.contains(name);
         if (!isPermanent && random.nextInt(5) == 0) {
-            String newName = catalog.createName(Catalog.allowsForcePush(name));
+            String newName = state.createName(WorkloadState.allowsForcePush(name));
             client.renameRepository(name, newName);
             workload.publishCopy(newName, client);
-        } else if (catalog.countNames() < MAX_REPOSITORY_COUNT) {
-            String newName = catalog.createName(random.nextBoolean());
+        } else if (state.countNames() < MAX_REPOSITORY_COUNT) {
+            String newName = state.createName(random.nextBoolean());
             client.forkRepository(name, newName);
             workload.publishCopy(newName, client);
         } else if (!isPermanent) {
@@ -228,8 +246,8 @@ final class ClientRound {
 
     private Push createFastForward(String branch) {
         GeneratedCommit base =
-                refs.containsKey(branch) || refs.isEmpty() ? catalog.getCommit(getId(refs, branch)) : selectTip();
-        return Push.ofCommits(branch, getId(refs, branch), catalog.createCommit(base, random), base);
+                refs.containsKey(branch) || refs.isEmpty() ? state.getCommit(getId(refs, branch)) : selectTip();
+        return Push.ofCommits(branch, getId(refs, branch), state.createCommit(base, random), base);
     }
 
     /** Prefers a topic that does not exist, because the push need not be a fast-forward. */
@@ -245,7 +263,7 @@ final class ClientRound {
     private GeneratedCommit findBase(GeneratedCommit tip, Map<String, String> targetRefs) {
         Set<GeneratedCommit> reached = new HashSet<>();
         for (String id : targetRefs.values()) {
-            GeneratedCommit commit = catalog.getCommit(id);
+            GeneratedCommit commit = state.getCommit(id);
             while (reached.add(commit)) {
                 commit = commit.parent;
             }
@@ -254,7 +272,7 @@ final class ClientRound {
     }
 
     private GeneratedCommit selectTip() {
-        return catalog.getCommit(refs.getOrDefault(selectBranch(), selectElement(List.copyOf(refs.values()), random)));
+        return state.getCommit(refs.getOrDefault(selectBranch(), selectElement(List.copyOf(refs.values()), random)));
     }
 
     private GeneratedCommit selectAncestor(GeneratedCommit commit) {
@@ -262,7 +280,7 @@ final class ClientRound {
     }
 
     private String selectBranch() {
-        return random.nextBoolean() ? Catalog.MAIN : selectTopic();
+        return random.nextBoolean() ? WorkloadState.MAIN : selectTopic();
     }
 
     private String selectTopic() {

@@ -23,33 +23,45 @@ public final class Probes {
     /** The limit on each step of a recovery. */
     public static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+    /** A blob of this size is stored in a chunk of the content table, not inline. */
+    public static final int LARGE_BLOB_BYTES = 200 << 10;
+
     private static final int INITIAL_COMMIT_COUNT = 100;
 
     private final List<RecordingClient> clients;
-    private final Catalog catalog;
+    private final WorkloadState state;
     private final RandomGenerator random;
     private final AtomicInteger nextClientIndex = new AtomicInteger();
 
-    Probes(List<RecordingClient> clients, Catalog catalog, RandomGenerator random) {
+    Probes(List<RecordingClient> clients, WorkloadState state, RandomGenerator random) {
         this.clients = clients;
-        this.catalog = catalog;
+        this.state = state;
         this.random = random;
     }
 
     /** Creates the repositories that the clients start from. */
     public void createRepositories() throws IOException {
-        for (String name : Catalog.PERMANENT_NAMES) {
+        for (String name : WorkloadState.PERMANENT_NAMES) {
             GeneratedCommit tip = GeneratedCommit.NONE;
             for (int index = 0; index < INITIAL_COMMIT_COUNT; index++) {
-                tip = catalog.createCommit(tip, random);
+                tip = state.createCommit(tip, random);
             }
-            importRepository(name, Push.ofCommits(Catalog.MAIN, RefChange.ZERO_ID, tip, GeneratedCommit.NONE));
+            importRepository(name, Push.ofCommits(WorkloadState.MAIN, RefChange.ZERO_ID, tip, GeneratedCommit.NONE));
         }
     }
 
     /** Creates a repository that the clients do not use, with {@code blobCount} incompressible blobs. */
     public void importBlobs(String name, int blobCount, int blobBytes) throws IOException {
-        importRepository(name, Push.ofBlobs(Catalog.MAIN, blobCount, blobBytes, random));
+        importRepository(name, Push.ofBlobs(WorkloadState.MAIN, blobCount, blobBytes, random));
+    }
+
+    /** Creates an empty repository in a new pool, and returns a single attempt to push a large blob to it. */
+    public Supplier<Response> prepareImport(String name) throws IOException {
+        sendUntilAnswered(client -> client.createRepository(name), Outcome.CONFLICT);
+        RecordingClient client = clients.getFirst();
+        client.listRefs(name, RecordingClient.Listing.RECEIVE_PACK);
+        Push push = Push.ofBlobs(WorkloadState.MAIN, 1, LARGE_BLOB_BYTES, random);
+        return () -> client.sendPush(name, push);
     }
 
     public void pushThroughEachFrontend() throws IOException {
@@ -64,15 +76,15 @@ public final class Probes {
                 .filter(candidate -> candidate.getFrontendId().equals(frontendId))
                 .findFirst()
                 .orElseThrow();
-        String name = Catalog.PERMANENT_NAMES.getLast();
+        String name = WorkloadState.PERMANENT_NAMES.getLast();
         String branch = R_HEADS + frontendId;
         Response listing = client.listRefs(name, RecordingClient.Listing.RECEIVE_PACK);
         if (!listing.hasSucceeded()) {
             return () -> listing;
         }
         String oldId = listing.refs().getOrDefault(branch, RefChange.ZERO_ID);
-        GeneratedCommit base = catalog.getCommit(oldId);
-        Push push = Push.ofCommits(branch, oldId, catalog.createCommit(base, random), base);
+        GeneratedCommit base = state.getCommit(oldId);
+        Push push = Push.ofCommits(branch, oldId, state.createCommit(base, random), base);
         return () -> client.sendPush(name, push);
     }
 
@@ -87,15 +99,27 @@ public final class Probes {
         return listing.hasSucceeded();
     }
 
-    /** Runs {@code verify} on the repository's pool, and returns the number of copies that were missing or corrupt. */
+    /**
+     * Runs {@code verify} on the repository's pool, and returns the number of copies that were missing or corrupt. It is
+     * not retried, because an unanswered attempt could repair copies without reporting them.
+     */
     public long verifyPool(String name) throws IOException {
         AtomicLong repairedCount = new AtomicLong();
-        sendUntilAnswered(client -> client.runMaintenance(
-                name,
-                List.of("verify"),
-                report ->
-                        repairedCount.set(report.required("repaired_copy_count").asLong())));
+        Response response = clients.getFirst()
+                .runMaintenance(
+                        name,
+                        List.of("verify"),
+                        report -> repairedCount.set(
+                                report.required("repaired_copy_count").asLong()));
+        if (!response.hasSucceeded()) {
+            throw createFailure(response);
+        }
         return repairedCount.get();
+    }
+
+    private static IOException createFailure(Response response) {
+        return new IOException(
+                "a request that must succeed ended with " + response.outcome() + ": " + response.detail());
     }
 
     private void importRepository(String name, Push push) throws IOException {
@@ -114,7 +138,7 @@ public final class Probes {
             }
             if ((outcome != Outcome.REFUSED && outcome != Outcome.UNKNOWN)
                     || System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
-                throw new IOException("a request that must succeed ended with " + outcome + ": " + response.detail());
+                throw createFailure(response);
             }
             Timing.sleep(Duration.ofMillis(200));
         }

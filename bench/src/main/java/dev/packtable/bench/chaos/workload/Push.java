@@ -69,7 +69,7 @@ record Push(RefChange change, Map<String, String> parentIds, String baseId, Byte
 
     Request.UpdateRefs toRequest(String repository) {
         return new Request.UpdateRefs(
-                repository, List.of(change), parentIds, baseId, Catalog.allowsForcePush(repository));
+                repository, List.of(change), parentIds, baseId, WorkloadState.allowsForcePush(repository));
     }
 
     static ByteArrayOutputStream encodePack(List<GeneratedCommit.NewObject> objects) {

@@ -136,7 +136,9 @@ final class RecordingClient {
         ObjectNode body = JSON.createObjectNode().put("source", isLocal ? null : source);
         body.set("updates", JSON.valueToTree(changes));
         return recordCall(
-                "rest", new Request.UpdateRefs(name, changes, Map.of(), baseId, Catalog.allowsForcePush(name)), () -> {
+                "rest",
+                new Request.UpdateRefs(name, changes, Map.of(), baseId, WorkloadState.allowsForcePush(name)),
+                () -> {
                     try {
                         rest.sendRequest("POST", getPath(name, "refs"), body);
                         return Response.OK;
@@ -222,7 +224,7 @@ final class RecordingClient {
         rest.sendRequest(
                 "POST",
                 "/api/v1/repositories",
-                body.put("name", name).put("allow_force_push", Catalog.allowsForcePush(name)));
+                body.put("name", name).put("allow_force_push", WorkloadState.allowsForcePush(name)));
     }
 
     private JsonNode getJson(String name, String resource) throws IOException {

@@ -25,7 +25,7 @@ public final class Workload implements AutoCloseable {
     private static final int MAX_THINK_TIME_MILLIS = 300;
     private static final int MAX_CONCURRENT_REQUEST_COUNT = 8;
 
-    private final Catalog catalog = new Catalog();
+    private final WorkloadState state = new WorkloadState();
     private final List<RecordingClient> clients;
     private final SplittableRandom seeds;
     private final ExecutorService executor = Executors.newCachedThreadPool();
@@ -42,7 +42,7 @@ public final class Workload implements AutoCloseable {
 
     /** Returns requests for the thread that injects faults. */
     public Probes createProbes() {
-        return new Probes(clients, catalog, seeds.split());
+        return new Probes(clients, state, seeds.split());
     }
 
     /** Requires {@link Probes#createRepositories}. */
@@ -75,8 +75,8 @@ public final class Workload implements AutoCloseable {
         stopClients();
     }
 
-    Catalog getCatalog() {
-        return catalog;
+    WorkloadState getState() {
+        return state;
     }
 
     /** Starts a request on a random front end, unless too many are waiting for that one. */
@@ -95,7 +95,7 @@ public final class Workload implements AutoCloseable {
     /** Lists a fork or renamed repository before any client can change it, so that the history has its first refs. */
     void publishCopy(String name, RecordingClient client) {
         if (client.listRefs(name, RecordingClient.Listing.LS_REFS).hasSucceeded()) {
-            catalog.addName(name);
+            state.addName(name);
         }
     }
 

@@ -57,7 +57,8 @@ class PackInspectorTest {
 
     @Test
     void thinPackNeedsItsBases() {
-        byte[] pack = Push.ofCommits(Catalog.MAIN, base.id, tip, base).pack().toByteArray();
+        byte[] pack =
+                Push.ofCommits(WorkloadState.MAIN, base.id, tip, base).pack().toByteArray();
         assertThat(inspectPack(pack, base, false)).isEqualTo(Outcome.OK);
         assertThat(inspectPack(pack, GeneratedCommit.NONE, false)).isEqualTo(Outcome.CORRUPT_OBJECTS);
     }

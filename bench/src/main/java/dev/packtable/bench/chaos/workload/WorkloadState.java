@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /** The repository names and commits that the clients share. Thread-safe. A listed name may be stale, as a user's is. */
-final class Catalog {
+final class WorkloadState {
     static final String MAIN = "refs/heads/main";
     private static final String FORCE_OWNER = "force/";
 

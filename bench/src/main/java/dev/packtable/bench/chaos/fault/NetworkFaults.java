@@ -1,0 +1,91 @@
+package dev.packtable.bench.chaos.fault;
+
+import dev.packtable.bench.chaos.record.Request;
+import dev.packtable.bench.chaos.record.Response;
+import dev.packtable.bench.process.Timing;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/** Blocked, slow and corrupting links. */
+final class NetworkFaults {
+    private final Injection injection;
+    private final ProxiedCluster cluster;
+    private final RandomGenerator random;
+    private final List<String> storageIds;
+    private final String frontendId;
+
+    NetworkFaults(Injection injection) {
+        this.injection = injection;
+        cluster = injection.cluster();
+        random = injection.random();
+        storageIds = injection.storageIds();
+        frontendId = injection.frontendId();
+    }
+
+    void partitionBothWays() throws IOException {
+        Set<String> minority = Set.of(injection.getNodeId(), frontendId);
+        injection.blockLinks(
+                (sender, receiver) -> minority.contains(sender) != minority.contains(receiver),
+                injection::awaitFaultDuration);
+    }
+
+    void partitionOneWay() throws IOException {
+        boolean isInbound = random.nextBoolean();
+        injection.blockLinks(
+                (sender, receiver) -> injection.getNodeId().equals(isInbound ? receiver : sender),
+                injection::awaitFaultDuration);
+    }
+
+    void blockRandomLinks() throws IOException {
+        List<String> ids = cluster.listNodeIds();
+        for (int round = 0; round < 5; round++) {
+            Set<List<String>> links = ids.stream()
+                    .flatMap(sender -> ids.stream().map(receiver -> List.of(sender, receiver)))
+                    .filter(_ -> random.nextInt(6) == 0)
+                    .collect(Collectors.toSet());
+            injection.blockLinks(
+                    (sender, receiver) -> links.contains(List.of(sender, receiver)),
+                    () -> Timing.sleep(Duration.ofMillis(random.nextInt(500, 3000))));
+        }
+    }
+
+    void loseQuorum() throws IOException {
+        injection.blockLinks(
+                (sender, receiver) -> ProxiedCluster.isStorageNode(sender) && ProxiedCluster.isStorageNode(receiver),
+                () -> injection.history().recordOperation("test", new Request.LoseQuorum(), () -> {
+                    injection.awaitFaultDuration();
+                    return Response.OK;
+                }));
+    }
+
+    void delayLinks() throws IOException {
+        List<String> slowIds = storageIds.subList(0, random.nextInt(1, 3));
+        int maxDelayMillis = random.nextInt(20, 600);
+        injection.applyFilter(
+                (sender, receiver, _) -> {
+                    if (slowIds.contains(sender) || slowIds.contains(receiver)) {
+                        Timing.sleep(
+                                Duration.ofMillis(ThreadLocalRandom.current().nextInt(maxDelayMillis)));
+                    }
+                    return true;
+                },
+                injection::awaitFaultDuration);
+    }
+
+    /** The node returns bad chunks that no checksum on its own disk can detect, as with faulty memory. */
+    void corruptReplies() throws IOException {
+        injection.applyFilter(
+                (sender, receiver, data) -> {
+                    if (sender.equals(injection.getNodeId()) && !ProxiedCluster.isStorageNode(receiver)) {
+                        DiskDamage.flipMarkedBits(data, () -> true);
+                    }
+                    return true;
+                },
+                injection::awaitFaultDuration);
+    }
+}

@@ -1,0 +1,68 @@
+package dev.packtable.bench.chaos.fault;
+
+import dev.packtable.bench.chaos.record.Response;
+import dev.packtable.bench.chaos.workload.Probes;
+import dev.packtable.bench.process.Timing;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Kills and pauses of processes. */
+final class ProcessFaults {
+    private static final int MAX_TRANSFERS_PER_PUSH = 40;
+
+    private final Injection injection;
+    private final ProxiedCluster cluster;
+    private final RandomGenerator random;
+    private final List<String> storageIds;
+    private final String frontendId;
+
+    ProcessFaults(Injection injection) {
+        this.injection = injection;
+        cluster = injection.cluster();
+        random = injection.random();
+        storageIds = injection.storageIds();
+        frontendId = injection.frontendId();
+    }
+
+    void killStorageNodes(int count) throws IOException {
+        injection.restartNodes(storageIds.subList(0, count), injection::awaitFaultDuration);
+    }
+
+    void restartCluster() throws IOException {
+        injection.restartNodes(cluster.listNodeIds(), () -> {});
+    }
+
+    void pauseStorageNode() throws IOException {
+        injection.pauseNode(injection.getNodeId(), injection::awaitFaultDuration);
+    }
+
+    /** The pause can outlast the front end's maintenance leases and the grace period. */
+    void pauseFrontend() throws IOException {
+        injection.pauseNode(frontendId, () -> Timing.sleep(Duration.ofSeconds(random.nextInt(3, 25))));
+    }
+
+    void killFrontendAtRandomStep() throws IOException {
+        killFrontendInPush(random.nextInt(MAX_TRANSFERS_PER_PUSH));
+    }
+
+    /** Lets {@code transferCount} socket reads pass between the front end and storage, and then kills the front end. */
+    boolean killFrontendInPush(int transferCount) throws IOException {
+        Supplier<Response> push = injection.probes().preparePush(frontendId);
+        AtomicInteger remainingCount = new AtomicInteger(transferCount);
+        cluster.network.setFilter((sender, receiver, _) ->
+                (!sender.equals(frontendId) && !receiver.equals(frontendId)) || remainingCount.getAndDecrement() > 0);
+        CompletableFuture<Response> response = CompletableFuture.supplyAsync(push, Thread::startVirtualThread);
+        Timing.waitUntil(
+                "the push ends or is blocked", Probes.TIMEOUT, () -> response.isDone() || remainingCount.get() < 0);
+        injection.restartNodes(List.of(frontendId), () -> {
+            cluster.network.resetConnections();
+            cluster.network.setFilter(ProxyNetwork.Filter.NONE);
+        });
+        return response.join().hasSucceeded();
+    }
+}

@@ -1,0 +1,47 @@
+package dev.packtable.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.bench.BenchCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.eclipse.jgit.util.QuotedString;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A short run of {@code packtable-bench chaos}. docs/guarantees.md has the command for the full one. */
+class ChaosTest {
+    @Test
+    void promisesHoldUnderFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path home) throws IOException {
+        writeLauncher(home);
+        ProcessBuilder chaos = Packtable.createProcess();
+        List<String> command = chaos.command();
+        command.set(command.size() - 1, "-Dpacktable.home=" + home);
+        command.addAll(List.of(
+                BenchCommand.class.getName(),
+                "chaos",
+                "--output-dir=" + home,
+                "--faults=PARTITION,PAUSE_NODE,LOSE_ONLY_REACHABLE_NODE",
+                "--storage-nodes=3",
+                "--frontends=2",
+                "--min-pushes=10",
+                "--jvm-option=-XX:TieredStopAtLevel=1"));
+
+        assertThat(Execution.run(chaos, new byte[0]).expectSuccess()).contains("seed 1 passed", "3 faults");
+    }
+
+    /** The checkout's {@code bin/packtable} would start a Maven build inside this one. */
+    private static void writeLauncher(Path home) throws IOException {
+        String command = Packtable.createProcess().command().stream()
+                .map(QuotedString.BOURNE::quote)
+                .collect(Collectors.joining(" "));
+        Path script = Files.createDirectory(home.resolve("bin")).resolve("packtable");
+        Files.writeString(script, "#!/bin/sh\nexec " + command + " \"$@\"\n");
+        Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
+    }
+}
