@@ -15,7 +15,6 @@ import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
-import dev.packtable.store.refs.RefNames;
 import dev.packtable.store.refs.RefTransaction;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Backoff;
@@ -203,9 +202,7 @@ public final class PushProcessor {
 
     private void rejectForbiddenRewinds() {
         if (!state.getRecord().getAllowForcePush()) {
-            commands.rejectIf(
-                    command -> rewoundRefs.contains(command.name()) && RefNames.isBranchOrTag(command.name()),
-                    "non-fast-forward");
+            commands.rejectIf(command -> rewoundRefs.contains(command.name()), "non-fast-forward");
         }
     }
 

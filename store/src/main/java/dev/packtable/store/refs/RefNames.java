@@ -32,7 +32,8 @@ public final class RefNames {
         return ancestors;
     }
 
-    public static boolean isBranchOrTag(String name) {
+    /** Returns whether forks inherit the ref. */
+    static boolean isBranchOrTag(String name) {
         return name.startsWith(R_HEADS) || name.startsWith(R_TAGS);
     }
 }
