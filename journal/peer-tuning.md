@@ -64,6 +64,9 @@ lighttpd runs CGI programs itself and streams their output, so no FastCGI wrappe
 single-threaded, so two run per core. The response cache is a static C program that serves hits with `sendfile`, from
 memory. A shell script would have added several process starts to each request.
 
+A cache hit of 482 MB took 0.41 s from `git upload-pack` into a pipe, 0.53 s through lighttpd with its default 8 KiB
+buffers, and 0.38 to 0.43 s with 64 KiB buffers, which are now set. Larger buffers and spooling gained nothing more.
+
 ## What still counts against the peer
 
 Starting a process is slow on the virtual machine that was used: `git version` takes 5.2 ms with conda-forge's build and

@@ -48,6 +48,12 @@ public final class Report {
                 .add(value);
     }
 
+    /** Returns packtable's values of {@code metric} so far. */
+    public synchronized List<Double> getSubjectValues(String metric) {
+        Row row = rows.get(metric);
+        return row == null ? List.of() : List.copyOf(row.valuesBySystem().getOrDefault(SUBJECT, List.of()));
+    }
+
     public synchronized void addNote(String note) {
         Progress.log("%s", note);
         notes.add(note);

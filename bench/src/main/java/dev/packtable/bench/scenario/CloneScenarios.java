@@ -104,7 +104,7 @@ record CloneScenarios(Testbed testbed) {
                             .toList(),
                     ClosedLoop.pickUniformly(target.population().listUnforkedRepositories()),
                     forks.size(),
-                    testbed.getSettings().getWarmUpDuration().dividedBy(3));
+                    testbed.getSettings().getWarmUpDuration().dividedBy(8));
             double keysBefore = readIndexKeyCount(testbed);
             clones.run();
             reportIndexKeys(

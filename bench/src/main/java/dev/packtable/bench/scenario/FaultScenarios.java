@@ -13,7 +13,6 @@ import dev.packtable.bench.testbed.Testbed;
 import dev.packtable.bench.workload.RequestKind;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 
 /** packtable at its peak rate while one storage node of a healthy cluster fails, and at three times that rate. */
 record FaultScenarios(Testbed testbed) {
@@ -24,7 +23,7 @@ record FaultScenarios(Testbed testbed) {
     void measureFaults() throws IOException {
         double rate = new MixScenarios(testbed).findPeakRate();
         LocalCluster cluster = testbed.getPacktable().cluster();
-        for (int repeat = 0; repeat < testbed.getSettings().repeatCount; repeat++) {
+        for (int repeat = 0; repeat < testbed.getSettings().faultRepeatCount; repeat++) {
             // Each repeat fails another node, since only one leads the big pool's Raft group.
             LocalCluster.Node node = cluster.getStorageNodes()
                     .get(repeat % cluster.getStorageNodes().size());
@@ -51,7 +50,8 @@ record FaultScenarios(Testbed testbed) {
     void measureOverload() throws IOException {
         double rate = new MixScenarios(testbed).findPeakRate();
         Report report = testbed.getReport();
-        testbed.runAlternately(List.of(testbed.getPacktable()), packtable -> {
+        PacktableHost packtable = testbed.getPacktable();
+        for (int repeat = 0; repeat < testbed.getSettings().faultRepeatCount; repeat++) {
             MixResult overloaded = offerMix("overload", OVERLOAD_FACTOR * rate);
             for (RequestKind kind : MixResult.KINDS) {
                 report.addValue(
@@ -72,7 +72,7 @@ record FaultScenarios(Testbed testbed) {
                     Goal.atMost(0),
                     Report.SUBJECT,
                     recovered.listViolations(testbed.getSettings().limits).size());
-        });
+        }
     }
 
     /** Injects the fault under load. Arrivals within the election allowance count for failures, but not for p99. */

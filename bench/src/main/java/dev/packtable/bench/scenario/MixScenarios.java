@@ -25,7 +25,9 @@ import java.util.stream.Stream;
 
 /** The hosting mix, with one of packtable's storage nodes down. */
 record MixScenarios(Testbed testbed) {
+    private static final String SUSTAINED_RATE_METRIC = "hosting mix: sustained units per second";
     private static final int BISECTION_STEP_COUNT = 4;
+    private static final double SEARCH_MARGIN = 1.33;
     private static final int MAX_BACK_OFF_COUNT = 6;
     private static final double BACK_OFF_FACTOR = 0.85;
 
@@ -41,7 +43,7 @@ record MixScenarios(Testbed testbed) {
             Optional<MixResult> result = searchedRate == null ? searchRate(target) : confirmRate(target, searchedRate);
             Report report = testbed.getReport();
             report.addValue(
-                    "hosting mix: sustained units per second",
+                    SUSTAINED_RATE_METRIC,
                     Goal.atLeastTimesPeer(4),
                     target.getName(),
                     result.map(MixResult::unitsPerSecond).orElse(0.0));
@@ -62,11 +64,15 @@ record MixScenarios(Testbed testbed) {
         });
     }
 
-    /** Returns the last of {@code --rates}, or else searches for the rate that packtable sustains. */
+    /** Returns the last of {@code --rates}, or else the rate that packtable sustains, searching for it if necessary. */
     double findPeakRate() throws IOException {
         List<Double> rates = testbed.getSettings().rates;
         if (!rates.isEmpty()) {
             return rates.getLast();
+        }
+        double measuredRate = Report.computeMedian(testbed.getReport().getSubjectValues(SUSTAINED_RATE_METRIC));
+        if (measuredRate > 0) {
+            return measuredRate;
         }
         return searchRate(testbed.loadPacktableTarget())
                 .orElseThrow(() -> new IOException("packtable sustains no rate; set --rates"))
@@ -114,7 +120,7 @@ record MixScenarios(Testbed testbed) {
                         seconds.getMax() / seconds.getAverage());
     }
 
-    /** Bisects below the closed-loop throughput, which no open-loop rate can exceed for long. */
+    /** Bisects below the closed-loop throughput plus a margin, because a closed loop leaves the servers partly idle. */
     private Optional<MixResult> searchRate(Target target) throws IOException {
         List<RequestKind> unit = RequestKind.listUnitRequests();
         Measurement saturated = ClosedLoop.sendForDuration(
@@ -130,6 +136,7 @@ record MixScenarios(Testbed testbed) {
                         Goal.atLeastTimesPeer(4),
                         target.getName(),
                         highRate);
+        highRate *= SEARCH_MARGIN;
         Optional<MixResult> best = Optional.empty();
         for (int step = 0; step < BISECTION_STEP_COUNT; step++) {
             MixResult result =

@@ -1,6 +1,5 @@
 package dev.packtable.bench.scenario;
 
-import dev.packtable.bench.host.GitHost;
 import dev.packtable.bench.load.ClosedLoop;
 import dev.packtable.bench.load.Measurement;
 import dev.packtable.bench.load.MixResult;
@@ -77,9 +76,10 @@ record RequestScenarios(Testbed testbed) {
     }
 
     void measurePushRate() throws IOException {
-        // The response cache has no part in a push.
+        // The response cache has no part in a push, so one variant of the peer is enough.
+        Set<Population> seen = new HashSet<>();
         List<Target> targets = testbed.loadWarmTargets().stream()
-                .filter(target -> target.server() instanceof GitHost)
+                .filter(target -> seen.add(target.population()))
                 .toList();
         testbed.runAlternately(targets, target -> {
             Measurement measurement = ClosedLoop.sendForDuration(

@@ -138,6 +138,9 @@ public final class Settings {
     @Option(names = "--repeats", paramLabel = "N", description = "The runs of each measurement on each system.")
     public int repeatCount = 3;
 
+    @Option(names = "--fault-repeats", paramLabel = "N", description = "The runs of the faults and overload scenarios.")
+    public int faultRepeatCount = 3;
+
     @Option(names = "--seconds", paramLabel = "N", description = "The length of each timed load.")
     int runSeconds = 60;
 
@@ -152,7 +155,7 @@ public final class Settings {
             split = ",",
             paramLabel = "UNITS_PER_S",
             description =
-                    "The rates of the fixed-rates scenario. The last is the peak rate of faults and overload, which is otherwise searched, and the load during gc.")
+                    "The rates of the fixed-rates scenario. The last is the peak rate of faults and overload, which otherwise comes from mix, and the load during gc.")
     public List<Double> rates = new ArrayList<>();
 
     @Mixin
