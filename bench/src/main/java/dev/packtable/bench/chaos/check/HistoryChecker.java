@@ -76,9 +76,7 @@ public final class HistoryChecker {
     }
 
     private void checkFastForward(Operation operation, Request.UpdateRefs update) {
-        boolean isFastForward = update.changes().stream()
-                .filter(change -> RepositoryState.isBranchOrTag(change.name()))
-                .allMatch(graph::isFastForward);
+        boolean isFastForward = update.changes().stream().allMatch(graph::isFastForward);
         if (operation.response().hasSucceeded() && !isFastForward && !update.mayForce()) {
             addViolation(Invariant.REFS_LINEARIZABLE, "a ref moved backward without allow_force_push", operation);
         } else if (operation.response().outcome() == Outcome.NON_FAST_FORWARD && isFastForward) {

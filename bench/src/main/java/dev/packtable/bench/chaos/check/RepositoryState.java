@@ -12,14 +12,10 @@ import java.util.Map;
 record RepositoryState(boolean exists, Map<String, String> refs) {
     static final RepositoryState ABSENT = new RepositoryState(false, Map.of());
 
-    static boolean isBranchOrTag(String refName) {
-        return refName.startsWith(R_HEADS) || refName.startsWith(R_TAGS);
-    }
-
     /** Returns the refs that a fork inherits. */
     Map<String, String> selectInheritedRefs() {
         Map<String, String> inherited = new HashMap<>(refs);
-        inherited.keySet().removeIf(name -> !isBranchOrTag(name));
+        inherited.keySet().removeIf(name -> !name.startsWith(R_HEADS) && !name.startsWith(R_TAGS));
         return inherited;
     }
 

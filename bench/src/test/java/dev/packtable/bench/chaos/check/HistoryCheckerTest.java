@@ -112,16 +112,6 @@ class HistoryCheckerTest {
     }
 
     @Test
-    void pullRefMayMoveBackwardAndMustNotBeRejected() {
-        String name = "refs/pull/1/head";
-        history.addUpdate(10, 11, new RefChange(name, ZERO_ID, "b"), "a", OK)
-                .addUpdate(12, 13, new RefChange(name, "b", "c"), "a", OK)
-                .assertViolations();
-        history.addUpdate(14, 15, new RefChange(name, "c", "d"), "a", Outcome.NON_FAST_FORWARD)
-                .assertViolations(REFS_LINEARIZABLE);
-    }
-
-    @Test
     void fastForwardIsRejected() {
         history.addPush(10, 11, "a", "b", Outcome.NON_FAST_FORWARD).assertViolations(REFS_LINEARIZABLE);
     }
