@@ -52,28 +52,4 @@ public record StorageNodeConfig(
             throw new IllegalArgumentException("dead node timeout must be positive, got " + deadNodeTimeout);
         }
     }
-
-    /** Uses {@link #DEFAULT_TABLET_SPLIT_BYTES}. */
-    public StorageNodeConfig(
-            Member self,
-            Address listenAddress,
-            List<Member> initialMembers,
-            Path dataDirectory,
-            Path stateDirectory,
-            long memoryBudgetBytes,
-            Duration deadNodeTimeout,
-            long minFreeDiskBytes,
-            NetworkConfig network) {
-        this(
-                self,
-                listenAddress,
-                initialMembers,
-                dataDirectory,
-                stateDirectory,
-                memoryBudgetBytes,
-                deadNodeTimeout,
-                minFreeDiskBytes,
-                DEFAULT_TABLET_SPLIT_BYTES,
-                network);
-    }
 }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,13 +41,15 @@ public final class SpaceReclaimer {
     private final CellStore cells;
     private final Scheduler scheduler;
     private final Executor workers;
+    private final LongSupplier freeDiskBytes;
     /** Deleted one pass later, so that a read that has just found a location in them can finish. */
     private final Set<Integer> emptiedFileIds = new HashSet<>();
 
     private int skippedPassCount;
     private long passesWithoutWrites;
 
-    public SpaceReclaimer(CellStore cells, Scheduler scheduler, Executor workers) {
+    public SpaceReclaimer(CellStore cells, Scheduler scheduler, Executor workers, LongSupplier freeDiskBytes) {
+        this.freeDiskBytes = freeDiskBytes;
         this.cells = cells;
         this.scheduler = scheduler;
         this.workers = workers;
@@ -74,13 +77,17 @@ public final class SpaceReclaimer {
                 || ++skippedPassCount > MAX_SKIPPED_PASSES) {
             skippedPassCount = 0;
             double maxGarbageRatio = passesWithoutWrites < PASSES_UNTIL_IDLE ? BUSY_GARBAGE_RATIO : IDLE_GARBAGE_RATIO;
-            cells.store.reclaimSpace(cells.deletedRecordBytes.sumThenReset(), maxGarbageRatio);
-            emptyFiles(selectSparseFiles(maxGarbageRatio));
+            // Both steps write a copy before they free anything, and must not fill the disk that the Raft log needs.
+            long spareBytes = freeDiskBytes.getAsLong() / 2;
+            if (cells.store.estimateBytes(new byte[] {0}, new byte[] {Byte.MAX_VALUE}) < spareBytes) {
+                cells.store.reclaimSpace(cells.deletedRecordBytes.sumThenReset(), maxGarbageRatio);
+            }
+            emptyFiles(selectSparseFiles(maxGarbageRatio, Math.min(spareBytes, MAX_COPIED_BYTES_PER_PASS)));
         }
         return Done.DONE;
     }
 
-    private Set<Integer> selectSparseFiles(double maxGarbageRatio) {
+    private Set<Integer> selectSparseFiles(double maxGarbageRatio, long maxCopiedBytes) {
         // Listed before the scan, so that the scan sees every location in a file that counts as settled.
         List<ValueFiles.FileStatus> files = new ArrayList<>(cells.files.listFiles());
         Map<Integer, Long> liveBytes = new HashMap<>();
@@ -97,7 +104,7 @@ public final class SpaceReclaimer {
         Set<Integer> selectedIds = new HashSet<>();
         long copiedBytes = 0;
         for (ValueFiles.FileStatus file : files) {
-            if (file.settled() && copiedBytes < MAX_COPIED_BYTES_PER_PASS) {
+            if (file.settled() && copiedBytes + getLiveBytes.applyAsLong(file) <= maxCopiedBytes) {
                 selectedIds.add(file.fileId());
                 copiedBytes += getLiveBytes.applyAsLong(file);
             } else {

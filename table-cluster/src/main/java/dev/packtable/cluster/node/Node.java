@@ -103,7 +103,12 @@ public final class Node {
             context.failureListener().accept(e);
         }
         scrubber.start();
-        new SpaceReclaimer(content.getCells(), context.scheduler(), context.workers()).start();
+        new SpaceReclaimer(
+                        content.getCells(),
+                        context.scheduler(),
+                        context.workers(),
+                        context.disk().freeBytes())
+                .start();
         context.scheduler().repeat(TICK_PERIOD, () -> {
             content.getHints().offerSettledHints();
             context.workers().execute(() -> statistics.refresh(TICK_PERIOD));

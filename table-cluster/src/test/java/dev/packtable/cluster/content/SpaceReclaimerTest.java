@@ -33,6 +33,7 @@ class SpaceReclaimerTest {
     Path directory;
 
     private final RandomGenerator random = new SplittableRandom(1);
+    private long freeDiskBytes = 1 << 30;
     private ValueFiles files;
     private RocksStore store;
     private CellStore cells;
@@ -43,7 +44,7 @@ class SpaceReclaimerTest {
         files = new ValueFiles(directory.resolve("values"), _ -> {});
         store = new RocksStore(directory, 64 << 20, files::sync, _ -> {});
         cells = new CellStore(store, files);
-        reclaimer = new SpaceReclaimer(cells, null, Runnable::run);
+        reclaimer = new SpaceReclaimer(cells, null, Runnable::run, () -> freeDiskBytes);
     }
 
     @AfterEach
@@ -122,5 +123,16 @@ class SpaceReclaimerTest {
         runPasses();
         assertThat(sumFileSizes(directory.resolve("values"))).isLessThan(11L * VALUE_BYTES);
         assertReadable(kept);
+    }
+
+    @Test
+    void copiesNothingUntilThereIsSpaceForIt() throws IOException {
+        writeAndKeepTen(50, VALUE_BYTES);
+        freeDiskBytes = 10L * VALUE_BYTES;
+        runPasses();
+        assertThat(sumFileSizes(directory.resolve("values")) / VALUE_BYTES).isEqualTo(50);
+        freeDiskBytes *= 2;
+        runPasses();
+        assertThat(sumFileSizes(directory.resolve("values")) / VALUE_BYTES).isEqualTo(10);
     }
 }
