@@ -7,15 +7,11 @@ import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
-import dev.packtable.store.support.Codecs;
-import dev.packtable.store.support.SharedCache;
 import dev.packtable.store.support.Tasks;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,21 +55,11 @@ final class PackStreamer implements PackResponse {
     @Override
     public void writeTo(OutputStream output) throws IOException {
 
-        // The trailer's SHA-1 is most of the cost of a warm clone, and a repeated clone has the same one.
-        TrailerKey key =
-                getObjectCount() < MIN_OBJECT_COUNT_TO_CACHE_TRAILER ? null : new TrailerKey(plan.computeFingerprint());
-        byte[] trailer = key == null ? null : context.derivedCache().getIfPresent(key);
-        if (trailer != null) {
-            writeContent(output);
-        } else {
-            MessageDigest digest = Codecs.createDigest("SHA-1");
-            writeContent(new DigestOutputStream(output, digest));
-            trailer = digest.digest();
-            if (key != null) {
-                context.derivedCache().put(key, trailer);
-            }
-        }
-        output.write(trailer);
+        ByteString trailer = getObjectCount() < MIN_OBJECT_COUNT_TO_CACHE_TRAILER
+                ? TrailerCache.writeAndHash(this::writeContent, output)
+                : new TrailerCache(context)
+                        .writeContent(plan.computeFingerprint(), getEstimatedBytes(), this::writeContent, output);
+        output.write(trailer.toByteArray());
     }
 
     private void writeContent(OutputStream output) throws IOException {
@@ -153,13 +139,6 @@ final class PackStreamer implements PackResponse {
             output.write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
         } else {
             Channels.newChannel(output).write(bytes.duplicate());
-        }
-    }
-
-    private record TrailerKey(ByteString fingerprint) implements SharedCache.Key<byte[]> {
-        @Override
-        public int getSizeBytes(byte[] value) {
-            return value.length + fingerprint.size();
         }
     }
 }

@@ -1,0 +1,116 @@
+package dev.packtable.store.pack;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.proto.TrailerRecord;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.Mutation;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers pack trailers, whose SHA-1 is the largest cost of a warm clone. Thread-safe.
+ *
+ * <p>A repeated request rarely reaches the same front end, so the trailers of large packs are also shared through a fixed
+ * number of metadata cells. Another release or zlib can encode the same plan differently, so a trailer is used only if the
+ * pack's CRC-32C matches too.
+ */
+record TrailerCache(StoreContext context) {
+    private static final long MIN_SHARED_PACK_BYTES = 8 << 20;
+    private static final int PARTITION_COUNT = 16;
+    private static final Duration SHARED_READ_TIMEOUT = Duration.ofMillis(50);
+
+    /** The bytes of a pack before its trailer. They can be written more than once. */
+    interface PackContent {
+        void writeTo(OutputStream output) throws IOException;
+    }
+
+    /** Writes {@code content} to {@code output}, and returns its SHA-1. */
+    static ByteString writeAndHash(PackContent content, OutputStream output) throws IOException {
+        MessageDigest digest = Codecs.createDigest("SHA-1");
+        content.writeTo(new DigestOutputStream(output, digest));
+        return ByteString.copyFrom(digest.digest());
+    }
+
+    /** Writes {@code content} to {@code output}, and returns its trailer. */
+    ByteString writeContent(ByteString fingerprint, long estimatedBytes, PackContent content, OutputStream output)
+            throws IOException {
+        boolean isShared = estimatedBytes >= MIN_SHARED_PACK_BYTES;
+        Key key = new Key(fingerprint);
+        TrailerRecord known = context.derivedCache().getIfPresent(key);
+        if (known == null && isShared) {
+            known = readShared(key);
+        }
+        CRC32C checksum = new CRC32C();
+        OutputStream checkedOutput = new CheckedOutputStream(output, checksum);
+        ByteString trailer;
+        if (known == null) {
+            trailer = writeAndHash(content, checkedOutput);
+        } else {
+            content.writeTo(checkedOutput);
+            trailer = known.getCrc32C() == (int) checksum.getValue()
+                    ? known.getTrailer()
+                    : writeAndHash(content, OutputStream.nullOutputStream());
+        }
+        TrailerRecord record = TrailerRecord.newBuilder()
+                .setFingerprint(fingerprint)
+                .setCrc32C((int) checksum.getValue())
+                .setTrailer(trailer)
+                .build();
+        context.derivedCache().put(key, record);
+        if (known == null && isShared) {
+            writeShared(key, record);
+        }
+        context.metrics()
+                .counter("packtable.trailer.lookups", "result", record.equals(known) ? "hit" : "miss")
+                .increment();
+        return trailer;
+    }
+
+    /** A failed or slow read is a miss, so that a running clone needs no metadata quorum. */
+    private @Nullable TrailerRecord readShared(Key key) {
+        return CompletableFuture.supplyAsync(
+                        () -> context.tables().metadata().readCell(key.getPartition(), key.getSlot()),
+                        Thread::startVirtualThread)
+                .exceptionally(_ -> Optional.empty())
+                .completeOnTimeout(Optional.empty(), SHARED_READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join()
+                .map(cell -> Codecs.parseRecord(TrailerRecord.parser(), cell.value()))
+                .filter(record -> record.getFingerprint().equals(key.fingerprint()))
+                .orElse(null);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // a lost write only causes a later miss
+    private void writeShared(Key key, TrailerRecord record) {
+        List<Mutation> put = List.of(new Mutation.Put(key.getSlot(), record.toByteString()));
+        CompletableFuture.runAsync(
+                () -> context.tables().metadata().write(key.getPartition(), List.of(), put),
+                Thread::startVirtualThread);
+    }
+
+    private record Key(ByteString fingerprint) implements SharedCache.Key<TrailerRecord> {
+        ByteString getPartition() {
+            return ByteString.copyFromUtf8("pack_trailer/" + Math.floorMod(fingerprint.byteAt(0), PARTITION_COUNT));
+        }
+
+        ByteString getSlot() {
+            return fingerprint.substring(1, 2);
+        }
+
+        @Override
+        public int getSizeBytes(TrailerRecord value) {
+            return 2 * value.getSerializedSize();
+        }
+    }
+}

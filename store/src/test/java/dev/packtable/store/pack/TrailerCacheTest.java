@@ -1,0 +1,48 @@
+package dev.packtable.store.pack;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.StoreFixture;
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.support.Codecs;
+import io.micrometer.core.instrument.Counter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TrailerCacheTest {
+    private static final ByteString FINGERPRINT = ByteString.copyFromUtf8("fingerprint");
+
+    private StoreFixture fixture;
+
+    @Test
+    void sharedTrailerIsUsedOnlyForTheSameBytes(@TempDir Path directory) throws IOException {
+        fixture = new StoreFixture(directory);
+        Counter hits = fixture.metrics.counter("packtable.trailer.lookups", "result", "hit");
+        TrailerCache cacheWithHit = Awaitility.await()
+                .until(
+                        () -> {
+                            TrailerCache coldCache =
+                                    new TrailerCache(fixture.createContext(fixture.tables, false, ObjectHasher.SHA_1));
+                            assertTrailerIsSha1(coldCache, "content");
+                            return coldCache;
+                        },
+                        _ -> hits.count() == 1);
+
+        assertTrailerIsSha1(cacheWithHit, "the same plan, encoded differently");
+        assertThat(hits.count()).isEqualTo(1);
+    }
+
+    private static void assertTrailerIsSha1(TrailerCache cache, String content) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        ByteString trailer = cache.writeContent(
+                FINGERPRINT, Long.MAX_VALUE, stream -> stream.write(content.getBytes(UTF_8)), output);
+        assertThat(output.toString(UTF_8)).isEqualTo(content);
+        assertThat(trailer.toByteArray()).isEqualTo(Codecs.createDigest("SHA-1").digest(output.toByteArray()));
+    }
+}
