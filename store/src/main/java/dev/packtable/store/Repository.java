@@ -60,7 +60,10 @@ public interface Repository {
     /** Updates refs like a push, to objects that {@code source}, a member of the same pool, reaches. Copies no bytes. */
     List<RefResult> pushFrom(Repository source, PushRequest request);
 
-    /** Returns those of {@code ids} that this repository reaches, with one batched lookup. */
+    /**
+     * Returns those of {@code ids} that this repository reaches, with one batched lookup. Reading one of them prefetches
+     * those next to it in {@code ids}, so pass the IDs in the order of their use.
+     */
     Map<ObjectId, GitObject> findObjects(Collection<ObjectId> ids);
 
     default Optional<GitObject> findObject(ObjectId id) {

@@ -1,5 +1,6 @@
 package dev.packtable.store.pool;
 
+import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
@@ -8,14 +9,19 @@ import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.segment.ObjectLocation;
 import dev.packtable.store.support.SharedCache;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the content and attributes of a pool's objects by number. Thread-safe. */
 public record PoolObjects(Pool pool) implements DeltaSource {
+    public static final int MAX_PREFETCH_COUNT = 32;
+
     private static final int MAX_CACHED_CONTENT_BYTES = 128 << 10;
-    private static final int MAX_PREFETCH_COUNT = 32;
+    /** Bounds the chunks that a prefetch adds to the cache. The rest of a delta chain is read on demand. */
+    private static final int MAX_PREFETCH_ROUND_COUNT = 3;
 
     public ObjectInfo readInfo(int number) {
         ObjectLocation location = pool.locate(number);
@@ -34,16 +40,31 @@ public record PoolObjects(Pool pool) implements DeltaSource {
         return content;
     }
 
-    /** Loads the chunks of a few objects in one batch, so that reading them does not wait for each in turn. */
+    /**
+     * Loads the chunks of the first {@link #MAX_PREFETCH_COUNT} objects and of their delta bases in batches, so that
+     * reading them does not wait for each chunk in turn.
+     */
     public void prefetch(List<Integer> numbers) {
-        List<Integer> prefetched = numbers.subList(0, Math.min(numbers.size(), MAX_PREFETCH_COUNT));
-        pool.loadSegments(prefetched.stream().map(pool::getSegmentOrThrow).toList());
-        pool.getContext()
-                .chunks()
-                .readAll(prefetched.stream()
-                        .map(number -> pool.locate(number).chunk())
-                        .flatMap(chunk -> Stream.of(chunk.data(), chunk.index()))
-                        .toList());
+        Stream<Integer> candidates = numbers.stream().limit(MAX_PREFETCH_COUNT);
+        for (int round = 0; round < MAX_PREFETCH_ROUND_COUNT; round++) {
+            List<Integer> uncached =
+                    candidates.filter(number -> findContent(number) == null).toList();
+            if (uncached.isEmpty()) {
+                return;
+            }
+            List<ObjectLocation> locations = locateAll(uncached);
+            List<ChunkAddress> addresses = new ArrayList<>();
+            locations.forEach(location -> addresses.add(location.chunk().data()));
+            if (round == 0) {
+                locations.forEach(location -> addresses.add(location.chunk().index()));
+            }
+            List<byte[]> chunks = pool.getContext().chunks().readAll(addresses);
+            candidates = IntStream.range(0, locations.size())
+                    .map(i -> new DataChunk(chunks.get(i))
+                            .findExternalBase(locations.get(i).entry()))
+                    .filter(base -> base != NO_BASE)
+                    .boxed();
+        }
     }
 
     public ContentReader createReader() {
@@ -66,6 +87,17 @@ public record PoolObjects(Pool pool) implements DeltaSource {
     @Override
     public @Nullable ByteBuffer findContent(int number) {
         return pool.getContext().derivedCache().getIfPresent(new ContentKey(pool.getId(), number));
+    }
+
+    private List<ObjectLocation> locateAll(List<Integer> numbers) {
+        List<SegmentEntry> segments =
+                numbers.stream().map(pool::getSegmentOrThrow).toList();
+        pool.loadSegments(segments);
+        List<ChunkAddress> locatorPages = IntStream.range(0, numbers.size())
+                .mapToObj(i -> pool.getSegment(segments.get(i)).getLocatorPage(numbers.get(i)))
+                .toList();
+        pool.getContext().chunks().readAll(locatorPages);
+        return numbers.stream().map(pool::locate).toList();
     }
 
     private record ContentKey(PoolId pool, int number) implements SharedCache.Key<ByteBuffer> {

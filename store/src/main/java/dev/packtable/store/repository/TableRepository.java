@@ -2,7 +2,6 @@ package dev.packtable.store.repository;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.InvalidRequestException;
@@ -25,7 +24,6 @@ import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.pack.FetchPlanner;
 import dev.packtable.store.pack.Negotiation;
-import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.refs.RefEntry;
@@ -35,7 +33,6 @@ import dev.packtable.store.support.Codecs;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -120,10 +117,7 @@ record TableRepository(RepositoryState state, Maintenance maintenance) implement
 
     @Override
     public Map<ObjectId, GitObject> findObjects(Collection<ObjectId> ids) {
-        Map<ObjectId, GitObject> objects = new HashMap<>();
-        state.findReachable(ids)
-                .forEach((id, object) -> objects.put(id, new StoredObject(new PoolObjects(state.getPool()), object)));
-        return objects;
+        return StoredObject.findAll(state, ids);
     }
 
     @Override
@@ -151,23 +145,5 @@ record TableRepository(RepositoryState state, Maintenance maintenance) implement
             maintenance.onPush(priorState, outcome.hasDroppedHistory());
         }
         return outcome.results();
-    }
-
-    private record StoredObject(PoolObjects objects, NumberedObject object) implements GitObject {
-        @Override
-        public int getType() {
-            return object.type();
-        }
-
-        @Override
-        public long getSize() {
-            return objects.readInfo(object.number()).size();
-        }
-
-        @Override
-        public InputStream openStream() {
-            return UnsafeByteOperations.unsafeWrap(objects.readContent(object.number()))
-                    .newInput();
-        }
     }
 }

@@ -53,6 +53,15 @@ public final class DataChunk {
         return base >= DeltaSource.NO_BASE ? base : getNumber(flipLocalBase(base));
     }
 
+    /** Returns the number at which the entry's delta chain leaves this chunk, or {@link DeltaSource#NO_BASE}. */
+    public int findExternalBase(int entry) {
+        int lastEntry = entry;
+        while (getLocalBase(lastEntry) >= 0) {
+            lastEntry = getLocalBase(lastEntry);
+        }
+        return getBaseNumber(lastEntry);
+    }
+
     /** Returns the payload. It is empty if continuation chunks hold it. */
     public Payload getPayload(int entry) {
         ByteBuffer input = ByteBuffer.wrap(getBytes(), getOffset(entry), getOffset(entry + 1) - getOffset(entry));

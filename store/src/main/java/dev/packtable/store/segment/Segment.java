@@ -97,6 +97,11 @@ public final class Segment {
                         .mapToObj(entry -> ObjectInfo.parse(index, entry)));
     }
 
+    /** Returns the page that {@link #locate} reads for {@code number}. */
+    public ChunkAddress getLocatorPage(int number) {
+        return locator.pages().get(locator.findPage(number));
+    }
+
     public ObjectLocation locate(int number) {
         int pageIndex = locator.findPage(number);
         LocatorPage page =
