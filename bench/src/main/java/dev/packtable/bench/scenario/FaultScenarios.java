@@ -1,6 +1,7 @@
 package dev.packtable.bench.scenario;
 
 import dev.packtable.bench.cluster.LocalCluster;
+import dev.packtable.bench.host.PacktableHost;
 import dev.packtable.bench.load.MixResult;
 import dev.packtable.bench.load.OpenLoop;
 import dev.packtable.bench.load.Target;
