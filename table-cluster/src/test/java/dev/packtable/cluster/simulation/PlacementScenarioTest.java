@@ -159,6 +159,10 @@ class PlacementScenarioTest {
         for (int delayMillis = 0; delayMillis < 8000; delayMillis += 200) {
             SimulatedCluster cluster = new SimulatedCluster(delayMillis, 4);
             SimulatedNode onlyNodeOfZone = cluster.nodes.get(1);
+            // Replaces the node's founding endpoints, which MicroRaft itself refuses to add again.
+            onlyNodeOfZone.emptyDisk();
+            onlyNodeOfZone.start();
+            cluster.runUntilCaughtUp();
             cluster.client.putValue("value");
             onlyNodeOfZone.kill();
             cluster.simulation.runFor(SimulatedNode.DEAD_NODE_TIMEOUT.plusMillis(delayMillis));
