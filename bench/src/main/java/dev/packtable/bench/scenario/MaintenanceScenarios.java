@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 /** What packtable's online maintenance achieves, against a fresh import of the same history. */
 record MaintenanceScenarios(Testbed testbed) {
     private static final Map<RequestKind, Integer> REQUEST_COUNTS =
-            new EnumMap<>(Map.of(RequestKind.CLONE, 24, RequestKind.DEPTH_ONE, 100, RequestKind.FETCH, 2000));
+            new EnumMap<>(Map.of(RequestKind.CLONE, 24, RequestKind.DEPTH_ONE, 100, RequestKind.FETCH, 1000));
 
     void compareAgedWithFresh() throws IOException {
         Target target = testbed.loadPacktableTarget();
@@ -197,7 +197,7 @@ record MaintenanceScenarios(Testbed testbed) {
 
     private Measurement measureWarmRequests(String label, Target target, RequestKind kind, Pool pool, int requestCount)
             throws IOException {
-        RequestScenarios.sampleRequests(target, kind, pool, 2 * requestCount);
+        RequestScenarios.sampleRequests(target, kind, pool, requestCount);
         Measurement measurement = RequestScenarios.sampleRequests(target, kind, pool, requestCount);
         testbed.getReport()
                 .addValue(
