@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +30,7 @@ public final class SshKeyStore {
     private static final String PARTITION_CHARACTERS =
             "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
 
+    private static final int MAX_CONCURRENT_READS = 16;
     private static final Pattern ID_SYNTAX = Pattern.compile("[A-Za-z0-9_-]{43}");
 
     /** A cell's value is the format version in one byte, and then this record as JSON. */
@@ -77,10 +79,18 @@ public final class SshKeyStore {
         return PARTITION_CHARACTERS
                 .chars()
                 .filter(character -> afterId.isEmpty() || character >= afterId.charAt(0))
-                .mapToObj(character -> table.read(getPartition(character), List.of(query)))
-                .flatMap(result -> result.cells().getFirst().stream())
+                .mapToObj(SshKeyStore::getPartition)
+                .gather(Gatherers.windowFixed(MAX_CONCURRENT_READS))
+                .flatMap(partitions -> readConcurrently(partitions, query).stream())
                 .limit(limit)
                 .map(SshKeyStore::decodeKey);
+    }
+
+    private List<VersionedCell> readConcurrently(List<ByteString> partitions, RangeQuery query) {
+        return partitions.stream()
+                .gather(Gatherers.mapConcurrent(partitions.size(), partition -> table.read(partition, List.of(query))))
+                .flatMap(result -> result.cells().getFirst().stream())
+                .toList();
     }
 
     private Optional<VersionedCell> readCell(String id) {
