@@ -71,9 +71,8 @@ public final class FetchPlanner {
         selected.andNot(common);
         boolean isFiltered = !request.filter().equals(ObjectFilter.NONE);
         if (isFiltered) {
-            boolean isShallow = !clientShallows.isEmpty() || !shallow.boundary().isEmpty();
-            RoaringBitmap shallowHaves = isShallow ? RequestedObjects.filterCommits(haves) : new RoaringBitmap();
-            selected = applyFilter(selected, new PartialCloneFilter(pool, request.filter(), common, shallowHaves));
+            selected =
+                    applyFilter(selected, new PartialCloneFilter(pool, request.filter(), common, findShallowEdges()));
         }
         // A partial clone can lack a tree or blob that its commits reach.
         wants.stream()
@@ -120,6 +119,16 @@ public final class FetchPlanner {
 
     private RoaringBitmap getUnshallowed() {
         return RoaringBitmap.and(clientShallows, shallow.interior());
+    }
+
+    /** Returns a shallow client's newest haves, and the commits that this fetch gives parents. */
+    private RoaringBitmap findShallowEdges() {
+        boolean isShallow = !clientShallows.isEmpty() || !shallow.boundary().isEmpty();
+        RoaringBitmap haves = objects.findCommits(isShallow ? request.haves() : List.of());
+        RoaringBitmap edges = haves.clone();
+        graph.forEachNode(haves, have -> have.getParentsList().forEach(edges::remove));
+        edges.or(getUnshallowed());
+        return edges;
     }
 
     private RoaringBitmap applyFilter(RoaringBitmap selected, PartialCloneFilter filter) {

@@ -23,9 +23,9 @@ import org.roaringbitmap.RoaringBitmap;
  * Removes from a selection what an {@link ObjectFilter} omits.
  *
  * @param common the objects that the client's haves reach
- * @param shallowHaves the have commits of a shallow request, whose history need not be adjacent to the selection
+ * @param shallowEdges commits of a shallow client whose trees are subtracted although no selected commit is their child
  */
-record PartialCloneFilter(Pool pool, ObjectFilter filter, RoaringBitmap common, RoaringBitmap shallowHaves) {
+record PartialCloneFilter(Pool pool, ObjectFilter filter, RoaringBitmap common, RoaringBitmap shallowEdges) {
     private static final int INDEX_BATCH_SIZE = 16;
 
     /** As in stock git, the children of {@code wantedTrees} count as depth 0. */
@@ -48,9 +48,9 @@ record PartialCloneFilter(Pool pool, ObjectFilter filter, RoaringBitmap common, 
         RoaringBitmap result = pool.filterGraphObjects(selected);
         if (filter.treeDepthLimit() > 0) {
             RoaringBitmap rootTrees = new RoaringBitmap();
-            RoaringBitmap edgeCommits = shallowHaves.clone();
+            RoaringBitmap edgeCommits = shallowEdges.clone();
             Graph graph = new Graph(pool);
-            graph.forEachNode(shallowHaves, have -> have.getParentsList().forEach(edgeCommits::remove));
+
             graph.forEachNode(pool.filterByType(result, type -> type == OBJ_COMMIT), node -> {
                 rootTrees.add(node.getRoot());
                 node.getParentsList().stream().filter(common::contains).forEach(edgeCommits::add);
