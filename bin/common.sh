@@ -48,7 +48,7 @@ is_build_current() {
 
 # Replaces PACKTABLE_LIB with new files instead of overwriting jars that running nodes have open.
 build_libraries() {
-  local checksum=$1 staging=$PACKTABLE_LIB.new module
+  local checksum=$1 staging=$PACKTABLE_LIB.new module jar
   echo 'packtable: building from source' >&2
   rm -rf "$staging" "$PACKTABLE_HOME"/{cli,bench}/target/lib
   run_maven --quiet package -DskipTests --projects cli,bench --also-make >&2 </dev/null ||
@@ -57,6 +57,10 @@ build_libraries() {
   for module in cli bench; do
     mv "$PACKTABLE_HOME/$module/target/lib" "$staging/$module"
     cp "$PACKTABLE_HOME/$module/target/packtable-$module-$(get_version).jar" "$staging/$module"
+  done
+  # Hard links keep the jars that both modules use from doubling the archive.
+  for jar in "$staging"/cli/*; do
+    [[ ! -f $staging/bench/${jar##*/} ]] || ln -f "$jar" "$staging/bench"
   done
   cp -R "$PACKTABLE_HOME/cli/target/native" "$staging/native"
   echo "$checksum" >"$staging/source-checksum"

@@ -92,8 +92,11 @@ final class ClientPair {
     }
 
     private static Execution runTransfer(GitClient git, boolean isClone, String url, List<String> options) {
-        Stream<String> command =
-                isClone ? Stream.of("clone", "--template=", "--no-checkout", url, ".") : Stream.of("fetch", "origin");
+        // Git's tag following can miss objects that it has just unpacked, so it must keep every pack, whatever its
+        // size.
+        Stream<String> command = isClone
+                ? Stream.of("clone", "--template=", "--no-checkout", url, ".")
+                : Stream.of("-c", "fetch.unpackLimit=1", "fetch", "origin");
         return git.withEnvironment("GIT_TRACE_PACKET", git.directory() + ".trace")
                 .execute(Stream.concat(command, options.stream()).toArray(String[]::new));
     }
@@ -112,7 +115,13 @@ final class ClientPair {
                 .map(ref -> ref.substring(0, ref.indexOf('\t')) + "\n")
                 .collect(Collectors.joining());
         Set<String> unwanted = new HashSet<>(newObjects);
-        oracle.executeWithInput(wants.getBytes(US_ASCII), "rev-list", "--objects", "--no-object-names", "--stdin")
+        oracle.executeWithInput(
+                        wants.getBytes(US_ASCII),
+                        "rev-list",
+                        "--objects",
+                        "--no-object-names",
+                        "--ignore-missing",
+                        "--stdin")
                 .expectSuccess()
                 .lines()
                 .forEach(unwanted::remove);

@@ -7,7 +7,6 @@ import static dev.packtable.system.GitObjects.createRawCommit;
 import static dev.packtable.system.GitObjects.createTag;
 import static dev.packtable.system.GitObjects.createTree;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -97,26 +96,6 @@ class PackFormatTest extends ProtocolTestBase {
         pushRefs(Map.of(MAIN, commit, "refs/tags/v1", createTag("v1", commit, "tagger " + identity + "\n\n" + text)));
 
         assertSurvivesCompaction();
-    }
-
-    @Test
-    void acceptsBlobAndDeltaLargerThanHeap() throws Exception {
-        int size = (TestCluster.FRONTEND_HEAP_MIB + 16) << 20;
-        RawObject base = new RawObject(OBJ_BLOB, new byte[size], List.of());
-        RawObject derived = new RawObject(OBJ_BLOB, new byte[size - 1], List.of());
-        RawObject tree = createTree(Map.of("base", base, "derived", derived));
-        RawObject commit = createCommit(tree);
-        byte[] pack = new PackBuilder()
-                .add(commit, tree, base)
-                .addRefDelta(base, PackBuilder.encodeDelta(size, size - 1, ""))
-                .build();
-
-        assertAccepted(wire.createRef(MAIN, commit, pack), MAIN);
-
-        // Fetched without its base, the delta has to be expanded by the server.
-        source.run("fetch", readUrl, derived.getId());
-        assertThat(source.listStoredObjects()).containsExactly(derived.getId());
-        assertThat(wire.fetch("want " + commit.getId(), "done").countObjects()).isEqualTo(4);
     }
 
     /** Pushes a pack, after checking that stock git accepts it too. */

@@ -46,6 +46,8 @@ final class RecoverTabletCommand implements Callable<Integer> {
                         tabletId, report.table(), report.survivor(), report.possibleLoss());
             }
         }
+        System.out.println(
+                "Next, replace the lost nodes and run 'packtable verify' to find the repositories that lost objects.");
         return 0;
     }
 

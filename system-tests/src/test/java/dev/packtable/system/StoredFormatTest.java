@@ -1,0 +1,58 @@
+package dev.packtable.system;
+
+import static dev.packtable.system.GitObjects.createBlob;
+import static dev.packtable.system.GitObjects.createCommit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.cli.launcher.LaunchOptions;
+import dev.packtable.cli.launcher.LocalCluster;
+import dev.packtable.store.RepositoryName;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** Opens a cluster that {@code bin/create-format-fixture} stored in each format version. */
+class StoredFormatTest {
+    /** The fixture's tablet map holds the nodes' addresses. */
+    private static final int BASE_PORT = 17_900;
+
+    @ParameterizedTest
+    @ValueSource(ints = 1)
+    void readsAndExtendsStoredCluster(int formatVersion, @TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.createEmpty()) {
+            LocalCluster.prepare(
+                    cluster.getDirectory(),
+                    CommandLine.populateCommand(new LaunchOptions(), "--frontends=1", "--base-port=" + BASE_PORT));
+            String archive = "src/test/fixtures/format-" + formatVersion + ".tar.gz";
+            Execution.run(
+                            new ProcessBuilder(
+                                    "tar",
+                                    "-xzf",
+                                    archive,
+                                    "-C",
+                                    cluster.getDirectory().toString()),
+                            new byte[0])
+                    .expectSuccess();
+            cluster.start();
+            GitClient git = GitClient.initBare(directory.resolve("empty.git"), Protocol.V2);
+
+            for (String name : List.of("upstream", "fork")) {
+                String url = cluster.getFrontend(0).getGitUrl(new RepositoryName("fixture/" + name));
+                GitClient mirror = git.cloneFrom(url, "--mirror");
+                mirror.run("fsck", "--strict");
+                assertThat(mirror.listRefs())
+                        .isNotEmpty()
+                        .isEqualTo(Files.readAllLines(cluster.getDirectory().resolve("expected", name)));
+
+                mirror.setRef("refs/heads/new", createCommit(createBlob(name)));
+                mirror.run("push");
+                mirror.assertMirroredBy(url);
+            }
+            assertThat(cluster.run("verify")).contains("0 objects lost", "Pools checked: 1.");
+        }
+    }
+}
