@@ -12,6 +12,9 @@ objects, and removed from the set-up, so that the assertions stayed exact.
 | One tag was followed by one client only | The two packs were on either side of `fetch.unpackLimit`. | Both clients keep every pack. |
 | `combine:tree:3+blob:limit=100` omitted a blob that passes both filters | Stock git had first met the blob below the depth limit. packtable's answer is the documented one. | The fixed test repeats a blob that is over the size limit. |
 
+One assertion was wrong. `--deepen` asks for the parents of every shallow commit, even one that no want reaches after a
+force push, and both servers sent 86 objects. For `--deepen` and `--unshallow`, those commits now count as wants.
+
 One difference was a bug. An incremental `tree:N` fetch subtracted everything that the haves reach, including objects
 that the client's history has only below depth N, and that it therefore lacks. The planner now subtracts only the trees
 of the edge commits, as stock git does. For shallow requests it took three attempts to find git's edge: the newest

@@ -63,6 +63,9 @@ final class ClientPair {
     /** Returns false, having compared nothing, if the command fails against stock git's server. */
     boolean tryTransferAndCompare(List<String> options) {
         boolean isClone = !isCloned();
+        List<String> deepenedIds = options.stream().anyMatch(option -> option.matches("--deepen=.*|--unshallow"))
+                ? readShallowIds()
+                : List.of();
         AtomicBoolean isAccepted = new AtomicBoolean();
         int expectedCount = countReceivedObjects(
                 expectedClient,
@@ -85,7 +88,7 @@ final class ClientPair {
                 (expectedCount * MAX_OBJECT_COUNT_RATIO));
         Set<String> newObjects = takeNewObjects();
         assertThat(newObjects).as("objects counted in the pack trace").hasSizeLessThanOrEqualTo(actualCount);
-        assertThat(listUnwantedObjects(newObjects, refs))
+        assertThat(listUnwantedObjects(newObjects, refs, deepenedIds))
                 .as("objects that no want reaches after %s", description)
                 .isEmpty();
         return true;
@@ -101,6 +104,15 @@ final class ClientPair {
                 .execute(Stream.concat(command, options.stream()).toArray(String[]::new));
     }
 
+    /** A deepening fetch asks for the parents of all these commits, even of one that none of the client's refs reaches. */
+    private List<String> readShallowIds() {
+        try {
+            return isShallow() ? Files.readAllLines(expectedClient.directory().resolve(".git/shallow")) : List.of();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private Set<String> takeNewObjects() {
         Set<String> previousObjects = storedObjects;
         storedObjects = actualClient.listStoredObjects();
@@ -110,10 +122,10 @@ final class ClientPair {
     }
 
     /** Every want ends up as a ref of the client. A tag that was sent along need not, so stock git's are exempt too. */
-    private Set<String> listUnwantedObjects(Set<String> newObjects, List<String> refs) {
-        String wants = refs.stream()
-                .map(ref -> ref.substring(0, ref.indexOf('\t')) + "\n")
-                .collect(Collectors.joining());
+    private Set<String> listUnwantedObjects(Set<String> newObjects, List<String> refs, List<String> deepenedIds) {
+        String wants = Stream.concat(
+                        refs.stream().map(ref -> ref.substring(0, ref.indexOf('\t'))), deepenedIds.stream())
+                .collect(Collectors.joining("\n"));
         Set<String> unwanted = new HashSet<>(newObjects);
         oracle.executeWithInput(
                         wants.getBytes(US_ASCII),
