@@ -9,7 +9,9 @@ import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.runtime.Batches;
 import dev.packtable.cluster.runtime.Done;
+import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.table.CellKey;
+import dev.packtable.table.DataLossException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -111,6 +113,11 @@ final class RepairCall extends ReplicaCall {
                 .map(cell -> new CellReadCall.Slot(ContentKeys.decode(cell.key), cell.key))
                 .toList();
         return CellReadCall.read(attempt, slots)
+                // A delete can land after the check. The refusal repeats the check, which reports the cell as lost.
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Futures.unwrap(failure) instanceof DataLossException
+                                ? RpcException.ofRefusal("a cell disappeared during its repair")
+                                : failure))
                 .thenCompose(_ -> Batches.runSequentially(
                         answeredIds, attempt.getScheduler(), nodeId -> rewriteOnReplica(nodeId, batch, slots)))
                 .thenApply(done -> {
