@@ -14,6 +14,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -138,11 +139,15 @@ public final class ProxiedCluster implements Closeable {
         waitUntilReplicated();
     }
 
-    /** The edit takes effect when the node next starts. */
+    /** The edit takes effect when the node next starts, and survives a power loss. */
     void editConfig(String id, Consumer<ObjectNode> edit) throws IOException {
         ObjectNode config = readConfig(id);
         edit.accept(config);
-        YAML.writeValue(getConfigFile(id).toFile(), config);
+        Files.write(
+                getConfigFile(id),
+                YAML.writeValueAsBytes(config),
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.SYNC);
     }
 
     @Override

@@ -32,6 +32,12 @@ final class StockGitClient implements AutoCloseable {
         directory = Files.createTempDirectory("packtable-chaos-clone-");
         git = Subprocess.forGit("timeout")
                 .withVariable("LC_ALL", "C")
+                // Avoids the 401 challenge, after which git reports a lost connection as an authentication failure.
+                .withVariable("GIT_CONFIG_COUNT", 1)
+                .withVariable("GIT_CONFIG_KEY_0", "http.extraHeader")
+                .withVariable(
+                        "GIT_CONFIG_VALUE_0",
+                        "Authorization: Bearer " + client.getEndpoint().token())
                 .withArguments(client.getEndpoint().timeout().toSeconds(), "git", "-C", directory)
                 .withArguments("-c", "transfer.fsckObjects=true", "-c", "protocol.version=" + protocolVersion);
     }
