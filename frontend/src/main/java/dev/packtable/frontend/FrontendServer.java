@@ -66,13 +66,14 @@ public final class FrontendServer implements AutoCloseable {
         routes.addAll(new ApiRoutes(authenticator, admission)
                 .listRoutes(services.store(), access, pushAuthorizer, sshKeys, heartbeats));
         routes.addAll(new OperatorRoutes(services, authenticator, statistics, isDraining::get).listRoutes());
-        httpServer = new HttpServer(createHttpOptions(config), new Router(routes, tracker));
+        // SSH listens first, so that /readyz cannot succeed while the SSH port still refuses connections.
+        sshServer = config.ssh() == null
+                ? null
+                : new GitSshServer(createSshOptions(config.ssh(), limits), sshKeys, protocol, tracker);
         try {
-            sshServer = config.ssh() == null
-                    ? null
-                    : new GitSshServer(createSshOptions(config.ssh(), limits), sshKeys, protocol, tracker);
+            httpServer = new HttpServer(createHttpOptions(config), new Router(routes, tracker));
         } catch (IOException | RuntimeException e) {
-            httpServer.close();
+            Optional.ofNullable(sshServer).ifPresent(GitSshServer::close);
             throw e;
         }
         scheduleTask(admission::reclaimSlots, TICK_INTERVAL);
