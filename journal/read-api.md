@@ -41,3 +41,39 @@ kind in that JVM. git ran with `core.fsync=all`, and writes one copy.
 | Update a ref (`update-ref`) | 40 | 9 |
 | Set the default branch (`symbolic-ref`) | 32 | 16 |
 | Delete (`rm -rf`) | 56 | 37 |
+
+## The 2-million-object history
+
+The second measurement used a real cluster and generated histories of 100,000 and 2,000,000 objects. docs/api.md has the
+method and the resulting figures. No answer differed from git's. Warm reads were level with git, so the guess that the
+tar writer needed work was wrong: a warm archive spends 36% of its time inflating and 28% on object-index lookups.
+
+The worst gap was a cold diff of 453 files in the large history, at 27x git. A wall-clock profile put 83% of it in chunk
+reads, made one at a time: locator page, local index, data chunk, and then each delta base. The options were:
+
+- Read ahead on virtual threads in the front end. It needs no change in the store, but inflates on virtual threads, which
+  starves new requests (response-streaming.md).
+- A `prefetch` method on `Repository`. Every caller would have to manage a window to bound its memory.
+- Chosen: `findObjects` groups its IDs by 32, and the first read of an object loads the chunks of its group, delta bases
+  included. The log, diff and archive use it unchanged. This is commit bd717eb.
+
+One cold run of each in ms, at a load average of 9 to 10, with git's time from the same moment in parentheses:
+
+| Call | Before | After |
+| --- | --- | --- |
+| Diff of 453 files, large | 10,125 (374) | 3,003 (378) |
+| Diff of 406 files, small | 2,894 (602) | 1,306 (316) |
+| tar, large | 16,629 (2,469) | 11,092 (1,950) |
+
+Only the first row exceeds the noise, and it is noisy too: other runs gave 2,906 (154) before and 1,731 (112) after. That
+is 19x to 27x git before, and 8x to 15x after. The diff still reads 82 MB of chunks for 1,381 objects and 1 MB of patches.
+Reading less would need smaller chunks, or reads of a part of one, which could not be checked against its ID.
+
+The measurement found two more faults:
+
+- Listing SSH keys read 64 partitions in turn, and took 7x as long as reading one key. With 16 at once it takes 3x.
+- After a restart, `/readyz` succeeded while the SSH port still refused connections. SSH now listens first.
+
+The large export, git's clone and git's push ran at the same time, each at about 15% of a core. Their wall times compare
+with each other, but not with the import's, which had two thirds of a core. The import takes 2.1x git's CPU time, for
+three replicas; git needs 18 s more for its bitmap and commit-graph.
