@@ -1,0 +1,73 @@
+# Checking the promises from a recorded history
+
+## Problem
+
+The store and the table have their own tests, written with the same assumptions as the code. The promises needed a check
+that sees only what clients see, on real processes. Its author wrote none of the servers.
+
+## Decisions
+
+**One linearizable object per repository name, not one register per ref.** A register per ref is the usual choice and is
+cheaper to search. It cannot say that a listing is one instant, that a REST update of several refs is atomic, that a fork
+is a snapshot, or that "not found" was true. With the whole ref map as the state, isolation also becomes exact: a served
+object is a read with the precondition "the refs reach it", and "not our ref" is the opposite. Two of the faults below,
+the rename and the detach, are about the repository and not about any one ref. The search stays small because nearly every pushed value is
+unique, and reads are ordered greedily. The per-ref design was not built.
+
+**Packs are checked without a model of their content.** The client hashes each object and walks from the wants. What is
+missing, left over or both is the outcome. The history then needs no object lists, and a new process can audit a cluster
+after a power loss has killed the old one.
+
+**No fault switches in the servers.** Links go through TCP proxies, which `cluster.dial_overrides` allows. "Each step of a
+push" is each count of socket reads between a front end and storage: 36 at the time. A full disk is approximated twice, by
+`min_free_disk` and by a file size limit of zero; neither is a real `ENOSPC`. SIGKILL keeps the page cache, so only a real
+power loss drops unsynced writes, and that is a separate scenario.
+
+## Faults that it found
+
+| Symptom | Cause | Frequency |
+| --- | --- | --- |
+| A push to the old name was applied after a rename had been acknowledged. Grants are by name. | A push's retry followed the repository's ID and ignored its name. | 3 of the first 3 long runs; needs no fault |
+| `verify` reported lost objects that later clones read. | It outlived the grace period, and took the deleted chunks of a replaced segment for loss. | 7 of 8 seeds |
+| A push was told that an existing repository was not found. | A detach had removed the old record that the push was following. | 6 of 6 seeds |
+| A node never became ready again, and one Raft group stayed on two replicas. | The node was removed while down, and added again under the same endpoint. It then replayed its own removal and terminated. | 1 of 8 seeds |
+| `verify` failed with "data loss", and no other request did. | From reading: a replaced cell was deleted between the check and the copy of its repair. | 4 of 20 seeds |
+| `refs/pull/3/head` moved backward without `allow_force_push`. | The store had just exempted refs other than branches and tags. | The next short run |
+
+The last one was first answered by relaxing the checker to match the changed documentation. That was wrong, since the
+public interface has no such exemption. A review reverted both.
+
+Reading the code for the workload found one more: a fork with settings was two writes, so a 503 could leave the fork in place.
+
+## Planted bugs
+
+Each was a patch in a scratch copy, selected by a system property, and run on 3 storage nodes with 3 rounds of the named
+faults.
+
+| Patch | Faults | Violations |
+| --- | --- | --- |
+| `WriteCall` is satisfied by one replica | `LOSE_ONLY_REACHABLE_NODE`, 1 round | 16 to 52 of `REACHABLE_HISTORY_READABLE`, in 3 of 3 seeds |
+| `LeadershipCheck` confirms without asking a follower | `PARTITION`, `LOSE_QUORUM`, `PAUSE_NODE` | 28 of `NO_ACKNOWLEDGED_PUSH_LOST`, 60 of `FAILURES_ARE_REFUSALS` |
+| A front end caches an opened repository for 20 ms | `PAUSE_NODE` | 2 of `NO_ACKNOWLEDGED_PUSH_LOST`, in 1 of 6 short runs on a saturated machine |
+| `CellReadCall` believes the first replica that lacks a chunk | `KILL_NODE`, `EMPTY_DISK` | 134 of `REACHABLE_HISTORY_READABLE` |
+| `RowReadCall` believes one replica's index row | `KILL_NODE`, `EMPTY_DISK` | 49 of `REACHABLE_HISTORY_READABLE`, 16 of `FAILURES_ARE_REFUSALS` |
+| `CellReadCall` checks neither the checksum nor the chunk ID | `CORRUPT_REPLIES`, `FLIP_BITS` | 9 of `OBJECTS_MATCH_IDS` |
+| A node ignores its own and its peers' watermarks | `OLD_DISK_ELECTION` | 752 of `NO_ACKNOWLEDGED_PUSH_LOST` |
+
+## What was wrong in the test
+
+- **A failed run is not a catch.** All seven planted builds failed at first, but the cache build only because of the
+  unplanted faults above. With those fixed it passed, and so did the one-replica write in 1 of 3 runs.
+- A small push is stored inline in the metadata, so it does not depend on the chunk quorum. `LOSE_ONLY_REACHABLE_NODE` now
+  pushes large blobs to many pools during the fault.
+- Listing refs once before and once after a push rarely hits a 20 ms cache. One action now polls throughout a push.
+- Random bit flips made the node rebuild its whole content store in 5 of 6 seeds, which hides the repair of single cells.
+  `FLIP_CHUNK_BITS` flips only marked bytes inside large blobs.
+- The search let a push's own write explain why its base was reachable, so a push that built on another fork's commit
+  would have passed. A handmade history in the unit tests found that.
+- `verify` was retried after a timeout, so an unanswered attempt could have repaired what the answered one was meant to
+  find. It now runs once, on the front end with the default cache. The timeouts were real: 100,000 objects took 2 s there
+  and over 60 s with a cache of 1 MiB, which failed the first runs of both replica scenarios.
+- The first power loss emptied the configuration files, which the test had edited without an fsync.
+- Stock git reported "Authentication failed" once, just as its front end was killed. A mock server that closes after its
+  401 challenge gives the same message. The test now sends the token with the first request, and still rejects that error.
