@@ -76,9 +76,10 @@ final class DuplicateScenario {
         testbed.runAlternately(
                 testbed.getHosts(), host -> measurePush("duplicate push", host, owner, pushes[1], Goal.atMost(1)));
         List<String> rebasedForks = new ArrayList<>();
-        testbed.runAlternately(
-                testbed.getHosts(),
-                host -> rebasedForks.add(measurePush("rebased duplicate push", host, owner, pushes[2], null)));
+        // Runs once, because in a repeat the rebased commits would be duplicates too.
+        for (GitHost host : testbed.getHosts()) {
+            rebasedForks.add(measurePush("rebased duplicate push", host, owner, pushes[2], null));
+        }
         if (testbed.getHosts().getFirst() instanceof PacktableHost packtable) {
             verifyColdClone(
                     packtable, rebasedForks.getFirst(), pushes[2].update().newId());
