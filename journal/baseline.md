@@ -37,9 +37,9 @@ This run exposed two mistakes in the peer's tuning, which [peer-tuning.md](peer-
 not thin, and its repacks ran for minutes. Its fetch and push figures above are therefore too high, and its CPU figures
 for single clones and pushes are left out. With the fixes, its fetch p50 was 60 ms in a lightly loaded mix.
 
-The import was not timed by itself at this commit. Importing the history, creating 100 forks and 10 small repositories
-and pushing to each took packtable 36 s. The same took git 136 s, at the same time on the same cores, including one full
-repack with bitmaps.
+Importing 1 million generated objects with `git push --mirror` into a new cluster of 6 storage nodes and 2 front ends took
+19.2 s (18.7 to 19.4). Stock git took 35.2 s (34.1 to 38.4) for the same push over `file://` and `git repack -adb`. That is
+a ratio of 0.55, from 3 alternating runs on another 32-core machine.
 
 ## Ageing failed
 
