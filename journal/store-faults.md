@@ -13,6 +13,7 @@ stock git.
 | Review | One damaged pool stopped the sweep of all. A requested GC could lose a race with compaction and keep the bytes. | Skip that pool; repeat the pass. |
 | Chaos run | A push to a repository's old name committed after a rename was acknowledged. | A retry requires the same name. |
 | Chaos run | A reader that outlasted the grace period reported data loss, and so did `verify`. | A missing chunk is a loss only if its owner is still referenced. |
+| Chaos run | The sweep judged index cells when it deleted them, so they had no grace period. A read that overlapped a GC or a detach found its object absent. | They are judged before the grace period, like chunks. |
 | A debug log | JGit's SHA-1 class ran the `git` binary to read the host's configuration, which can turn collision detection off. | It gets an empty configuration. |
 | `PackInputTest` | Each compaction stored another whole copy of a tip object that was too large to make a delta against. | Such objects stay deltas. |
 

@@ -49,7 +49,7 @@ final class GarbageCollector {
 
     /** Returns the number of objects that died. */
     int collect() {
-        RoaringBitmap initialObjects = listLiveObjects(initialPool);
+        RoaringBitmap initialObjects = initialPool.listLiveNumbers();
         markMembers();
         RoaringBitmap garbage = RoaringBitmap.andNot(initialObjects, marked);
         if (!garbage.isEmpty() || initialPool.getManifest().getEpoch().hasCondemned()) {
@@ -79,7 +79,7 @@ final class GarbageCollector {
     /** An object pushed since the start stays live even if no ref reaches it, so all that it reaches must stay too. */
     private void markNewObjects(RoaringBitmap initialObjects) {
         Pool pool = initialPool.refresh();
-        RoaringBitmap unmarked = RoaringBitmap.andNot(listLiveObjects(pool), RoaringBitmap.or(initialObjects, marked));
+        RoaringBitmap unmarked = RoaringBitmap.andNot(pool.listLiveNumbers(), RoaringBitmap.or(initialObjects, marked));
         Graph graph = new Graph(pool);
         graph.forEachNode(pool.filterGraphObjects(unmarked), node -> graph.addReachable(marked, node));
         unmarked.andNot(marked);
@@ -119,10 +119,6 @@ final class GarbageCollector {
             // Narrow the condemned set, or every further push to a rescued branch would conflict again.
             condemned = condemn(pool, garbage, List.of());
         }
-    }
-
-    private static RoaringBitmap listLiveObjects(Pool pool) {
-        return RoaringBitmap.andNot(pool.listNumbers(pool.getManifest().getSegments()), pool.getDead());
     }
 
     private static UnavailableException createPreemptedError(PoolId pool) {

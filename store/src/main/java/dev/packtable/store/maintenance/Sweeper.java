@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,9 @@ final class Sweeper {
 
     private final StoreContext context;
     private final Set<OwnerId> garbageOwners = new HashSet<>();
+
+    /** Decided together with the owners, so that index cells get the grace period too. */
+    private final Map<PoolId, Predicate<IndexCell>> garbageIndexCells = new HashMap<>();
 
     Sweeper(StoreContext context) {
         this.context = context;
@@ -79,7 +83,13 @@ final class Sweeper {
                         .forEach(owner -> ownersByPool
                                 .computeIfAbsent(owner.pool(), _ -> new HashSet<>())
                                 .add(owner)));
-        ownersByPool.forEach(this::findGarbageOwners);
+        ownersByPool.forEach((pool, owners) -> {
+            try {
+                findGarbageOwners(pool, owners);
+            } catch (DataLossException e) {
+                LOG.error("cannot sweep pool {}; run verify: {}", pool, e.getMessage());
+            }
+        });
         return ownersByPool.keySet();
     }
 
@@ -87,15 +97,10 @@ final class Sweeper {
     void deleteGarbage() {
         if (!garbageOwners.isEmpty()) {
             // Index cells go first: a pool is found only through its chunks.
-            for (PoolId pool :
-                    garbageOwners.stream().map(OwnerId::pool).distinct().toList()) {
-                try {
-                    deleteIndexCells(pool);
-                } catch (DataLossException e) {
-                    LOG.error("cannot sweep pool {}; run verify: {}", pool, e.getMessage());
-                    garbageOwners.removeIf(owner -> owner.pool().equals(pool));
-                }
-            }
+            garbageIndexCells.forEach((pool, isGarbage) -> deleteCells(
+                    context.tables().objectIndex(),
+                    KeyRange.ofPrefix(pool.toBytes()),
+                    key -> isGarbage.test(IndexCell.parse(pool, key))));
             deleteCells(
                     context.tables().chunks(),
                     KeyRange.ALL,
@@ -110,12 +115,20 @@ final class Sweeper {
             return;
         }
         PoolRead.execute(context, poolId, PoolCell.SWEEP.createQuery()).ifPresent(Sweeper::raiseOwnerFloor);
-        long floor = PoolRead.execute(context, poolId)
-                .map(read -> read.pool().getManifest().getEpoch().getOwnerFloor())
+        Optional<Pool> pool = PoolRead.execute(context, poolId).map(PoolRead::pool);
+        long floor = pool.map(found -> found.getManifest().getEpoch().getOwnerFloor())
                 .orElse(Long.MAX_VALUE);
         // Read after the floor: an owner below it that is unreferenced now stays so.
         owners.removeAll(references.readOwners(poolId));
-        owners.stream().filter(owner -> owner.startVersion() < floor).forEach(garbageOwners::add);
+        owners.removeIf(owner -> owner.startVersion() >= floor);
+        if (!owners.isEmpty()) {
+            RoaringBitmap live = pool.map(Pool::listLiveNumbers).orElseGet(RoaringBitmap::new);
+            garbageIndexCells.put(
+                    poolId,
+                    cell -> cell.owner().startVersion() < floor
+                            && !live.contains(cell.object().number()));
+            garbageOwners.addAll(owners);
+        }
     }
 
     private static void raiseOwnerFloor(PoolRead read) {
@@ -127,17 +140,6 @@ final class Sweeper {
                     .add(new Mutation.Delete(PoolCell.SEGMENT_FENCE.getRange(), floor));
         }
         write.tryCommit();
-    }
-
-    private void deleteIndexCells(PoolId poolId) {
-        Pool pool = PoolRead.execute(context, poolId).map(PoolRead::pool).orElse(null);
-        deleteCells(context.tables().objectIndex(), KeyRange.ofPrefix(poolId.toBytes()), key -> {
-            IndexCell cell = IndexCell.parse(poolId, key);
-            return pool == null
-                    || (cell.owner().startVersion()
-                                    < pool.getManifest().getEpoch().getOwnerFloor()
-                            && !pool.isLive(cell.object().number()));
-        });
     }
 
     private void deleteCells(ContentTable table, KeyRange rows, Predicate<CellKey> isGarbage) {

@@ -146,6 +146,10 @@ public final class Pool {
         return numbers;
     }
 
+    public RoaringBitmap listLiveNumbers() {
+        return RoaringBitmap.andNot(listNumbers(manifest.getSegments()), getDead());
+    }
+
     /** Splits {@code numbers} by the segment that serves them, the oldest segment first. */
     public Map<SegmentEntry, RoaringBitmap> partition(RoaringBitmap numbers) {
         Map<SegmentEntry, RoaringBitmap> parts = new TreeMap<>(SegmentEntry.OLDEST_FIRST);

@@ -74,6 +74,22 @@ class SweeperTest {
     }
 
     @Test
+    void indexCellsThatBecomeGarbageDuringAPassStayReadable() throws IOException {
+        fixture.push(UPSTREAM, "refs/heads/topic", topic);
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+        new Sweeper(context).findGarbage();
+        Sweeper sweeper = new Sweeper(context);
+        sweeper.findGarbage();
+        Repository reader = fixture.createColdStore().open(UPSTREAM);
+        fixture.push(UPSTREAM, "refs/heads/topic", ObjectId.zeroId());
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.GC);
+
+        sweeper.deleteGarbage();
+
+        assertThat(reader.findReachable(List.of(topic))).containsExactly(topic);
+    }
+
+    @Test
     void deletesEverythingOfADeletedPool() {
         PoolId pool = new PoolId(fixture.store.open(UPSTREAM).getVersion().poolId());
         fixture.store.delete(UPSTREAM);
