@@ -32,6 +32,7 @@ power loss drops unsynced writes, and that is a separate scenario.
 | A push was told that an existing repository was not found. | A detach had removed the old record that the push was following. | 6 of 6 seeds |
 | A node never became ready again, and one Raft group stayed on two replicas. | The node was removed while down, and added again under the same endpoint. It then replayed its own removal and terminated. | 1 of 8 seeds |
 | `verify` failed with "data loss", and no other request did. | From reading: a replaced cell was deleted between the check and the copy of its repair. | 4 of 20 seeds |
+| A REST read of a reachable blob got HTTP 500 as its repository was detached. | Likely, from the timing in the logs: the sweep judged index cells when it deleted them, so they had no grace period. A unit test reproduces that; the seeds were not repeated after the fix. | 1 of 477,815 operations |
 | `refs/pull/3/head` moved backward without `allow_force_push`. | The store had just exempted refs other than branches and tags. | The next short run |
 
 The last one was first answered by relaxing the checker to match the changed documentation. That was wrong, since the
@@ -42,13 +43,14 @@ Reading the code for the workload found one more: a fork with settings was two w
 ## Planted bugs
 
 Each was a patch in a scratch copy, selected by a system property, and run on 3 storage nodes with 3 rounds of the named
-faults.
+faults. The counts of rows 2 and 4 to 7 come from a build that still had some of the faults above, which gave 1 to 3
+violations in a run of this length.
 
 | Patch | Faults | Violations |
 | --- | --- | --- |
 | `WriteCall` is satisfied by one replica | `LOSE_ONLY_REACHABLE_NODE`, 1 round | 16 to 52 of `REACHABLE_HISTORY_READABLE`, in 3 of 3 seeds |
 | `LeadershipCheck` confirms without asking a follower | `PARTITION`, `LOSE_QUORUM`, `PAUSE_NODE` | 28 of `NO_ACKNOWLEDGED_PUSH_LOST`, 60 of `FAILURES_ARE_REFUSALS` |
-| A front end caches an opened repository for 20 ms | `PAUSE_NODE` | 2 of `NO_ACKNOWLEDGED_PUSH_LOST`, in 1 of 6 short runs on a saturated machine |
+| A front end caches an opened repository for 20 ms | `PAUSE_NODE` | 8 of `NO_ACKNOWLEDGED_PUSH_LOST` in 5 rounds. On a saturated machine, only 1 of 6 shorter runs caught it. |
 | `CellReadCall` believes the first replica that lacks a chunk | `KILL_NODE`, `EMPTY_DISK` | 134 of `REACHABLE_HISTORY_READABLE` |
 | `RowReadCall` believes one replica's index row | `KILL_NODE`, `EMPTY_DISK` | 49 of `REACHABLE_HISTORY_READABLE`, 16 of `FAILURES_ARE_REFUSALS` |
 | `CellReadCall` checks neither the checksum nor the chunk ID | `CORRUPT_REPLIES`, `FLIP_BITS` | 9 of `OBJECTS_MATCH_IDS` |
