@@ -79,7 +79,7 @@ public final class PushProcessor {
         long startNanos = System.nanoTime();
         try (SpooledPack pack = new SpooledPack(state.getPool(), header.objectCount())) {
             long maxPackBytes = state.getPool().getContext().options().maxPackBytes();
-            DeltaChildren deltas = new PackScanner(header, input, pack, maxPackBytes).scanEntries();
+            DeltaChildren deltas = PackScanner.scanEntries(header, input, pack, maxPackBytes);
             if (System.nanoTime() - startNanos > MAX_STATE_AGE.toNanos()) {
                 // A slow upload can outlast the segments that the state names.
                 refreshState(pack);
