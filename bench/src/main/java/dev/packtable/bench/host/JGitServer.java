@@ -20,6 +20,8 @@ import org.eclipse.jgit.transport.resolver.FileResolver;
 
 /** JGit's servlet on Jetty, in a process of its own. It serves reads from the peer's repositories. */
 public final class JGitServer implements GitServer, Closeable {
+    public static final String NAME = "JGit";
+
     private final ServerProcess process;
     private final Endpoint endpoint;
 
@@ -64,7 +66,7 @@ public final class JGitServer implements GitServer, Closeable {
 
     @Override
     public String getName() {
-        return "JGit";
+        return NAME;
     }
 
     @Override

@@ -81,6 +81,14 @@ public record PacktableHost(LocalCluster cluster) implements GitHost {
         return byteCount;
     }
 
+    public long readDiskWrittenBytes() throws IOException {
+        long byteCount = 0;
+        for (LocalCluster.Node node : cluster.getStorageNodes()) {
+            byteCount += ProcessUsage.readWrittenBytes(node.pid());
+        }
+        return byteCount;
+    }
+
     /** Restarts the front ends, which empties their caches and discards their compiled code. */
     public void restartFrontends() throws IOException {
         Parallel.forEach(cluster.getFrontends(), node -> {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -22,6 +23,9 @@ public final class ProcessUsage {
 
     private static final int FIRST_TIME_FIELD = 11;
     private static final int TIME_FIELD_COUNT = 4;
+
+    private static final Duration IDLE_INTERVAL = Duration.ofMillis(500);
+    private static final double MAX_IDLE_CORES = 0.8;
 
     private record Entry(long pid, long parentPid, long ticks) {}
 
@@ -52,11 +56,40 @@ public final class ProcessUsage {
         return seconds;
     }
 
+    /** Waits until the processes together use well under one core, or logs their usage after {@code timeout}. */
+    public static void waitUntilIdle(Collection<Long> pids, Duration timeout) throws IOException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            Map<Long, Double> earlier = readCpuSeconds(pids);
+            Timing.sleep(IDLE_INTERVAL);
+            double cpuSeconds =
+                    readCpuSecondsSince(earlier, pids).values().stream().reduce(0.0, Double::sum);
+            double usedCores = cpuSeconds * 1e3 / IDLE_INTERVAL.toMillis();
+            if (usedCores <= MAX_IDLE_CORES) {
+                return;
+            }
+            if (Timing.getSecondsSince(startNanos) > timeout.toSeconds()) {
+                Progress.log(
+                        "the servers still use %.1f cores after %d s without load", usedCores, timeout.toSeconds());
+                return;
+            }
+        }
+    }
+
+    /** Returns the bytes that the process has caused to be written to block devices. */
+    public static long readWrittenBytes(long pid) throws IOException {
+        return readField(pid, "io", "write_bytes:");
+    }
+
     /** Returns the highest resident set size that the process has had. */
     public static long readPeakResidentBytes(long pid) throws IOException {
-        return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
-                .filter(line -> line.startsWith("VmHWM:"))
-                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+        return readField(pid, "status", "VmHWM:") << 10;
+    }
+
+    private static long readField(long pid, String fileName, String fieldName) throws IOException {
+        return Files.readAllLines(Path.of("/proc/" + pid, fileName)).stream()
+                .filter(line -> line.startsWith(fieldName))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
                 .sum();
     }
 

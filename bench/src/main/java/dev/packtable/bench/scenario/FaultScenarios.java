@@ -14,22 +14,29 @@ import dev.packtable.bench.testbed.Testbed;
 import dev.packtable.bench.workload.RequestKind;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 
 /** packtable at its peak rate while one storage node of a healthy cluster fails, and at three times that rate. */
 record FaultScenarios(Testbed testbed) {
     static final Duration ELECTION_ALLOWANCE = Duration.ofSeconds(3);
 
     private static final int OVERLOAD_FACTOR = 3;
+    private static final int MAX_RUNS_UNTIL_SUSTAINED = 4;
 
     void measureFaults() throws IOException {
         double rate = new MixScenarios(testbed).findPeakRate();
         LocalCluster cluster = testbed.getPacktable().cluster();
         for (int repeat = 0; repeat < testbed.getSettings().faultRepeatCount; repeat++) {
-            // Each repeat fails another node, since only one leads the big pool's Raft group.
-            LocalCluster.Node node = cluster.getStorageNodes()
-                    .get(repeat % cluster.getStorageNodes().size());
+            MixResult healthy = measureHealthyRun(rate);
+            // The busiest node is the worst to lose. It usually leads the big pool's Raft group.
+            Map<Long, Double> cpuSeconds = healthy.measurement().getCpuSecondsByPid();
+            LocalCluster.Node node = Collections.max(
+                    cluster.getStorageNodes(), Comparator.comparing(each -> cpuSeconds.getOrDefault(each.pid(), 0.0)));
             String id = node.id();
-            MixResult healthy = offerMix("all nodes up", rate);
             try {
                 measureFault("paused", healthy, () -> cluster.pauseNode(id));
             } finally {
@@ -39,12 +46,16 @@ record FaultScenarios(Testbed testbed) {
             measureFault("killed", healthy, () -> cluster.killNode(id));
             measureFault("stale", healthy, () -> cluster.startNode(id));
             cluster.waitUntilReady(id);
+            long emptiedNanos = System.nanoTime();
             measureFault("emptied", healthy, () -> {
                 cluster.killNode(id);
                 Directories.deleteRecursively(node.dataDirectory());
                 cluster.startNode(id);
             });
             cluster.waitUntilReady(id);
+            testbed.getReport()
+                    .addValue(
+                            "one node emptied: ready within, s", Report.SUBJECT, Timing.getSecondsSince(emptiedNanos));
         }
     }
 
@@ -53,6 +64,7 @@ record FaultScenarios(Testbed testbed) {
         Report report = testbed.getReport();
         PacktableHost packtable = testbed.getPacktable();
         for (int repeat = 0; repeat < testbed.getSettings().faultRepeatCount; repeat++) {
+            testbed.waitUntilIdle();
             MixResult overloaded = offerMix("overload", OVERLOAD_FACTOR * rate);
             for (RequestKind kind : MixResult.KINDS) {
                 report.addValue(
@@ -67,13 +79,31 @@ record FaultScenarios(Testbed testbed) {
                     Report.SUBJECT,
                     packtable.cluster().getNodes().size()
                             - packtable.getProcessIds().size());
-            MixResult recovered = offerMix("after overload", rate);
             report.addValue(
-                    "3x overload: limits exceeded at peak rate afterwards",
+                    "3x overload: runs at peak rate afterwards that exceed a limit",
                     Goal.atMost(0),
                     Report.SUBJECT,
-                    recovered.listViolations(testbed.getSettings().limits).size());
+                    offerUntilSustained("after overload", rate).size() - 1);
         }
+    }
+
+    /** A reference run that exceeded the limits would make every fault look harmless. */
+    private MixResult measureHealthyRun(double rate) throws IOException {
+        testbed.waitUntilIdle();
+        return offerUntilSustained("all nodes up", rate).getLast();
+    }
+
+    /** Returns consecutive runs, of which only the last is within the limits. */
+    private List<MixResult> offerUntilSustained(String condition, double rate) throws IOException {
+        List<MixResult> runs = new ArrayList<>();
+        while (runs.size() < MAX_RUNS_UNTIL_SUSTAINED) {
+            runs.add(offerMix(condition, rate));
+            if (runs.getLast().listViolations(testbed.getSettings().limits).isEmpty()) {
+                return runs;
+            }
+        }
+        throw new IOException(
+                "%s: none of %d runs sustained %.2f units per second".formatted(condition, runs.size(), rate));
     }
 
     /** Injects the fault under load. Arrivals within the election allowance count for failures, but not for p99. */

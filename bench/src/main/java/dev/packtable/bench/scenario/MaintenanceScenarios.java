@@ -2,6 +2,7 @@ package dev.packtable.bench.scenario;
 
 import dev.packtable.bench.client.Retry;
 import dev.packtable.bench.host.PacktableHost;
+import dev.packtable.bench.host.StockGitHost;
 import dev.packtable.bench.load.ClosedLoop;
 import dev.packtable.bench.load.Measurement;
 import dev.packtable.bench.load.MixResult;
@@ -34,6 +35,9 @@ import java.util.stream.IntStream;
 record MaintenanceScenarios(Testbed testbed) {
     private static final Map<RequestKind, Integer> REQUEST_COUNTS =
             new EnumMap<>(Map.of(RequestKind.CLONE, 24, RequestKind.DEPTH_ONE, 100, RequestKind.FETCH, 1000));
+
+    /** How long the cluster may take to free disk space after the grace period. */
+    private static final Duration RECLAMATION_ALLOWANCE = Duration.ofSeconds(30);
 
     void compareAgedWithFresh() throws IOException {
         Target target = testbed.loadPacktableTarget();
@@ -78,9 +82,13 @@ record MaintenanceScenarios(Testbed testbed) {
                 .mapToObj(pool.members()::get)
                 .toList();
         String survivorName = survivors.getFirst().getName();
-        report.addValue(
-                "GC: pool before, MB", host.getName(), host.getRestClient().getStoredBytes(survivorName) / 1e6);
-        report.addValue("GC: disk of all nodes before, MB", host.getName(), host.measureDiskBytes() / 1e6);
+        // What the set-up's compactions replaced must be gone, or it would count as freed by GC.
+        testbed.waitUntilIdle();
+        Timing.sleep(settings.getGracePeriod().plus(RECLAMATION_ALLOWANCE));
+        long poolBytesBefore = host.getRestClient().getStoredBytes(survivorName);
+        long diskBytesBefore = host.measureDiskBytes();
+        report.addValue("GC: pool before, MB", host.getName(), poolBytesBefore / 1e6);
+        report.addValue("GC: disk of all nodes before, MB", host.getName(), diskBytesBefore / 1e6);
 
         Target target = new Target(host, new Population(List.of(new Pool(survivors))));
         runUnderLoad(target, () -> {
@@ -95,10 +103,18 @@ record MaintenanceScenarios(Testbed testbed) {
         long collectedBytes = host.getRestClient().getStoredBytes(survivorName);
         report.addValue("GC: pool after, MB", host.getName(), collectedBytes / 1e6);
         report.addValue("GC: disk of all nodes after, MB", host.getName(), host.measureDiskBytes() / 1e6);
-        Timing.sleep(Testbed.GRACE_PERIOD.multipliedBy(2));
-        verifySurvivors(target, survivors);
-        report.addValue(
-                "GC: disk of all nodes after the grace period, MB", host.getName(), host.measureDiskBytes() / 1e6);
+        Parallel.runAll(() -> verifySurvivors(target, survivors), () -> {
+            Timing.sleep(settings.getGracePeriod().plus(RECLAMATION_ALLOWANCE));
+            long diskBytes = host.measureDiskBytes();
+            report.addValue("GC: disk of all nodes 30 s after the grace period, MB", host.getName(), diskBytes / 1e6);
+            report.addValue(
+                    "GC: disk bytes freed per replica, over the bytes that the pool shrank by",
+                    Goal.atLeast(0.9),
+                    host.getName(),
+                    (double) (diskBytesBefore - diskBytes)
+                            / PacktableHost.REPLICA_COUNT
+                            / (poolBytesBefore - collectedBytes));
+        });
 
         Pool fresh = importFreshCopy(survivors);
         report.addValue(
@@ -157,6 +173,11 @@ record MaintenanceScenarios(Testbed testbed) {
                 .getStockGit()
                 .withArguments("-C", gitDirectory, "-c", "gc.auto=0", "-c", "maintenance.auto=false");
         git.run("init", "--quiet", "--bare");
+        // index-pack checks each object in parallel, which leaves only connectivity to the single-threaded git fsck.
+        git.run("config", "fetch.fsckObjects", "true");
+        for (String defect : StockGitHost.LEGACY_DEFECTS) {
+            git.run("config", "fetch.fsck." + defect, "ignore");
+        }
         Parallel.ElementTask<HostedRepository> fetch = survivor -> git.run(
                 "fetch",
                 "--quiet",

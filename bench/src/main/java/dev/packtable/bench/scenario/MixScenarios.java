@@ -26,30 +26,34 @@ import java.util.stream.Stream;
 /** The hosting mix, with one of packtable's storage nodes down. */
 record MixScenarios(Testbed testbed) {
     private static final String SUSTAINED_RATE_METRIC = "hosting mix: sustained units per second";
-    private static final int BISECTION_STEP_COUNT = 4;
-    private static final double SEARCH_MARGIN = 1.33;
-    private static final int MAX_BACK_OFF_COUNT = 6;
-    private static final double BACK_OFF_FACTOR = 0.85;
+    private static final double SEARCH_STEP_FACTOR = 1.08;
+
+    /** Enough to lower the first rate to a fifth. */
+    private static final int MAX_DOWNWARD_STEPS = 20;
 
     /** 3,000 full clones per hour, and ten times that. */
     private static final List<Double> DEFAULT_FIXED_RATES = List.of(0.83, 8.3);
 
-    /** The first run of a system searches for its rate. Each later run repeats that rate, and lowers it on a failure. */
+    /** Each repeat is a search of its own, which starts from the result of the previous one. */
     void measureSustainedRates() throws IOException {
-        List<Target> targets = testbed.loadWarmTargets();
-        Map<String, Double> searchedRates = new HashMap<>();
+        Map<String, Double> startRates = new HashMap<>();
+        testbed.getSettings().searchStartRates.forEach((system, rate) -> startRates.put(system.label, rate));
+        List<Target> targets = testbed.loadWarmTargets().stream()
+                .filter(target -> startRates.isEmpty() || startRates.containsKey(target.getName()))
+                .toList();
         runDegraded(() -> testbed.runAlternately(targets, target -> {
-            Double searchedRate = searchedRates.get(target.getName());
-            Optional<MixResult> result = searchedRate == null ? searchRate(target) : confirmRate(target, searchedRate);
-            Report report = testbed.getReport();
-            report.addValue(
-                    SUSTAINED_RATE_METRIC,
-                    Goal.atLeastTimesPeer(4),
-                    target.getName(),
-                    result.map(MixResult::unitsPerSecond).orElse(0.0));
+            Double startRate = startRates.get(target.getName());
+            Optional<MixResult> result =
+                    searchRate(target, startRate != null ? startRate : measureClosedLoopRate(target));
+            testbed.getReport()
+                    .addValue(
+                            SUSTAINED_RATE_METRIC,
+                            Goal.atLeastTimesPeer(4),
+                            target.getName(),
+                            result.map(MixResult::unitsPerSecond).orElse(0.0));
             result.ifPresent(sustained -> {
-                searchedRates.putIfAbsent(target.getName(), sustained.unitsPerSecond());
-                report.addValue("hosting mix: CPU per unit, s", target.getName(), sustained.getCpuSecondsPerUnit());
+                startRates.put(target.getName(), sustained.unitsPerSecond());
+                reportRun("hosting mix: ", sustained);
             });
         }));
     }
@@ -74,28 +78,29 @@ record MixScenarios(Testbed testbed) {
         if (measuredRate > 0) {
             return measuredRate;
         }
-        return searchRate(testbed.loadPacktableTarget())
+        Target target = testbed.loadPacktableTarget();
+        return searchRate(target, measureClosedLoopRate(target))
                 .orElseThrow(() -> new IOException("packtable sustains no rate; set --rates"))
                 .unitsPerSecond();
     }
 
-    private void measureFixedRate(Target target, double rate) throws IOException {
-
-        MixResult result = offerMix(target, rate);
-
+    private void reportRun(String prefix, MixResult result) {
         Report report = testbed.getReport();
-        String prefix = "mix at " + Report.formatNumber(rate) + "/s: ";
+        report.addValue(prefix + "CPU per unit, s", result.system(), result.getCpuSecondsPerUnit());
         for (RequestKind kind : MixResult.KINDS) {
-            report.addValue(
-                    prefix + MixResult.getLatencyLabel(kind) + ", p50, ms",
-                    target.getName(),
-                    result.getLatencyMillis(kind, 50));
-            report.addValue(
-                    prefix + MixResult.getLatencyLabel(kind) + ", p99, ms",
-                    target.getName(),
-                    result.getLatencyMillis(kind, 99));
+            for (int percentile : List.of(50, 99)) {
+                report.addValue(
+                        prefix + MixResult.getLatencyLabel(kind) + ", p" + percentile + ", ms",
+                        result.system(),
+                        result.getLatencyMillis(kind, percentile));
+            }
         }
-        report.addValue(prefix + "CPU per unit, s", target.getName(), result.getCpuSecondsPerUnit());
+    }
+
+    private void measureFixedRate(Target target, double rate) throws IOException {
+        MixResult result = offerMix(target, rate);
+        String prefix = "mix at " + Report.formatNumber(rate) + "/s: ";
+        reportRun(prefix, result);
         if (target.server() instanceof PacktableHost(LocalCluster cluster)) {
             reportBalance(prefix + "front ends", cluster.getFrontends(), result);
             reportBalance(prefix + "storage nodes", cluster.getStorageNodes(), result);
@@ -120,44 +125,38 @@ record MixScenarios(Testbed testbed) {
                         seconds.getMax() / seconds.getAverage());
     }
 
-    /** Bisects below the closed-loop throughput plus a margin, because a closed loop leaves the servers partly idle. */
-    private Optional<MixResult> searchRate(Target target) throws IOException {
+    private double measureClosedLoopRate(Target target) throws IOException {
         List<RequestKind> unit = RequestKind.listUnitRequests();
         Measurement saturated = ClosedLoop.sendForDuration(
                 target,
                 unit,
                 target.population()::pickRepository,
                 Parallel.DEFAULT_THREAD_COUNT / 2,
-                testbed.getSettings().getRunDuration());
-        double highRate = saturated.getSuccessCount() / saturated.getSeconds() / unit.size();
+                testbed.getSettings().getRunDuration().dividedBy(2));
+        double rate = saturated.getSuccessCount() / saturated.getSeconds() / unit.size();
         testbed.getReport()
                 .addValue(
                         "hosting mix: closed-loop units per second, no latency limit",
                         Goal.atLeastTimesPeer(4),
                         target.getName(),
-                        highRate);
-        highRate *= SEARCH_MARGIN;
-        Optional<MixResult> best = Optional.empty();
-        for (int step = 0; step < BISECTION_STEP_COUNT; step++) {
-            MixResult result =
-                    offerMix(target, (best.map(MixResult::unitsPerSecond).orElse(0.0) + highRate) / 2);
-            if (isSustained(result)) {
-                best = Optional.of(result);
-            } else {
-                highRate = result.unitsPerSecond();
-            }
-        }
-        return best;
+                        rate);
+        return rate;
     }
 
-    private Optional<MixResult> confirmRate(Target target, double rate) throws IOException {
-        for (int backOffCount = 0; backOffCount < MAX_BACK_OFF_COUNT; backOffCount++) {
-            MixResult result = offerMix(target, rate * Math.pow(BACK_OFF_FACTOR, backOffCount));
-            if (isSustained(result)) {
+    /** Steps up or down from {@code startRate}, and returns a sustained run that is one step below a failed run. */
+    private Optional<MixResult> searchRate(Target target, double startRate) throws IOException {
+        MixResult result = offerMix(target, startRate);
+        while (isSustained(result)) {
+            MixResult higher = offerMix(target, result.unitsPerSecond() * SEARCH_STEP_FACTOR);
+            if (!isSustained(higher)) {
                 return Optional.of(result);
             }
+            result = higher;
         }
-        return Optional.empty();
+        for (int step = 0; step < MAX_DOWNWARD_STEPS && !isSustained(result); step++) {
+            result = offerMix(target, result.unitsPerSecond() / SEARCH_STEP_FACTOR);
+        }
+        return Optional.of(result).filter(this::isSustained);
     }
 
     private boolean isSustained(MixResult result) {

@@ -13,9 +13,7 @@ import dev.packtable.bench.workload.Pool;
 import dev.packtable.bench.workload.Population;
 import dev.packtable.bench.workload.RequestKind;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -25,8 +23,8 @@ import java.util.stream.Stream;
 record RequestScenarios(Testbed testbed) {
     private static final int SAMPLE_COUNT = 1000;
 
-    /** Few enough that no request waits for a core. */
-    private static final int CLIENT_COUNT = 4;
+    /** Half of the 16 server cores, so that no request waits for one. */
+    private static final int CLIENT_COUNT = 8;
 
     private static final int PUSH_RATE_CLIENT_COUNT = 128;
 
@@ -35,7 +33,7 @@ record RequestScenarios(Testbed testbed) {
         for (RequestKind kind : List.of(RequestKind.POLL, RequestKind.FETCH, RequestKind.PUSH)) {
             Goal goal = Goal.atMostTimesPeer(kind == RequestKind.FETCH ? 0.25 : 0.5);
             testbed.runAlternately(
-                    kind == RequestKind.PUSH ? testbed.loadWarmTargets() : testbed.loadReadTargets(), target -> {
+                    kind == RequestKind.FETCH ? testbed.loadReadTargets() : testbed.loadTargetPerHost(), target -> {
                         Measurement measurement =
                                 sampleRequests(target, kind, target.population().getBigPool(), SAMPLE_COUNT);
                         RequestStatistics statistics = measurement.getStatistics(kind);
@@ -78,33 +76,31 @@ record RequestScenarios(Testbed testbed) {
     }
 
     void measurePushRate() throws IOException {
-        // The response cache has no part in a push, so one variant of the peer is enough.
-        Set<Population> seen = new HashSet<>();
-        List<Target> targets = testbed.loadWarmTargets().stream()
-                .filter(target -> seen.add(target.population()))
-                .toList();
-        testbed.runAlternately(targets, target -> {
-            Measurement measurement = ClosedLoop.sendForDuration(
-                    target,
-                    List.of(RequestKind.PUSH),
-                    ClosedLoop.pickUniformly(target.population().getBigPool().members()),
-                    PUSH_RATE_CLIENT_COUNT,
-                    testbed.getSettings().getRunDuration());
-            Report report = testbed.getReport();
-            String prefix = "small pushes into one pool: ";
-            report.addValue(
-                    prefix + "per second",
-                    Goal.atLeast(2000),
-                    target.getName(),
-                    measurement.getSuccessCount() / measurement.getSeconds());
-            report.addValue(
-                    prefix + "p99, ms",
-                    target.getName(),
-                    measurement.getStatistics(RequestKind.PUSH).getLatencyMillis(99));
-            report.addValue(prefix + "CPU, ms", target.getName(), measurement.getCpuMillisPerRequest());
-            report.addValue(prefix + "failed", target.getName(), (double) measurement.getFailureCount());
-            measurement.getErrorExamples().forEach(report::addNote);
-        });
+        List<Target> targets = testbed.loadTargetPerHost();
+        testbed.runOnAllCpus(() -> testbed.runAlternately(targets, this::saturateWithPushes));
+    }
+
+    private void saturateWithPushes(Target target) throws IOException {
+        Measurement measurement = ClosedLoop.sendForDuration(
+                target,
+                List.of(RequestKind.PUSH),
+                ClosedLoop.pickUniformly(target.population().getBigPool().members()),
+                PUSH_RATE_CLIENT_COUNT,
+                testbed.getSettings().getRunDuration());
+        Report report = testbed.getReport();
+        String prefix = "small pushes into one pool: ";
+        report.addValue(
+                prefix + "per second",
+                Goal.atLeast(2000),
+                target.getName(),
+                measurement.getSuccessCount() / measurement.getSeconds());
+        report.addValue(
+                prefix + "p99, ms",
+                target.getName(),
+                measurement.getStatistics(RequestKind.PUSH).getLatencyMillis(99));
+        report.addValue(prefix + "CPU, ms", target.getName(), measurement.getCpuMillisPerRequest());
+        report.addValue(prefix + "failed", target.getName(), (double) measurement.getFailureCount());
+        measurement.getErrorExamples().forEach(report::addNote);
     }
 
     /** Sends requests to the members of {@code pool} by popularity. Every call picks the same members. */

@@ -74,8 +74,7 @@ record StockClientScenarios(Testbed testbed) {
     }
 
     void measureGitClone() throws IOException {
-        List<Target> targets = testbed.loadWarmTargets();
-        testbed.runAlternately(targets, target -> {
+        testbed.runAlternately(testbed.loadTargetPerHost(), target -> {
             HostedRepository fork = pickFork(target);
             fork.prepareSmallPushes(target.server(), 0, 1).execute();
             long startNanos = System.nanoTime();

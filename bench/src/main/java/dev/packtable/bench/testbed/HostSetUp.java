@@ -4,6 +4,7 @@ import dev.packtable.bench.client.Retry;
 import dev.packtable.bench.host.GitHost;
 import dev.packtable.bench.host.PacktableHost;
 import dev.packtable.bench.process.Parallel;
+import dev.packtable.bench.process.ProcessUsage;
 import dev.packtable.bench.process.Progress;
 import dev.packtable.bench.process.Timing;
 import dev.packtable.bench.report.Report;
@@ -13,14 +14,17 @@ import dev.packtable.bench.workload.Population;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /** Creates, diverges and ages the repositories of one host, or finds that an earlier run did. */
-record HostSetUp(Settings settings, Report report, GitHost host, Path hostDirectory) {
+record HostSetUp(Settings settings, Report report, GitHost host) {
     private static final String INCOMPLETE = "an incomplete set-up";
+    private static final Duration MAX_MAINTENANCE_WAIT = Duration.ofMinutes(1);
 
     /** Brings the host and {@code population} to the same state. */
     void populateHost(Population population) throws IOException {
+        Path hostDirectory = settings.resolvePath(host.getName());
         Path stateFile = hostDirectory.resolve("dataset.txt");
         if (Files.exists(stateFile)) {
             String state = Files.readString(stateFile);
@@ -54,16 +58,26 @@ record HostSetUp(Settings settings, Report report, GitHost host, Path hostDirect
             ageing.pushInBatches(host);
             return;
         }
-        double writtenBefore = packtable.readFrontendMetric(PacktableHost.WRITTEN_BYTES_METRIC);
+        double chunkBytesBefore = packtable.readFrontendMetric(PacktableHost.WRITTEN_BYTES_METRIC);
+        long diskBytesBefore = packtable.readDiskWrittenBytes();
         long startNanos = System.nanoTime();
-        long pushedBytes = ageing.pushIndividually(host);
-        report.addValue(
-                "Ageing: pushes per second",
-                host.getName(),
-                settings.ageingPushCount / Timing.getSecondsSince(startNanos));
-        report.addValue(
-                "Ageing: chunk bytes written per pushed byte, one replica",
-                host.getName(),
-                (packtable.readFrontendMetric(PacktableHost.WRITTEN_BYTES_METRIC) - writtenBefore) / pushedBytes);
+        double pushedBytes = (double) ageing.pushIndividually(host);
+        addAgeingValue("pushes per second", settings.ageingPushCount / Timing.getSecondsSince(startNanos));
+        // The compactions that the last pushes triggered are part of their write amplification.
+        ProcessUsage.waitUntilIdle(host.getProcessIds(), MAX_MAINTENANCE_WAIT);
+        addAgeingValue("pushed, MB", pushedBytes / 1e6);
+        addAgeingValue(
+                "chunk bytes written per pushed byte, one replica",
+                (packtable.readFrontendMetric(PacktableHost.WRITTEN_BYTES_METRIC) - chunkBytesBefore) / pushedBytes);
+        addAgeingValue(
+                "disk bytes written per pushed byte, one replica",
+                (double) (packtable.readDiskWrittenBytes() - diskBytesBefore)
+                        / pushedBytes
+                        / PacktableHost.REPLICA_COUNT);
+        addAgeingValue("disk of all nodes afterwards, MB", packtable.measureDiskBytes() / 1e6);
+    }
+
+    private void addAgeingValue(String metric, double value) {
+        report.addValue("Ageing: " + metric, host.getName(), value);
     }
 }

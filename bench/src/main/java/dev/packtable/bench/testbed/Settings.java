@@ -1,13 +1,16 @@
 package dev.packtable.bench.testbed;
 
+import dev.packtable.bench.host.JGitServer;
 import dev.packtable.bench.load.ServiceLimits;
 import dev.packtable.bench.process.Subprocess;
+import dev.packtable.bench.report.Report;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -21,10 +24,16 @@ import picocli.CommandLine.Option;
 /** The options of {@code packtable-bench run}. The defaults are the conditions of the goal table. */
 public final class Settings {
     public enum SystemName {
-        PACKTABLE,
-        GIT,
-        GIT_CACHED,
-        JGIT;
+        PACKTABLE(Report.SUBJECT),
+        GIT(Report.PEER),
+        GIT_CACHED(Report.CACHED_PEER),
+        JGIT(JGitServer.NAME);
+
+        public final String label;
+
+        SystemName(String label) {
+            this.label = label;
+        }
 
         @Override
         public String toString() {
@@ -158,11 +167,29 @@ public final class Settings {
                     "The rates of the fixed-rates scenario. The last is the peak rate of faults and overload, which otherwise comes from mix, and the load during gc.")
     public List<Double> rates = new ArrayList<>();
 
+    @Option(
+            names = "--search-from",
+            split = ",",
+            paramLabel = "SYSTEM=UNITS_PER_S",
+            description =
+                    "Limits the mix scenario to these systems, and gives the first rate of each one's search. Default: all systems, from their closed-loop throughput.")
+    public Map<SystemName, Double> searchStartRates = new EnumMap<>(SystemName.class);
+
+    @Option(
+            names = "--grace-seconds",
+            paramLabel = "N",
+            description = "packtable's grace_period. It is short, so that a run frees the space of what it replaced.")
+    int graceSeconds = 60;
+
     @Mixin
     public final ServiceLimits limits = new ServiceLimits();
 
     public Duration getRunDuration() {
         return Duration.ofSeconds(runSeconds);
+    }
+
+    public Duration getGracePeriod() {
+        return Duration.ofSeconds(graceSeconds);
     }
 
     public Duration getWarmUpDuration() {

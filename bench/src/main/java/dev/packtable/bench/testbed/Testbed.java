@@ -1,5 +1,7 @@
 package dev.packtable.bench.testbed;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.packtable.bench.cluster.LocalCluster;
 import dev.packtable.bench.host.GitHost;
 import dev.packtable.bench.host.JGitServer;
@@ -8,8 +10,10 @@ import dev.packtable.bench.host.StockGitHost;
 import dev.packtable.bench.load.ClosedLoop;
 import dev.packtable.bench.load.Measurement;
 import dev.packtable.bench.load.Target;
+import dev.packtable.bench.process.CpuAffinity;
 import dev.packtable.bench.process.Directories;
 import dev.packtable.bench.process.Parallel;
+import dev.packtable.bench.process.ProcessUsage;
 import dev.packtable.bench.process.Progress;
 import dev.packtable.bench.process.Subprocess;
 import dev.packtable.bench.report.Report;
@@ -35,13 +39,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The running systems of one benchmark invocation. They are stopped on close, and when the JVM is interrupted. */
 public final class Testbed implements Closeable {
-    /** Short, so that a run frees the disk space of the segments that it replaced. */
-    public static final Duration GRACE_PERIOD = Duration.ofSeconds(60);
-
     private static final int PEER_PORT_COUNT = 100;
 
-    /** taskset fails if one of this JVM's threads exits while it runs. */
-    private static final int MAX_PIN_ATTEMPTS = 10;
+    private static final Duration MAX_IDLE_WAIT = Duration.ofSeconds(10);
 
     private final Settings settings;
     private final Report report;
@@ -74,7 +74,7 @@ public final class Testbed implements Closeable {
                         settings.clientCpus,
                         settings.useTls ? "; TLS" : ""));
         histories.loadBigHistory();
-        pinClients();
+        pinProcesses(settings.serverCpus, settings.clientCpus);
         if (settings.systems.contains(SystemName.PACKTABLE)) {
             hosts.add(startPacktable());
         }
@@ -118,14 +118,9 @@ public final class Testbed implements Closeable {
             for (GitHost host : hosts) {
                 populations.put(host, histories.createPopulation());
             }
-            Parallel.forEach(
-                    List.copyOf(populations.entrySet()),
-                    entry -> new HostSetUp(
-                                    settings,
-                                    report,
-                                    entry.getKey(),
-                                    settings.resolvePath(entry.getKey().getName()))
-                            .populateHost(entry.getValue()));
+            runOnAllCpus(() -> Parallel.forEach(
+                    hosts,
+                    host -> new HostSetUp(settings, report, host).populateHost(requireNonNull(populations.get(host)))));
             for (Map.Entry<GitHost, Population> entry : populations.entrySet()) {
                 addTargets(entry.getKey(), entry.getValue());
             }
@@ -145,6 +140,14 @@ public final class Testbed implements Closeable {
             }
         }
         return targets;
+    }
+
+    /** Returns one of {@link #loadWarmTargets} per host, for requests that the peer's response cache cannot serve. */
+    public List<Target> loadTargetPerHost() throws IOException {
+        Set<Population> seen = new HashSet<>();
+        return loadWarmTargets().stream()
+                .filter(target -> seen.add(target.population()))
+                .toList();
     }
 
     public Target loadPacktableTarget() throws IOException {
@@ -175,8 +178,26 @@ public final class Testbed implements Closeable {
         return readTargets;
     }
 
+    /** Lets servers and clients share all their CPUs during {@code task}. */
+    public void runOnAllCpus(Parallel.Task task) throws IOException {
+        String allCpus = settings.serverCpus + "," + settings.clientCpus;
+        pinProcesses(allCpus, allCpus);
+        try {
+            task.run();
+        } finally {
+            pinProcesses(settings.serverCpus, settings.clientCpus);
+        }
+    }
+
+    /** Waits a bounded time for the background work of earlier load, so that it is not charged to the next load. */
+    public void waitUntilIdle() throws IOException {
+        ProcessUsage.waitUntilIdle(
+                hosts.stream().flatMap(host -> host.getProcessIds().stream()).toList(), MAX_IDLE_WAIT);
+    }
+
     /** Runs {@code measurement} on each system in turn, {@code --repeats} times. */
     public <T> void runAlternately(List<T> systems, Parallel.ElementTask<T> measurement) throws IOException {
+        waitUntilIdle();
         for (int repeat = 0; repeat < settings.repeatCount; repeat++) {
             for (T system : systems) {
                 measurement.run(system);
@@ -200,20 +221,11 @@ public final class Testbed implements Closeable {
         }
     }
 
-    private void pinClients() throws IOException {
-        Subprocess taskset = Subprocess.of(
-                "taskset",
-                "--all-tasks",
-                "--cpu-list",
-                "--pid",
-                settings.clientCpus,
-                ProcessHandle.current().pid());
-        for (int attempt = 1; attempt < MAX_PIN_ATTEMPTS; attempt++) {
-            if (taskset.runUnchecked(new byte[0]).exitCode() == 0) {
-                return;
-            }
+    private void pinProcesses(String serverCpus, String clientCpus) throws IOException {
+        for (GitHost host : hosts) {
+            Parallel.forEach(host.getProcessIds(), pid -> CpuAffinity.pinProcess(pid, serverCpus));
         }
-        taskset.run();
+        CpuAffinity.pinProcess(ProcessHandle.current().pid(), clientCpus);
     }
 
     private static void warmUp(Target target, List<RequestKind> kinds, Duration duration) throws IOException {
@@ -248,7 +260,7 @@ public final class Testbed implements Closeable {
                 "--frontends=" + settings.frontendCount,
                 "--base-port=" + (settings.basePort + PEER_PORT_COUNT),
                 settings.useTls ? "--tls" : "--no-tls",
-                "--frontend-setting=grace_period=" + GRACE_PERIOD.toSeconds() + "s",
+                "--frontend-setting=grace_period=" + settings.graceSeconds + "s",
                 // A killed node must stay a missing replica for the whole measurement.
                 "--storage-setting=dead_node_timeout=24h"));
         options.addAll(settings.clusterOptions);
