@@ -29,6 +29,7 @@ final class LocalCluster implements AutoCloseable {
     final MeterRegistry meters = new SimpleMeterRegistry();
     private final Path directory;
     private final NetworkConfig network;
+private final long memoryBudgetBytes;
     private final List<Member> founders;
     private final Map<Integer, Member> members = new HashMap<>();
     private final Map<Integer, StorageNode> nodes = new ConcurrentHashMap<>();
@@ -39,6 +40,11 @@ final class LocalCluster implements AutoCloseable {
     }
 
     LocalCluster(Path directory, int nodeCount, NetworkConfig network) throws IOException {
+this(directory, nodeCount, network, 64 << 20);
+}
+
+LocalCluster(Path directory, int nodeCount, NetworkConfig network, long memoryBudgetBytes) throws IOException {
+this.memoryBudgetBytes = memoryBudgetBytes;
         this.directory = directory;
         this.network = network;
         this.founders = IntStream.range(0, nodeCount).mapToObj(this::getMember).toList();
@@ -77,8 +83,7 @@ final class LocalCluster implements AutoCloseable {
                                 founders,
                                 getDataDirectory(index),
                                 directory.resolve("state-" + index),
-                                64 << 20,
-                                StorageNodeConfig.DEFAULT_DEAD_NODE_TIMEOUT,
+                                memoryBudgetBytes, StorageNodeConfig.DEFAULT_DEAD_NODE_TIMEOUT,
                                 0,
                                 StorageNodeConfig.DEFAULT_TABLET_SPLIT_BYTES,
                                 network),

@@ -1,156 +1,163 @@
 package dev.packtable.cluster;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.protobuf.ByteString;
-import com.sun.management.OperatingSystemMXBean;
-import dev.packtable.cluster.storage.Directories;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.CellVerifier;
-import dev.packtable.table.ContentTable;
-import dev.packtable.table.KeyRange;
-import dev.packtable.table.MetadataTable;
-import dev.packtable.table.Mutation;
-import dev.packtable.table.RangeQuery;
-import dev.packtable.table.TestCells;
-import java.io.IOException;
-import java.lang.management.ManagementFactory;
+import dev.packtable.table.Condition;
+import dev.packtable.cluster.storage.Directories;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.io.IOException;
+import dev.packtable.table.KeyRange;
 import java.util.List;
-import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
+import dev.packtable.table.Mutation;
+import java.nio.file.Path;
 import java.util.random.RandomGenerator;
+import dev.packtable.table.RangeQuery;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import dev.packtable.table.TestCells;
+import dev.packtable.table.WriteResult;
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.packtable.cluster.BenchmarkRunner.measureClosedLoop;
+import static dev.packtable.cluster.BenchmarkRunner.measurePaced;
 
 /**
- * Measures the CPU cost of the table's hot paths, with three storage nodes and a client in one process. Arguments: a
- * directory that does not exist yet, and any of {@code chunks}, {@code index}, {@code push} and {@code metadata}.
+ * Measures the table's hot paths, with 6 storage nodes and 8 clients in one process, on Linux. Arguments: a directory that
+ * does not exist yet, and any of {@code push}, {@code push-steps}, {@code chunks}, {@code index} and {@code catch-up}.
+ * {@code -Drate} is the pushes per second and scales the other cases. Run it with {@code -XX:-UseDynamicNumberOfCompilerThreads}.
  */
 public final class TableBenchmark {
+    private static final int RATE = Integer.getInteger("rate", 2000);
     private static final int CHUNK_BYTES = 256 << 10;
-    private static final int ROUND_COUNT = 4;
+    private static final int PUSH_CELL_COUNT = 25;
+    private static final int BULK_CELL_COUNT = 4000;
+    private static final ByteString POOL = TestCells.createBytes(new SplittableRandom(1), 8);
+    private static final ByteString METADATA_VALUE = TestCells.createBytes(new SplittableRandom(2), 200);
 
-    private final RandomGenerator random = new SplittableRandom(1);
-    private final ByteString pool = TestCells.createBytes(random, 8);
-    private final ContentTable chunks;
-    private final ContentTable index;
-    private final MetadataTable metadata;
+    private final LocalCluster cluster;
+    private final List<TableClient> clients;
+    private final AtomicLong lastVersion = new AtomicLong();
 
-    private TableBenchmark(TableClient client) {
-        chunks = client.getContentTable("chunk");
-        index = client.getContentTable("object_index");
-        metadata = client.getMetadataTable();
+    private TableBenchmark(LocalCluster cluster) {
+        this.cluster = cluster;
+        clients = Stream.generate(cluster::connect).limit(8).toList();
     }
 
     public static void main(String[] arguments) throws IOException {
         Path directory = Files.createDirectory(Path.of(arguments[0]));
-        try (LocalCluster cluster = new LocalCluster(directory, 3)) {
-            TableBenchmark benchmark = new TableBenchmark(cluster.connect());
-            Map<String, Runnable> cases = Map.of(
-                    "chunks",
-                    benchmark::measureChunks,
-                    "index",
-                    benchmark::measureIndex,
-                    "push",
-                    benchmark::measureSmallBatches,
-                    "metadata",
-                    benchmark::measureMetadata);
-            Arrays.stream(arguments).skip(1).forEach(name -> cases.get(name).run());
+        try (LocalCluster cluster = new LocalCluster(directory, 6, LocalCluster.PLAIN_NETWORK, 512 << 20)) {
+            TableBenchmark benchmark = new TableBenchmark(cluster);
+            for (String name : Arrays.copyOfRange(arguments, 1, arguments.length)) {
+                benchmark.runCase(name);
+            }
         } finally {
             Directories.deleteRecursively(directory);
         }
     }
 
-    private void measureChunks() {
-        byte[] value = TestCells.createBytes(random, CHUNK_BYTES).toByteArray();
-        List<CellKey> keys = TestCells.getKeys(TestCells.createCells(random, 2000, 0));
-        measure(
-                "write 256 KiB",
-                keys.size() / ROUND_COUNT,
-                number -> chunks.write(List.of(new Cell(keys.get(number), value))));
-        measure(
-                "read 256 KiB",
-                4 * keys.size(),
-                number -> chunks.read(List.of(keys.get(number % keys.size())), CellVerifier.CHECKSUM_ONLY));
+    private void runCase(String name) throws IOException {
+        switch (name) {
+            case "push" -> measurePaced("push", 6 * RATE, RATE, this::runPush);
+            case "push-steps" -> measurePushSteps();
+            case "chunks" -> measureChunks();
+            case "index" -> measureIndex();
+            case "catch-up" -> measureCatchUp();
+            default -> throw new IllegalArgumentException("unknown case '" + name + "'");
+        }
     }
 
-    private List<Cell> createIndexCells(int seed, int count) {
-        return TestCells.createCells(new SplittableRandom(seed + ((long) count << 32)), pool, count, 1);
+    private TableClient getClient(int number) {
+        return clients.get(Math.floorMod(number, clients.size()));
+    }
+
+    private void runPush(int number) {
+        readMetadata(number);
+        writeChunk(number, 6 << 10);
+        writeIndexCells(number, PUSH_CELL_COUNT);
+        assertThat(countIndexCells(number, PUSH_CELL_COUNT)).isEqualTo(PUSH_CELL_COUNT);
+        writeMetadata(number);
+    }
+
+    private void measurePushSteps() {
+        measurePaced("write 6 KiB", RATE, RATE, number -> writeChunk(~number, 6 << 10));
+        measurePaced("write 25 index cells", RATE, RATE, number -> writeIndexCells(~number, PUSH_CELL_COUNT));
+        measurePaced("read 25 rows", RATE, RATE, number -> assertThat(countIndexCells(~number, PUSH_CELL_COUNT)).isEqualTo(PUSH_CELL_COUNT));
+        measurePaced("metadata write", RATE, RATE, this::writeMetadata);
+        measurePaced("metadata read", RATE, RATE, this::readMetadata);
+    }
+
+    private void measureChunks() {
+        int countPerRound = RATE / 8;
+        int chunkCount = countPerRound * BenchmarkRunner.ROUND_COUNT;
+        measureClosedLoop("write 256 KiB", countPerRound, number -> writeChunk(number, CHUNK_BYTES));
+        measureClosedLoop("read 256 KiB", 10 * RATE, number -> {
+            List<CellKey> keys = List.of(createChunkKey(number % chunkCount, CHUNK_BYTES));
+            assertThat(getClient(number).getContentTable("chunk").read(keys, CellVerifier.CHECKSUM_ONLY).getFirst()).hasSize(CHUNK_BYTES);
+        });
     }
 
     private void measureIndex() {
-        measure("write 4000 index cells", 100, number -> index.write(createIndexCells(number, 4000)));
-        measure("read 4000 present rows", 40, number -> readRows(createIndexCells(number, 4000), 4000));
-        measure("read 4000 absent rows", 40, number -> readRows(createIndexCells(-1 - number, 4000), 0));
+        measureClosedLoop("write 4000 index cells", RATE / 20, number -> writeIndexCells(number, BULK_CELL_COUNT));
+        measureClosedLoop("read 4000 present rows", RATE / 40, number -> assertThat(countIndexCells(number, BULK_CELL_COUNT)).isEqualTo(BULK_CELL_COUNT));
+        measureClosedLoop("read 4000 absent rows", RATE / 40, number -> assertThat(countIndexCells(~number, BULK_CELL_COUNT)).isZero());
     }
 
-    private void measureSmallBatches() {
-        measure("write 25 index cells", 4000, number -> index.write(createIndexCells(number, 25)));
-        measure(
-                "write 6 KiB",
-                4000,
-                number -> chunks.write(TestCells.createCells(new SplittableRandom(-1 - number), 1, 6 << 10)));
-        measure("read 25 present rows", 4000, number -> readRows(createIndexCells(number, 25), 25));
-        measure("read 25 absent rows", 4000, number -> readRows(createIndexCells(-1 - number, 25), 0));
-    }
-
-    private void readRows(List<Cell> cells, int expectedCount) {
-        assertThat(index.readRows(TestCells.getRows(cells)).stream()
-                        .mapToInt(List::size)
-                        .sum())
-                .isEqualTo(expectedCount);
-    }
-
-    private void measureMetadata() {
-        ByteString value = TestCells.createBytes(random, 300);
-        measure(
-                "metadata write",
-                20_000,
-                number -> metadata.write(
-                        pool,
-                        List.of(),
-                        List.of(new Mutation.Put(ByteString.copyFromUtf8("key" + number % 3000), value))));
-        long version = metadata.read(pool, List.of()).version();
-        List<RangeQuery> queries = Stream.concat(
-                        Stream.of(RangeQuery.ofChanges(KeyRange.ALL, version - 3)),
-                        Stream.of("key1", "key2", "key3").map(key -> RangeQuery.ofKey(ByteString.copyFromUtf8(key))))
-                .toList();
-        measure("metadata read", 40_000, _ -> metadata.read(pool, queries));
-    }
-
-    /** Prints the process's CPU time per operation in each round. The first rounds include compilation. */
-    private static void measure(String name, int operationsPerRound, IntConsumer operation) {
-        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        List<Long> microseconds = new ArrayList<>();
-        for (int round = 0; round < ROUND_COUNT; round++) {
-            long startNanos = system.getProcessCpuTime();
-            runConcurrently(round * operationsPerRound, (round + 1) * operationsPerRound, operation);
-            microseconds.add((system.getProcessCpuTime() - startNanos) / 1000 / operationsPerRound);
+    /** Empties one zone, which holds one copy of all that the earlier cases wrote. */
+    private void measureCatchUp() throws IOException {
+        BenchmarkRunner.Usage start = BenchmarkRunner.Usage.read();
+        for (int index : List.of(0, 3)) {
+            cluster.stopNode(index);
+            Directories.deleteRecursively(cluster.getDataDirectory(index));
+            cluster.startNode(index);
         }
-        System.out.printf("%-24s CPU microseconds per operation: %s%n", name, microseconds);
+        cluster.waitUntilReady();
+        BenchmarkRunner.Usage used = BenchmarkRunner.Usage.read().subtract(start);
+        System.out.printf("catch-up %.1f s, %.1f s CPU, %.0f cells%n", used.wallNanos() / 1e9, used.cpuNanos() / 1e9,
+                cluster.meters.counter("packtable.node.repaired.cells").count());
     }
 
-    private static void runConcurrently(int start, int end, IntConsumer operation) {
-        AtomicInteger next = new AtomicInteger(start);
-        Runnable worker = () -> {
-            for (int number = next.getAndIncrement(); number < end; number = next.getAndIncrement()) {
-                operation.accept(number);
-            }
-        };
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            Stream.generate(() -> CompletableFuture.runAsync(worker, threads))
-                    .limit(12)
-                    .toList()
-                    .forEach(CompletableFuture::join);
-        }
+    private static CellKey createChunkKey(int number, int sizeBytes) {
+        return TestCells.createCells(createRandom(number, sizeBytes), 1, 0).getFirst().key();
+    }
+
+    private static List<Cell> createIndexCells(int number, int cellCount) {
+        return TestCells.createCells(createRandom(number, cellCount), POOL, cellCount, 0);
+    }
+
+    private static RandomGenerator createRandom(int number, int size) {
+        return new SplittableRandom(number + ((long) size << 32));
+    }
+
+    private void writeChunk(int number, int sizeBytes) {
+        getClient(number).getContentTable("chunk").write(List.of(new Cell(createChunkKey(number, sizeBytes), new byte[sizeBytes])));
+    }
+
+    private void writeIndexCells(int number, int cellCount) {
+        getClient(number).getContentTable("object_index").write(createIndexCells(number, cellCount));
+    }
+
+    private int countIndexCells(int number, int rowCount) {
+        List<ByteString> rows = TestCells.getRows(createIndexCells(number, rowCount));
+        return getClient(number).getContentTable("object_index").readRows(rows).stream().mapToInt(List::size).sum();
+    }
+
+    private static List<ByteString> createMetadataKeys(int number) {
+        return Stream.of("segment", "ref", "log").map(kind -> ByteString.copyFromUtf8(kind + number % 1000)).toList();
+    }
+
+    private void writeMetadata(int number) {
+        List<Mutation> puts = createMetadataKeys(number).stream().<Mutation>map(key -> new Mutation.Put(key, METADATA_VALUE)).toList();
+        WriteResult result = getClient(number).getMetadataTable().write(POOL, List.of(Condition.requireAbsent(POOL)), puts);
+        lastVersion.accumulateAndGet(((WriteResult.Applied) result).version(), Math::max);
+    }
+
+    /** Each client also receives what the other 7 wrote since its last read. */
+    private void readMetadata(int number) {
+        RangeQuery newSegments = RangeQuery.ofChanges(KeyRange.ofPrefix(ByteString.copyFromUtf8("segment")), lastVersion.get() - clients.size());
+        getClient(number).getMetadataTable().read(POOL,
+                Stream.concat(Stream.of(newSegments), createMetadataKeys(number).stream().map(RangeQuery::ofKey)).toList());
     }
 }
