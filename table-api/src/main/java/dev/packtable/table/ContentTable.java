@@ -2,6 +2,7 @@ package dev.packtable.table;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,27 @@ public interface ContentTable {
      * it has every undeleted cell whose {@link #write} returned before this call began.
      */
     List<List<Cell>> readRows(List<ByteString> rows);
+
+    /** Like {@link #readRows}, but one replica is enough, so any cell may be missing from the result. */
+    default List<List<Cell>> readRowsFromAny(List<ByteString> rows) {
+        return readRows(rows);
+    }
+
+    /**
+     * Like {@link #write}, and returns for each of {@code cells} the other cells of its row, with the guarantee of
+     * {@link #readRows}. Of two concurrent calls <em>of this method</em> that write to one row and return, at least one
+     * sees the other's cell.
+     */
+    default List<List<Cell>> writeAndReadRows(List<Cell> cells) {
+        write(cells);
+        List<List<Cell>> rows =
+                readRows(cells.stream().map(cell -> cell.key().row()).toList());
+        return IntStream.range(0, cells.size())
+                .mapToObj(index -> rows.get(index).stream()
+                        .filter(other -> !other.key().equals(cells.get(index).key()))
+                        .toList())
+                .toList();
+    }
 
     /**
      * Returns, in order, the first {@code limit} keys in {@code rows} that sort after {@code after}, with the guarantee

@@ -1,19 +1,19 @@
 package dev.packtable.cluster;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.function.IntConsumer;
 import java.util.List;
-import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 
 /** Runs numbered operations in rounds, and prints the process's cost per operation. The first round is a warm-up. */
 final class BenchmarkRunner {
@@ -40,12 +40,18 @@ final class BenchmarkRunner {
         long[] latencyNanos = runRound(count, count, intervalNanos, callerCount, operation);
         Usage used = Usage.read().subtract(start);
         Arrays.sort(latencyNanos);
-        System.out.printf("%-22s %5d us CPU, %6d/s, p50 %5.1f ms, p99 %5.1f ms, %4d KiB written%n",
-                name, used.cpuNanos() / 1000 / count, count * 1_000_000_000L / used.wallNanos(),
-                latencyNanos[count / 2] / 1e6, latencyNanos[count * 99 / 100] / 1e6, used.writtenBytes() / 1024 / count);
+        System.out.printf(
+                "%-22s %5d us CPU, %6d/s, p50 %5.1f ms, p99 %5.1f ms, %4d KiB written%n",
+                name,
+                used.cpuNanos() / 1000 / count,
+                count * 1_000_000_000L / used.wallNanos(),
+                latencyNanos[count / 2] / 1e6,
+                latencyNanos[count * 99 / 100] / 1e6,
+                used.writtenBytes() / 1024 / count);
     }
 
-    private static long[] runRound(int firstNumber, int count, long intervalNanos, int callerCount, IntConsumer operation) {
+    private static long[] runRound(
+            int firstNumber, int count, long intervalNanos, int callerCount, IntConsumer operation) {
         Semaphore callers = new Semaphore(callerCount);
         List<CompletableFuture<Long>> latencies = new ArrayList<>();
         long startNanos = System.nanoTime();
@@ -65,9 +71,14 @@ final class BenchmarkRunner {
     record Usage(long wallNanos, long cpuNanos, long writtenBytes) {
         static Usage read() {
             try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-                long cpuNanos = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
-                String written = Files.readString(Path.of("/proc/self/io")).replaceAll("(?s).*\nwrite_bytes: (\\d+).*", "$1");
-                return new Usage(System.nanoTime(), cpuNanos - threads.mapToLong(Usage::readCompilerNanos).sum(), Long.parseLong(written));
+                long cpuNanos = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                        .getProcessCpuTime();
+                String written =
+                        Files.readString(Path.of("/proc/self/io")).replaceAll("(?s).*\nwrite_bytes: (\\d+).*", "$1");
+                return new Usage(
+                        System.nanoTime(),
+                        cpuNanos - threads.mapToLong(Usage::readCompilerNanos).sum(),
+                        Long.parseLong(written));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -76,14 +87,17 @@ final class BenchmarkRunner {
         private static long readCompilerNanos(Path thread) {
             try {
                 return Files.readString(thread.resolve("comm")).contains("Compiler")
-                        ? Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]) : 0;
+                        ? Long.parseLong(
+                                Files.readString(thread.resolve("schedstat")).split(" ", 2)[0])
+                        : 0;
             } catch (IOException _) {
                 return 0; // The thread has ended.
             }
         }
 
         Usage subtract(Usage earlier) {
-            return new Usage(wallNanos - earlier.wallNanos, cpuNanos - earlier.cpuNanos, writtenBytes - earlier.writtenBytes);
+            return new Usage(
+                    wallNanos - earlier.wallNanos, cpuNanos - earlier.cpuNanos, writtenBytes - earlier.writtenBytes);
         }
     }
 }

@@ -29,7 +29,7 @@ final class LocalCluster implements AutoCloseable {
     final MeterRegistry meters = new SimpleMeterRegistry();
     private final Path directory;
     private final NetworkConfig network;
-private final long memoryBudgetBytes;
+    private final long memoryBudgetBytes;
     private final List<Member> founders;
     private final Map<Integer, Member> members = new HashMap<>();
     private final Map<Integer, StorageNode> nodes = new ConcurrentHashMap<>();
@@ -40,11 +40,11 @@ private final long memoryBudgetBytes;
     }
 
     LocalCluster(Path directory, int nodeCount, NetworkConfig network) throws IOException {
-this(directory, nodeCount, network, 64 << 20);
-}
+        this(directory, nodeCount, network, 64 << 20);
+    }
 
-LocalCluster(Path directory, int nodeCount, NetworkConfig network, long memoryBudgetBytes) throws IOException {
-this.memoryBudgetBytes = memoryBudgetBytes;
+    LocalCluster(Path directory, int nodeCount, NetworkConfig network, long memoryBudgetBytes) throws IOException {
+        this.memoryBudgetBytes = memoryBudgetBytes;
         this.directory = directory;
         this.network = network;
         this.founders = IntStream.range(0, nodeCount).mapToObj(this::getMember).toList();
@@ -83,7 +83,8 @@ this.memoryBudgetBytes = memoryBudgetBytes;
                                 founders,
                                 getDataDirectory(index),
                                 directory.resolve("state-" + index),
-                                memoryBudgetBytes, StorageNodeConfig.DEFAULT_DEAD_NODE_TIMEOUT,
+                                memoryBudgetBytes,
+                                StorageNodeConfig.DEFAULT_DEAD_NODE_TIMEOUT,
                                 0,
                                 StorageNodeConfig.DEFAULT_TABLET_SPLIT_BYTES,
                                 network),

@@ -1,28 +1,29 @@
 package dev.packtable.cluster;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
+import static dev.packtable.cluster.BenchmarkRunner.measureClosedLoop;
+import static dev.packtable.cluster.BenchmarkRunner.measurePaced;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.storage.Directories;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.CellVerifier;
 import dev.packtable.table.Condition;
-import dev.packtable.cluster.storage.Directories;
-import java.nio.file.Files;
-import java.io.IOException;
 import dev.packtable.table.KeyRange;
-import java.util.List;
 import dev.packtable.table.Mutation;
-import java.nio.file.Path;
-import java.util.random.RandomGenerator;
 import dev.packtable.table.RangeQuery;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import dev.packtable.table.TestCells;
 import dev.packtable.table.WriteResult;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.packtable.cluster.BenchmarkRunner.measureClosedLoop;
-import static dev.packtable.cluster.BenchmarkRunner.measurePaced;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Measures the table's hot paths, with 6 storage nodes and 8 clients in one process, on Linux. Arguments: a directory that
@@ -84,7 +85,11 @@ public final class TableBenchmark {
     private void measurePushSteps() {
         measurePaced("write 6 KiB", RATE, RATE, number -> writeChunk(~number, 6 << 10));
         measurePaced("write 25 index cells", RATE, RATE, number -> writeIndexCells(~number, PUSH_CELL_COUNT));
-        measurePaced("read 25 rows", RATE, RATE, number -> assertThat(countIndexCells(~number, PUSH_CELL_COUNT)).isEqualTo(PUSH_CELL_COUNT));
+        measurePaced(
+                "read 25 rows",
+                RATE,
+                RATE,
+                number -> assertThat(countIndexCells(~number, PUSH_CELL_COUNT)).isEqualTo(PUSH_CELL_COUNT));
         measurePaced("metadata write", RATE, RATE, this::writeMetadata);
         measurePaced("metadata read", RATE, RATE, this::readMetadata);
     }
@@ -95,14 +100,24 @@ public final class TableBenchmark {
         measureClosedLoop("write 256 KiB", countPerRound, number -> writeChunk(number, CHUNK_BYTES));
         measureClosedLoop("read 256 KiB", 10 * RATE, number -> {
             List<CellKey> keys = List.of(createChunkKey(number % chunkCount, CHUNK_BYTES));
-            assertThat(getClient(number).getContentTable("chunk").read(keys, CellVerifier.CHECKSUM_ONLY).getFirst()).hasSize(CHUNK_BYTES);
+            assertThat(getClient(number)
+                            .getContentTable("chunk")
+                            .read(keys, CellVerifier.CHECKSUM_ONLY)
+                            .getFirst())
+                    .hasSize(CHUNK_BYTES);
         });
     }
 
     private void measureIndex() {
         measureClosedLoop("write 4000 index cells", RATE / 20, number -> writeIndexCells(number, BULK_CELL_COUNT));
-        measureClosedLoop("read 4000 present rows", RATE / 40, number -> assertThat(countIndexCells(number, BULK_CELL_COUNT)).isEqualTo(BULK_CELL_COUNT));
-        measureClosedLoop("read 4000 absent rows", RATE / 40, number -> assertThat(countIndexCells(~number, BULK_CELL_COUNT)).isZero());
+        measureClosedLoop(
+                "read 4000 present rows",
+                RATE / 40,
+                number -> assertThat(countIndexCells(number, BULK_CELL_COUNT)).isEqualTo(BULK_CELL_COUNT));
+        measureClosedLoop(
+                "read 4000 absent rows",
+                RATE / 40,
+                number -> assertThat(countIndexCells(~number, BULK_CELL_COUNT)).isZero());
     }
 
     /** Empties one zone, which holds one copy of all that the earlier cases wrote. */
@@ -115,12 +130,17 @@ public final class TableBenchmark {
         }
         cluster.waitUntilReady();
         BenchmarkRunner.Usage used = BenchmarkRunner.Usage.read().subtract(start);
-        System.out.printf("catch-up %.1f s, %.1f s CPU, %.0f cells%n", used.wallNanos() / 1e9, used.cpuNanos() / 1e9,
+        System.out.printf(
+                "catch-up %.1f s, %.1f s CPU, %.0f cells%n",
+                used.wallNanos() / 1e9,
+                used.cpuNanos() / 1e9,
                 cluster.meters.counter("packtable.node.repaired.cells").count());
     }
 
     private static CellKey createChunkKey(int number, int sizeBytes) {
-        return TestCells.createCells(createRandom(number, sizeBytes), 1, 0).getFirst().key();
+        return TestCells.createCells(createRandom(number, sizeBytes), 1, 0)
+                .getFirst()
+                .key();
     }
 
     private static List<Cell> createIndexCells(int number, int cellCount) {
@@ -132,7 +152,9 @@ public final class TableBenchmark {
     }
 
     private void writeChunk(int number, int sizeBytes) {
-        getClient(number).getContentTable("chunk").write(List.of(new Cell(createChunkKey(number, sizeBytes), new byte[sizeBytes])));
+        getClient(number)
+                .getContentTable("chunk")
+                .write(List.of(new Cell(createChunkKey(number, sizeBytes), new byte[sizeBytes])));
     }
 
     private void writeIndexCells(int number, int cellCount) {
@@ -141,23 +163,37 @@ public final class TableBenchmark {
 
     private int countIndexCells(int number, int rowCount) {
         List<ByteString> rows = TestCells.getRows(createIndexCells(number, rowCount));
-        return getClient(number).getContentTable("object_index").readRows(rows).stream().mapToInt(List::size).sum();
+        return getClient(number).getContentTable("object_index").readRows(rows).stream()
+                .mapToInt(List::size)
+                .sum();
     }
 
     private static List<ByteString> createMetadataKeys(int number) {
-        return Stream.of("segment", "ref", "log").map(kind -> ByteString.copyFromUtf8(kind + number % 1000)).toList();
+        return Stream.of("segment", "ref", "log")
+                .map(kind -> ByteString.copyFromUtf8(kind + number % 1000))
+                .toList();
     }
 
     private void writeMetadata(int number) {
-        List<Mutation> puts = createMetadataKeys(number).stream().<Mutation>map(key -> new Mutation.Put(key, METADATA_VALUE)).toList();
-        WriteResult result = getClient(number).getMetadataTable().write(POOL, List.of(Condition.requireAbsent(POOL)), puts);
+        List<Mutation> puts = createMetadataKeys(number).stream()
+                .<Mutation>map(key -> new Mutation.Put(key, METADATA_VALUE))
+                .toList();
+        WriteResult result =
+                getClient(number).getMetadataTable().write(POOL, List.of(Condition.requireAbsent(POOL)), puts);
         lastVersion.accumulateAndGet(((WriteResult.Applied) result).version(), Math::max);
     }
 
     /** Each client also receives what the other 7 wrote since its last read. */
     private void readMetadata(int number) {
-        RangeQuery newSegments = RangeQuery.ofChanges(KeyRange.ofPrefix(ByteString.copyFromUtf8("segment")), lastVersion.get() - clients.size());
-        getClient(number).getMetadataTable().read(POOL,
-                Stream.concat(Stream.of(newSegments), createMetadataKeys(number).stream().map(RangeQuery::ofKey)).toList());
+        RangeQuery newSegments = RangeQuery.ofChanges(
+                KeyRange.ofPrefix(ByteString.copyFromUtf8("segment")), lastVersion.get() - clients.size());
+        getClient(number)
+                .getMetadataTable()
+                .read(
+                        POOL,
+                        Stream.concat(
+                                        Stream.of(newSegments),
+                                        createMetadataKeys(number).stream().map(RangeQuery::ofKey))
+                                .toList());
     }
 }
