@@ -14,6 +14,14 @@ public interface MetadataTable {
     /** The most bytes of keys and values in one write. A larger write is an {@link IllegalArgumentException}. */
     int MAX_WRITE_BYTES = 1 << 20;
 
+    /** When an operator recovers a partition from a replica that may lack writes, its versions skip this far ahead. */
+    long VERSIONS_PER_GENERATION = 1L << 40;
+
+    /** Returns a number that differs for two versions if acknowledged writes may have been lost between them. */
+    static long getGeneration(long version) {
+        return version / VERSIONS_PER_GENERATION;
+    }
+
     /**
      * Answers all {@code queries} at one instant between the call and its return.
      *

@@ -4,12 +4,19 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.index.IndexCell;
 import dev.packtable.store.support.Backoff;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.KeyScan;
 import dev.packtable.table.Condition;
+import dev.packtable.table.ContentTable;
+import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
@@ -25,14 +32,19 @@ public final class NumberAllocator {
     private static final int MAX_NUMBER = 2_000_000_000;
     private static final int MAX_POOL_COUNT = 20_000;
 
+    /** Covers the numbers that are reserved but have no index cell: unused blocks, and those of running pushes. */
+    private static final int RECOVERY_GAP = 1 << 25;
+
     private final MetadataTable metadata;
+    private final ContentTable objectIndex;
     private final Cache<PoolId, Block> blocks = Caffeine.newBuilder()
             .maximumSize(MAX_POOL_COUNT)
             .executor(Runnable::run)
             .build();
 
-    NumberAllocator(MetadataTable metadata) {
-        this.metadata = metadata;
+    NumberAllocator(Tables tables) {
+        metadata = tables.metadata();
+        objectIndex = tables.objectIndex();
     }
 
     /** Returns the first of {@code count} consecutive numbers. */
@@ -53,9 +65,14 @@ public final class NumberAllocator {
     private int reserveBlock(PoolId pool, int size) {
         ByteString key = PoolCell.NEXT_NUMBER.getKey();
         for (Backoff backoff = new Backoff("allocating object numbers"); ; backoff.awaitRetry()) {
-            VersionedCell cell = metadata.readCell(pool.toBytes(), key)
-                    .orElseThrow(() -> new UnavailableException("pool " + pool + " was deleted"));
+            ReadResult read = metadata.read(pool.toBytes(), List.of(RangeQuery.ofKey(key)));
+            VersionedCell cell =
+                    read.findFirst(0).orElseThrow(() -> new UnavailableException("pool " + pool + " was deleted"));
             long start = cell.value().asReadOnlyByteBuffer().getLong();
+            if (MetadataTable.getGeneration(cell.version()) != MetadataTable.getGeneration(read.version())) {
+                // The table may have lost reservations whose numbers are still in index cells and caches.
+                start = Math.max(start, findMaxIndexedNumber(pool)) + RECOVERY_GAP;
+            }
             if (start + size > MAX_NUMBER) {
                 throw new InvalidRequestException(
                         "pool " + pool + " has used its " + MAX_NUMBER + " object numbers; detach the repository");
@@ -71,6 +88,14 @@ public final class NumberAllocator {
                 throw new UnavailableException("cannot allocate object numbers", e);
             }
         }
+    }
+
+    private int findMaxIndexedNumber(PoolId pool) {
+        return KeyScan.readPages(objectIndex, KeyRange.ofPrefix(pool.toBytes()))
+                .flatMap(List::stream)
+                .mapToInt(key -> IndexCell.parse(pool, key).object().number())
+                .max()
+                .orElse(0);
     }
 
     private static final class Block {

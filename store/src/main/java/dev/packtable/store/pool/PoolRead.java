@@ -1,5 +1,7 @@
 package dev.packtable.store.pool;
 
+import static dev.packtable.table.MetadataTable.getGeneration;
+
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.KeyRange;
@@ -33,6 +35,11 @@ public record PoolRead(Pool pool, List<List<VersionedCell>> cells) {
         allQueries[queries.length] = EPOCH_QUERY;
         allQueries[queries.length + 1] = RangeQuery.ofChanges(ALL_SEGMENTS, cached.getVersion());
         ReadResult result = context.readMetadata(id, allQueries);
+        if (cached.getVersion() > 0 && getGeneration(cached.getVersion()) != getGeneration(result.version())) {
+            // The table may have lost segments that the cached manifest has.
+            context.derivedCache().put(key, Manifest.EMPTY);
+            return execute(context, id, queries);
+        }
         return result.findFirst(queries.length).map(epochCell -> {
             List<VersionedCell> newSegments = result.cells().getLast();
             Manifest manifest = cached.advance(result.version(), epochCell, newSegments);

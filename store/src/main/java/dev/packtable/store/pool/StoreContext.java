@@ -47,7 +47,7 @@ public record StoreContext(
                 derivedCache,
                 createChunkStore(tables, bulkCache, metrics),
                 new ObjectIndex(tables.objectIndex(), derivedCache, metrics),
-                new NumberAllocator(tables.metadata()),
+                new NumberAllocator(tables),
                 new ScratchSpace(options.scratchDirectory()),
                 new MemoryBudget((Runtime.getRuntime().maxMemory() - options.cacheBytes()) * 2 / 3),
                 hasher,

@@ -52,6 +52,19 @@ public class InMemoryMetadataTable implements MetadataTable {
         return new WriteResult.Applied(version);
     }
 
+    /** Returns an action that loses all writes since this call, like a recovery from a stale replica. */
+    public synchronized Runnable createRollback() {
+        var savedPartitions = new HashMap<>(partitions);
+        savedPartitions.replaceAll((_, cells) -> new TreeMap<>(cells));
+        return () -> {
+            synchronized (this) {
+                partitions.clear();
+                partitions.putAll(savedPartitions);
+                version += VERSIONS_PER_GENERATION;
+            }
+        };
+    }
+
     private NavigableMap<ByteString, VersionedCell> getCells(ByteString partition) {
         return partitions.computeIfAbsent(partition, _ -> new TreeMap<>(KeyRange.KEY_ORDER));
     }

@@ -11,6 +11,7 @@ import dev.packtable.cluster.proto.MetadataSnapshotChunk;
 import dev.packtable.cluster.proto.MetadataWrite;
 import dev.packtable.cluster.proto.VersionedRange;
 import dev.packtable.cluster.proto.WriteOutcome;
+import dev.packtable.table.MetadataTable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,7 +50,7 @@ public final class MetadataState {
 
     /** Raises the version above that of any write that this replica may have missed, so that none is used twice. */
     public void skipLostVersions() {
-        versionOffset += 1L << 40;
+        versionOffset += MetadataTable.VERSIONS_PER_GENERATION;
         expiredVersion = getVersion();
     }
 
