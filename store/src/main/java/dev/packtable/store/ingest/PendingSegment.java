@@ -48,21 +48,21 @@ final class PendingSegment {
             PackIndex packIndex,
             NumberedHistory history,
             SegmentContent content,
+            boolean needsCollisionCheck,
             ProgressListener progress) {
         this.packIndex = packIndex;
         this.history = history;
         owner = pool.createOwner();
         var segmentWrite = new FutureTask<>(() -> SegmentBuilder.writeSegment(pool, owner, content, progress));
+        Runnable collisionCheck = needsCollisionCheck ? () -> checkForCollisionAttacks(content) : () -> {};
         if (content.storedEntries().cardinality() <= MAX_SMALL_OBJECT_COUNT) {
             // The index takes two round trips and the segment one, which leaves time for the check.
             Tasks.runBoth(() -> writeIndexCells(pool), () -> {
                 segmentWrite.run();
-                checkForCollisionAttacks(content);
+                collisionCheck.run();
             });
         } else {
-            Tasks.runBoth(
-                    () -> writeIndexCells(pool),
-                    () -> Tasks.runBoth(segmentWrite, () -> checkForCollisionAttacks(content)));
+            Tasks.runBoth(() -> writeIndexCells(pool), () -> Tasks.runBoth(segmentWrite, collisionCheck));
         }
         stored = Tasks.getResult(segmentWrite);
     }

@@ -52,6 +52,7 @@ public final class PushProcessor {
     private final RefTransaction refTransaction = new RefTransaction();
     private final Set<String> rewoundRefs = new HashSet<>();
     private RepositoryState state;
+    private boolean needsCollisionCheck = true;
 
     /** The repository whose objects the push may rely on, if not the one that it updates. */
     private @Nullable RepositoryState source;
@@ -73,6 +74,12 @@ public final class PushProcessor {
         } catch (UncheckedIOException e) {
             throw requireNonNull(e.getCause());
         }
+    }
+
+    /** Pushes a pack that was read from another pool, so its objects have already passed collision detection. */
+    public PushOutcome pushStoredPack(InputStream input) throws IOException {
+        needsCollisionCheck = false;
+        return pushPack(input);
     }
 
     private PushOutcome ingestPack(PackHeader header, InputStream input) throws IOException {
@@ -171,8 +178,8 @@ public final class PushProcessor {
                 return new PreparedObjects(
                         numbered,
                         numbered.createSegmentContent()
-                                .map(content ->
-                                        new PendingSegment(state.getPool(), packIndex, numbered, content, progress)));
+                                .map(content -> new PendingSegment(
+                                        state.getPool(), packIndex, numbered, content, needsCollisionCheck, progress)));
             }
         }
         return null;

@@ -3,6 +3,7 @@ package dev.packtable.store.maintenance;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.Pool;
@@ -12,12 +13,15 @@ import dev.packtable.store.refs.RefFold;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Tasks;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /** Decides when maintenance runs, and runs it. Thread-safe. Pushes and deletes trigger it, and the sweep catches up. */
 public final class Maintenance implements AutoCloseable {
@@ -29,12 +33,15 @@ public final class Maintenance implements AutoCloseable {
     private static final Duration LOG_ARCHIVE_DELAY = Duration.ofSeconds(5);
 
     private final StoreContext context;
+    private final Consumer<PoolId> interruptedWorkResolver;
     private final BackgroundTasks tasks;
     private final Compactor compactor;
     private final Set<PoolId> compactingPools = ConcurrentHashMap.newKeySet();
 
-    public Maintenance(StoreContext context) {
+    /** The sweep passes each pool to {@code interruptedWorkResolver}, for the work that other packages do on it. */
+    public Maintenance(StoreContext context, Consumer<PoolId> interruptedWorkResolver) {
         this.context = context;
+        this.interruptedWorkResolver = interruptedWorkResolver;
         tasks = new BackgroundTasks(context.metrics());
         compactor = new Compactor(new DeletionQueue(context, tasks));
         if (context.options().isMaintenanceAutomatic()) {
@@ -103,6 +110,24 @@ public final class Maintenance implements AutoCloseable {
                 : new MaintenanceReport(removedCount, 0, 0, 0, List.of(), List.of());
     }
 
+    /** Moves back or deletes each ref of {@code pool} whose history cannot be read in full, and removes that history. */
+    public void salvagePool(PoolId pool, ProgressListener progress, Consumer<SalvagedRepository> reporter) {
+        new PoolSalvage(createPoolMaintenance(pool), progress, reporter).salvage();
+    }
+
+    /** Runs {@code task} under the lease for major work on {@code pool}. */
+    public void runWithLease(PoolId pool, Runnable task) {
+        try (var _ = Lease.acquire(context, pool, Lease.Kind.MAJOR)) {
+            task.run();
+        }
+    }
+
+    /** Returns whether a live process is doing major work on {@code pool}. */
+    public boolean isLeased(PoolId pool) {
+        ReadResult read = context.readMetadata(pool, RangeQuery.ofKey(Lease.Kind.MAJOR.getKey()));
+        return Lease.findActive(read.cells().getFirst()).isPresent();
+    }
+
     @Override
     public void close() {
         tasks.close();
@@ -144,6 +169,7 @@ public final class Maintenance implements AutoCloseable {
             tasks.schedule("sweep", sweeper, context.options().gracePeriod(), sweeper::deleteGarbage);
             // Repeats what a crashed front end had scheduled.
             pools.forEach(pool -> tasks.runNow("catch up", pool, () -> {
+                interruptedWorkResolver.accept(pool);
                 createPoolMaintenance(pool).collectIfDue();
                 compactIfDue(pool);
             }));

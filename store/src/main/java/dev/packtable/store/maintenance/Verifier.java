@@ -1,5 +1,6 @@
 package dev.packtable.store.maintenance;
 
+import static dev.packtable.store.maintenance.LostData.tryRead;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
@@ -26,24 +27,22 @@ import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.ProgressCounter;
 import dev.packtable.table.CellKey;
-import dev.packtable.table.DataLossException;
+import dev.packtable.table.RepairReport;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Checks and repairs every replica of a pool's chunks and index cells, hashes every live object, and checks that each
  * member can read all that its refs reach. One instance makes one pass.
  */
 final class Verifier {
-    private static final Logger LOG = LoggerFactory.getLogger(Verifier.class);
+
     private static final int REPAIR_BATCH_SIZE = 16;
     private static final int MAX_REPORTED_ID_COUNT = 1000;
 
@@ -54,6 +53,7 @@ final class Verifier {
     private final RoaringBitmap verified = new RoaringBitmap();
     private final List<ObjectInfo> unreadableSample = new ArrayList<>();
     private final Set<SegmentEntry> verifiedSegments = new HashSet<>();
+    private volatile boolean hasLostChunks;
 
     Verifier(StoreContext sharedContext, PoolId poolId, ProgressListener listener) {
         // A cached copy would hide a lost chunk.
@@ -90,7 +90,16 @@ final class Verifier {
                 affected);
     }
 
-    private void verifyNewSegments(Pool pool) {
+    /** Returns the objects found intact so far. The bitmap grows as segments are verified. */
+    RoaringBitmap getVerified() {
+        return verified;
+    }
+
+    boolean hasLostChunks() {
+        return hasLostChunks;
+    }
+
+    void verifyNewSegments(Pool pool) {
         for (SegmentEntry entry : pool.getManifest().getSegments().reversed()) {
             if (verifiedSegments.add(entry)) {
                 tryRead(() -> pool.getSegment(entry)).ifPresent(segment -> verifySegment(pool, segment));
@@ -102,11 +111,23 @@ final class Verifier {
         repairChunks(segment.listAllKeys());
         RoaringBitmap objects = RoaringBitmap.andNot(segment.getNumbers(), pool.getDead());
         ProgressCounter progress = new ProgressCounter(listener, "Verifying objects", objects.getCardinality());
-        List<ChunkSelection> selections =
-                tryRead(() -> segment.selectEntries(objects)).orElse(List.of());
+        List<ChunkSelection> selections = selectLocatable(segment, objects);
         Parallel.forEachIndex(selections.size(), 1, () -> {
             ContentReader reader = new PoolObjects(pool).createReader();
             return i -> verifyChunk(pool, selections.get(i), reader, progress);
+        });
+    }
+
+    /** Bisects {@code objects} around lost locator pages, so that each costs only its own objects. */
+    private static List<ChunkSelection> selectLocatable(Segment segment, RoaringBitmap objects) {
+        return tryRead(() -> segment.selectEntries(objects)).orElseGet(() -> {
+            if (segment.getLocatorPage(objects.first()).equals(segment.getLocatorPage(objects.last()))) {
+                return List.of();
+            }
+            RoaringBitmap firstHalf = objects.limit(objects.getCardinality() / 2);
+            return Stream.of(firstHalf, RoaringBitmap.andNot(objects, firstHalf))
+                    .flatMap(half -> selectLocatable(segment, half).stream())
+                    .toList();
         });
     }
 
@@ -144,13 +165,13 @@ final class Verifier {
     }
 
     private void repairChunks(List<CellKey> keys) {
-        Parallel.forEachBatch(
-                keys.size(),
-                REPAIR_BATCH_SIZE,
-                (start, end) -> repairedCopyCount.add(context.tables()
-                        .chunks()
-                        .repair(keys.subList(start, end))
-                        .repairedCopyCount()));
+        Parallel.forEachBatch(keys.size(), REPAIR_BATCH_SIZE, (start, end) -> {
+            RepairReport report = context.tables().chunks().repair(keys.subList(start, end));
+            repairedCopyCount.add(report.repairedCopyCount());
+            if (!report.lostKeys().isEmpty()) {
+                hasLostChunks = true;
+            }
+        });
     }
 
     /** The local index holds all that an index cell does, so a cell that every replica has lost is written again. */
@@ -172,14 +193,5 @@ final class Verifier {
                                 missing.get(i).number(), missing.get(i).type()));
         repairedCopyCount.add(
                 missing.size() + context.tables().objectIndex().repair(keys).repairedCopyCount());
-    }
-
-    private <T> Optional<T> tryRead(Supplier<T> reader) {
-        try {
-            return Optional.of(reader.get());
-        } catch (DataLossException e) {
-            LOG.debug("pool {} has lost data", poolId, e);
-            return Optional.empty();
-        }
     }
 }

@@ -237,8 +237,8 @@ public final class Pool {
                 .toList();
     }
 
-    private IllegalStateException createMissingNumberError(int number) {
-        return new IllegalStateException("no segment of pool " + id + " holds object number " + number);
+    private MissingObjectException createMissingNumberError(int number) {
+        return new MissingObjectException("no segment of pool " + id + " holds object number " + number);
     }
 
     private record BitmapKey(StoredValue value) implements BitmapCacheKey {}

@@ -35,6 +35,8 @@ public enum PoolCell {
     GARBAGE('g'),
     /** By lease kind: a {@code LeaseRecord}. */
     LEASE('w'),
+    /** In the new pool of an unresolved detach: the {@link RepositoryId} of the source. */
+    DETACH_SOURCE('d'),
     /** Written by a sweep. The next sweep makes its version the owner floor. */
     SWEEP('x');
 

@@ -8,9 +8,12 @@ import dev.packtable.store.PushPolicy;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefResult;
+import dev.packtable.store.chunk.ChunkWriter;
+import dev.packtable.store.chunk.OwnerId;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.ingest.PushOutcome;
 import dev.packtable.store.ingest.PushProcessor;
+import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.pack.FetchPlanner;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
@@ -22,9 +25,13 @@ import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Backoff;
 import dev.packtable.store.support.ScratchSpace;
+import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
+import dev.packtable.table.VersionedCell;
+import dev.packtable.table.WriteResult;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -32,41 +39,72 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves a repository into a pool of its own. It copies the repository, and then one write replaces the old record with a
  * pointer to the copy, on the condition that no ref has changed. Pushes during the copy are copied in further rounds.
+ *
+ * <p>Until the outcome is resolved, the new pool has a marker that names the source. If the front end dies, the sweep
+ * finds the marker, and either completes the move or deletes the copy.
  */
-record Detacher(StoreContext context, NameRegistry names) {
+record Detacher(StoreContext context, NameRegistry names, Maintenance maintenance) {
+    private static final Logger LOG = LoggerFactory.getLogger(Detacher.class);
+
+    static Optional<VersionedCell> readMarker(StoreContext context, PoolId pool) {
+        return context.tables().metadata().readCell(pool.toBytes(), PoolCell.DETACH_SOURCE.getKey());
+    }
+
     /** Returns the new pool. */
     PoolId detach(NameRegistry.ResolvedName resolved, ProgressListener progress) {
         RepositoryId copyId = RepositoryId.createRandom(PoolId.createRandom());
-        RepositoryState source = resolved.state();
-        List<Mutation> cells = new ArrayList<>(Pool.listInitialCells());
-        RepositoryRecord unrestricted = RepositoryRecord.newBuilder()
-                .setName(source.getRecord().getName())
-                .setAllowForcePush(true)
-                .build();
-        cells.add(new Mutation.Put(PoolCell.REPOSITORY.getKey(copyId.member()), unrestricted.toByteString()));
-        context.writeMetadata(copyId.pool(), List.of(), cells);
-        try {
-            for (Backoff backoff = new Backoff("detaching"); !tryMove(source, copyId, progress); backoff.awaitRetry()) {
-                source = source.refresh();
+        // The sweep finds a pool only through its chunks.
+        ChunkWriter writer = context.chunks().createWriter(OwnerId.createRandom(copyId.pool(), 0));
+        writer.writeValue(copyId.toBytes());
+        writer.flush();
+        maintenance.runWithLease(copyId.pool(), () -> {
+            try {
+                moveRepository(resolved.state(), copyId, progress);
+            } finally {
+                tryResolveOutcome(copyId.pool());
             }
-        } catch (UnknownOutcomeException e) {
-            // The pointer may have been written, so the copy must stay.
-            throw e;
-        } catch (RuntimeException e) {
-            context.writeMetadata(copyId.pool(), List.of(), List.of(Mutation.deleteRange(KeyRange.ALL)));
-            throw e;
-        }
-        removePointer(source, copyId);
+        });
         return copyId.pool();
     }
 
-    private boolean tryMove(RepositoryState source, RepositoryId copyId, ProgressListener progress) {
+    /** Does nothing unless {@code pool} is the copy of a detach whose front end has died. */
+    void resolveIfInterrupted(PoolId pool) {
+        if (readMarker(context, pool).isPresent() && !maintenance.isLeased(pool)) {
+            tryResolveOutcome(pool);
+        }
+    }
+
+    private void moveRepository(RepositoryState initialSource, RepositoryId copyId, ProgressListener progress) {
+        RepositoryState source = initialSource;
+        RepositoryRecord unrestricted = RepositoryRecord.newBuilder()
+                .setName(source.getRecord().getName())
+                .setDefaultBranch(source.getRecord().getDefaultBranch())
+                .setAllowForcePush(true)
+                .build();
+        List<Mutation> cells = new ArrayList<>(Pool.listInitialCells());
+        cells.add(new Mutation.Put(PoolCell.REPOSITORY.getKey(copyId.member()), unrestricted.toByteString()));
+        cells.add(
+                new Mutation.Put(PoolCell.DETACH_SOURCE.getKey(), source.getId().toBytes()));
+        var creation = (WriteResult.Applied) context.writeMetadata(copyId.pool(), List.of(), cells);
+        Condition unfenced = new Condition.VersionEquals(PoolCell.DETACH_SOURCE.getKey(), creation.version());
+        for (Backoff backoff = new Backoff("detaching");
+                !tryMove(source, copyId, unfenced, progress);
+                backoff.awaitRetry()) {
+            source = source.refresh();
+        }
+    }
+
+    private boolean tryMove(
+            RepositoryState source, RepositoryId copyId, Condition unfenced, ProgressListener progress) {
         copyRefs(source, readCopy(copyId), progress);
         RepositoryState copy = readCopy(copyId);
         RepositoryRecord record = source.getRecord().toBuilder()
@@ -76,6 +114,7 @@ record Detacher(StoreContext context, NameRegistry names) {
                         + source.getPool().getManifest().getVersion())
                 .build();
         boolean isCopied = copy.startWrite()
+                .require(unfenced)
                 .add(copy.replaceRecord(record))
                 .add(Mutation.deleteRange(PoolCell.REF_LOG.getRange()))
                 .add(Mutation.deleteRange(PoolCell.LARGE_REF_LOG.getRange()))
@@ -94,7 +133,11 @@ record Detacher(StoreContext context, NameRegistry names) {
                         .tryCommit()) {
             return true;
         }
-        context.writeMetadata(copyId.pool(), List.of(), List.of(copy.replaceRecord(copy.getRecord())));
+        context.writeMetadata(
+                copyId.pool(),
+                List.of(unfenced),
+                List.of(copy.replaceRecord(
+                        copy.getRecord().toBuilder().clearDefaultBranch().build())));
         return false;
     }
 
@@ -125,7 +168,7 @@ record Detacher(StoreContext context, NameRegistry names) {
             output.flush();
             PushOutcome outcome = new PushProcessor(
                             copy, new PushRequest(commands, true, PushPolicy.ALLOW_ALL, ""), progress)
-                    .pushPack(Channels.newInputStream(pack.position(0)));
+                    .pushStoredPack(Channels.newInputStream(pack.position(0)));
             if (outcome.results().stream().anyMatch(RefResult.Rejected.class::isInstance)) {
                 throw new IllegalStateException("the new pool rejected refs: " + Set.copyOf(outcome.results()));
             }
@@ -134,25 +177,61 @@ record Detacher(StoreContext context, NameRegistry names) {
         }
     }
 
-    /** Points the name straight to the copy. Until that is done, readers follow the pointer. */
-    private void removePointer(RepositoryState source, RepositoryId copyId) {
-        NameRegistry.ResolvedName resolved =
-                names.resolveName(source.getSettings().name());
-        if (resolved.state().getId().equals(copyId)
-                && names.tryReplace(
-                                resolved.reservation().name(),
-                                resolved.reservation().version(),
-                                copyId)
-                        .isPresent()) {
+    private void tryResolveOutcome(PoolId copyPool) {
+        try {
+            readMarker(context, copyPool)
+                    .ifPresent(marker -> names.listMembers(copyPool).stream()
+                            .flatMap(id -> RepositoryState.read(context, id).stream())
+                            .forEach(copy -> resolveOutcome(marker, copy)));
+        } catch (UnavailableException | UnknownOutcomeException e) {
+            LOG.info("the sweep will resolve the detach into pool {}: {}", copyPool, e.getMessage());
+        }
+    }
+
+    /**
+     * Completes the move if the pointer is written, and otherwise deletes the copy. A paused front end may still try to
+     * write the pointer. Rewriting the marker stops its later rounds, and rewriting the source's record its current one.
+     */
+    private void resolveOutcome(VersionedCell marker, RepositoryState copy) {
+        PoolId copyPool = copy.getId().pool();
+        Mutation rewriteMarker = new Mutation.Put(marker.key(), marker.value());
+        if (!(context.writeMetadata(copyPool, List.of(Condition.requireUnchanged(marker)), List.of(rewriteMarker))
+                instanceof WriteResult.Applied fence)) {
+            return;
+        }
+        RepositoryId sourceId = RepositoryId.parse(marker.value());
+        Optional<RepositoryState> source = RepositoryState.read(context, sourceId);
+        boolean hasPointer = source.filter(state ->
+                        state.getRecord().getMovedTo().equals(copy.getId().toBytes()))
+                .isPresent();
+        // A copy can have its marker without the pointer only if the table has lost the marker's deletion.
+        if (hasPointer || names.isNamed(copy)) {
+            context.writeMetadata(copyPool, List.of(), List.of(Mutation.deleteKey(marker.key())));
+            removePointer(sourceId, copy);
+        } else if (source.stream()
+                .allMatch(state -> state.startWrite()
+                        .add(state.replaceRecord(state.getRecord()))
+                        .tryCommit())) {
             context.writeMetadata(
-                    source.getId().pool(),
+                    copyPool,
+                    List.of(new Condition.VersionEquals(marker.key(), fence.version())),
+                    List.of(Mutation.deleteRange(KeyRange.ALL)));
+        }
+    }
+
+    /** Points the name straight to the copy. Until that is done, readers follow the pointer. */
+    private void removePointer(RepositoryId sourceId, RepositoryState copy) {
+        if (names.tryRedirect(copy.getSettings().name())) {
+            context.writeMetadata(
+                    sourceId.pool(),
                     List.of(),
-                    List.of(Mutation.deleteKey(
-                            PoolCell.REPOSITORY.getKey(source.getId().member()))));
+                    List.of(Mutation.deleteKey(PoolCell.REPOSITORY.getKey(sourceId.member()))));
         }
     }
 
     private RepositoryState readCopy(RepositoryId copyId) {
-        return RepositoryState.read(context, copyId).orElseThrow();
+        return RepositoryState.read(context, copyId)
+                .orElseThrow(
+                        () -> new UnavailableException("the detach lost its lease, and the sweep deleted the copy"));
     }
 }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.NameTakenException;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
-import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.RepositoryId;
 import dev.packtable.store.pool.StoreContext;
@@ -59,6 +59,15 @@ final class NameRegistry {
                 .orElseGet(() -> resolveName(name).state());
     }
 
+    /** Returns whether the name in the record of {@code state} leads to that repository. */
+    boolean isNamed(RepositoryState state) {
+        try {
+            return resolveName(state.getSettings().name()).state().getId().equals(state.getId());
+        } catch (RepositoryNotFoundException e) {
+            return false;
+        }
+    }
+
     /** Reads a repository together with its reservation. */
     ResolvedName resolveName(RepositoryName name) {
         Optional<Reservation> previous = Optional.empty();
@@ -97,7 +106,19 @@ final class NameRegistry {
         }
     }
 
-    Optional<Reservation> tryReplace(RepositoryName name, long expectedVersion, RepositoryId id) {
+    /** Makes the reservation of {@code name} skip the pointers of detaches. Returns whether it needs none of them now. */
+    boolean tryRedirect(RepositoryName name) {
+        try {
+            ResolvedName resolved = resolveName(name);
+            RepositoryId id = resolved.state().getId();
+            return resolved.reservation().id().equals(id)
+                    || tryReplace(name, resolved.reservation().version(), id).isPresent();
+        } catch (RepositoryNotFoundException e) {
+            return true;
+        }
+    }
+
+    private Optional<Reservation> tryReplace(RepositoryName name, long expectedVersion, RepositoryId id) {
         long nonce = Nonces.createNonce();
         ByteString value = NameReservation.newBuilder()
                 .setRepositoryId(id.toBytes())
@@ -119,7 +140,7 @@ final class NameRegistry {
         }
     }
 
-    List<RepositorySettings> list(String prefix, String after, int limit) {
+    List<RepositoryState> list(String prefix, String after, int limit) {
         KeyRange range = KeyRange.ofPrefix(ByteString.copyFromUtf8(prefix));
         if (after.compareTo(prefix) >= 0) {
             if (!after.startsWith(prefix)) {
@@ -127,18 +148,25 @@ final class NameRegistry {
             }
             range = range.startAfter(ByteString.copyFromUtf8(after));
         }
-        List<RepositorySettings> found = new ArrayList<>();
+        List<RepositoryState> found = new ArrayList<>();
         while (found.size() < limit) {
             RangeQuery query = new RangeQuery(range, 0, limit - found.size());
             List<Reservation> page = readFromAllPartitions(query);
             Parallel.map(page, reservation -> findRepository(reservation.name(), reservation.id()))
-                    .forEach(repository -> repository.ifPresent(state -> found.add(state.getSettings())));
+                    .forEach(repository -> repository.ifPresent(found::add));
             if (page.size() < query.limit()) {
                 break;
             }
             range = range.startAfter(toKey(page.getLast().name()));
         }
         return found;
+    }
+
+    /** Returns all members of {@code pool}, whether or not a name leads to them. */
+    List<RepositoryId> listMembers(PoolId pool) {
+        return context.readMetadata(pool, PoolCell.REPOSITORY.createQuery()).cells().getFirst().stream()
+                .map(cell -> new RepositoryId(pool, PoolCell.parseMember(cell.key())))
+                .toList();
     }
 
     private List<Reservation> readFromAllPartitions(RangeQuery query) {

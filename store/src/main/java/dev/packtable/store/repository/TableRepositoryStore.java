@@ -52,7 +52,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     public TableRepositoryStore(StoreContext context) {
         this.context = context;
         names = new NameRegistry(context);
-        maintenance = new Maintenance(context);
+        maintenance = new Maintenance(context, pool -> createDetacher().resolveIfInterrupted(pool));
     }
 
     @Override
@@ -138,7 +138,9 @@ public final class TableRepositoryStore implements RepositoryStore {
 
     @Override
     public List<RepositorySettings> list(String prefix, String after, int limit) {
-        return names.list(prefix, after, limit);
+        return names.list(prefix, after, limit).stream()
+                .map(RepositoryState::getSettings)
+                .toList();
     }
 
     @Override
@@ -147,15 +149,23 @@ public final class TableRepositoryStore implements RepositoryStore {
         NameRegistry.ResolvedName resolved = names.resolveName(name);
         PoolId pool = resolved.state().getId().pool();
         if (tasks.contains(MaintenanceTask.DETACH)) {
-            pool = new Detacher(context, names).detach(resolved, progress);
+            pool = createDetacher().detach(resolved, progress);
             maintenance.onGarbage(resolved.state().getId().pool());
         }
         return maintenance.runTasks(pool, tasks, progress);
     }
 
+    public Salvager createSalvager() {
+        return new Salvager(context, names, maintenance);
+    }
+
     @Override
     public void close() {
         maintenance.close();
+    }
+
+    private Detacher createDetacher() {
+        return new Detacher(context, names, maintenance);
     }
 
     /** A failure here must not look like a refusal, since the write has taken effect. */

@@ -1,0 +1,21 @@
+package dev.packtable.store;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What salvage changed in one repository.
+ *
+ * @param refUpdates the refs that were moved back or deleted, because their history could not be read in full
+ */
+public record SalvagedRepository(RepositoryName name, Set<Loss> losses, List<RefCommand> refUpdates) {
+    /** Something other than objects that the repository had lost. */
+    public enum Loss {
+        /** No name led to the repository. It has one again. */
+        NAME,
+        /** Stored refs. They were rebuilt from the ref log, which lacks the refs that a fork inherited. */
+        REF_SNAPSHOT,
+        /** Records of the ref log, which now has a gap. */
+        REF_LOG
+    }
+}

@@ -1,0 +1,78 @@
+package dev.packtable.store.maintenance;
+
+import static dev.packtable.store.maintenance.LostData.tryRead;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.refs.RepositoryState;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Finds the objects of a pool that are intact: all that they reach has been verified. Not thread-safe. */
+final class IntactHistory {
+    private final RoaringBitmap verified;
+    private final RoaringBitmap intact = new RoaringBitmap();
+    private final RoaringBitmap damaged = new RoaringBitmap();
+
+    /** {@code verified} must cover the segments of every pool state that is passed to a method. */
+    IntactHistory(RoaringBitmap verified) {
+        this.verified = verified;
+    }
+
+    boolean isIntact(RepositoryState member) {
+        return tryRead(member::getReachable).filter(this::isVerified).isPresent();
+    }
+
+    boolean isIntact(Pool pool, NumberedObject object) {
+        if (!intact.contains(object.number()) && !damaged.contains(object.number())) {
+            tryRead(() -> new Graph(pool).computeReachable(List.of(object)))
+                    .filter(this::isVerified)
+                    .ifPresentOrElse(reachable -> intact.or(reachable), () -> damaged.add(object.number()));
+        }
+        return intact.contains(object.number());
+    }
+
+    /**
+     * Returns the first of {@code values} that is intact. If none is, returns an intact first-parent ancestor of the
+     * first that has one.
+     */
+    Optional<NumberedObject> findReplacement(Pool pool, List<ObjectId> values) {
+        Map<ObjectId, NumberedObject> objects = pool.getContext().index().find(pool.getId(), values, pool::isLive);
+        List<NumberedObject> candidates =
+                values.stream().map(objects::get).filter(Objects::nonNull).toList();
+        return candidates.stream()
+                .filter(candidate -> isIntact(pool, candidate))
+                .findFirst()
+                .or(() -> candidates.stream()
+                        .filter(candidate -> candidate.type() == OBJ_COMMIT)
+                        .flatMap(commit -> findIntactAncestor(pool, commit).stream())
+                        .findFirst());
+    }
+
+    private boolean isVerified(RoaringBitmap objects) {
+        return RoaringBitmap.andNot(objects, verified).isEmpty();
+    }
+
+    /** Bisects along the skip chain for the newest intact ancestor. A lost graph node ends the search early. */
+    private Optional<NumberedObject> findIntactAncestor(Pool pool, NumberedObject commit) {
+        List<NumberedObject> ancestors = tryRead(() -> new Graph(pool).getNode(commit.number())).stream()
+                .flatMap(node ->
+                        Stream.concat(node.getParentsList().stream().limit(1), node.getSkipChainList().stream()))
+                .map(number -> new NumberedObject(number, OBJ_COMMIT))
+                .toList();
+        List<NumberedObject> damagedAncestors = ancestors.stream()
+                .takeWhile(ancestor -> !isIntact(pool, ancestor))
+                .toList();
+        Optional<NumberedObject> newerAncestor =
+                damagedAncestors.isEmpty() ? Optional.empty() : findIntactAncestor(pool, damagedAncestors.getLast());
+        return newerAncestor.or(
+                () -> ancestors.stream().skip(damagedAncestors.size()).findFirst());
+    }
+}

@@ -1,0 +1,31 @@
+package dev.packtable.store.maintenance;
+
+import dev.packtable.store.pool.MissingObjectException;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.table.DataLossException;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells data that is lost for good from every other failure, which a retry may cure. */
+final class LostData {
+    private static final Logger LOG = LoggerFactory.getLogger(LostData.class);
+
+    private LostData() {}
+
+    /** Returns the result of {@code reader}, or nothing if it needs lost data. */
+    static <T> Optional<T> tryRead(Supplier<T> reader) {
+        try {
+            return Optional.of(reader.get());
+        } catch (DataLossException | MissingObjectException e) {
+            LOG.debug("a read needs lost data", e);
+            return Optional.empty();
+        }
+    }
+
+    static boolean isLost(Pool pool, StoredValue value) {
+        return tryRead(() -> pool.getContext().chunks().readValue(value)).isEmpty();
+    }
+}

@@ -1,0 +1,222 @@
+package dev.packtable.store.maintenance;
+
+import static dev.packtable.store.maintenance.LostData.isLost;
+import static java.util.Objects.requireNonNull;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.RefCommand;
+import dev.packtable.store.RefLogEntry;
+import dev.packtable.store.SalvagedRepository;
+import dev.packtable.store.SalvagedRepository.Loss;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.PoolReferences;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.proto.RefLogArchive;
+import dev.packtable.store.proto.RefRecord;
+import dev.packtable.store.proto.RefSnapshot;
+import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.refs.RefEntry;
+import dev.packtable.store.refs.RefFold;
+import dev.packtable.store.refs.RefLog;
+import dev.packtable.store.refs.RefSet;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.ReadResult;
+import dev.packtable.table.VersionedCell;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
+
+/** One attempt to make every ref of a repository, and its ref log, readable in full. Not thread-safe. */
+final class MemberSalvage {
+    private static final String ACTOR = "packtable salvage";
+
+    private final RepositoryState state;
+    private final Pool pool;
+    private final IntactHistory history;
+    private final Predicate<StoredValue> isSnapshotValueLost;
+
+    MemberSalvage(RepositoryState state, IntactHistory history, Predicate<StoredValue> isSnapshotValueLost) {
+        this.state = state;
+        this.history = history;
+        this.isSnapshotValueLost = isSnapshotValueLost;
+        pool = state.getPool();
+    }
+
+    /** A write that is not committed yet, and what to report once it is. */
+    record Repair(PoolWrite write, SalvagedRepository report) {}
+
+    /** Returns the next repair, or nothing if the repository is intact. The ref log is first, since refs need it. */
+    Optional<Repair> planRepair() {
+        return planRefLogRepair().or(this::planRefRepair);
+    }
+
+    private Optional<Repair> planRefLogRepair() {
+        long member = state.getId().member();
+        ReadResult read = pool.getContext()
+                .readMetadata(
+                        pool.getId(),
+                        PoolCell.REF_LOG_ARCHIVE.createQuery(member),
+                        PoolCell.LARGE_REF_LOG.createQuery(member));
+        List<Mutation> mutations = new ArrayList<>();
+        for (VersionedCell cell : read.cells().get(0)) {
+            List<RefLogArchive.Page> pages = new ArrayList<>(
+                    Codecs.parseRecord(RefLogArchive.parser(), cell.value()).getPagesList());
+            if (pages.removeIf(page -> isLost(pool, page.getRecords()))) {
+                RefLogArchive archive =
+                        RefLogArchive.newBuilder().addAllPages(pages).build();
+                mutations.add(new Mutation.Put(cell.key(), archive.toByteString()));
+            }
+        }
+        for (VersionedCell cell : read.cells().get(1)) {
+            if (isLost(pool, Codecs.parseRecord(StoredValue.parser(), cell.value()))) {
+                mutations.add(Mutation.deleteKey(cell.key()));
+            }
+        }
+        if (mutations.isEmpty()) {
+            return Optional.empty();
+        }
+        PoolWrite write = state.startWrite().requireNoneNewer(PoolCell.REF_LOG_ARCHIVE.getRange(member));
+        mutations.forEach(write::add);
+        return createRepair(write, Set.of(Loss.REF_LOG), List.of());
+    }
+
+    private Optional<Repair> planRefRepair() {
+        if (PoolReferences.listSnapshotValues(state.getRecord()).anyMatch(isSnapshotValueLost)) {
+            return planSnapshotRebuild();
+        }
+        if (history.isIntact(state)) {
+            return Optional.empty();
+        }
+        Map<String, List<ObjectId>> loggedValues = readLoggedValues();
+        List<RefEntry> updates = state.getRefs()
+                .listAll()
+                .filter(ref -> !history.isIntact(pool, ref.getTarget()))
+                .map(ref -> findReplacement(ref.name(), addValue(loggedValues, ref.name(), ref.getId())))
+                .toList();
+        List<RefCommand> commands = toCommands(updates, state.getRefs()::getIdOrZero);
+        return createRepair(startRefWrite(state, updates, commands), Set.of(), commands);
+    }
+
+    private Optional<Repair> planSnapshotRebuild() {
+        Map<String, List<ObjectId>> values = readLoggedValues();
+        RefSet readableRefs = replaceSnapshots(this::selectReadableLayers).getRefs();
+        Stream.concat(readableRefs.listAll(), state.listOverlay(0).stream())
+                .forEach(ref -> addValue(values, ref.name(), getIdOrZero(ref)));
+        List<RefEntry> refs = values.entrySet().stream()
+                .map(ref -> findReplacement(ref.getKey(), ref.getValue()))
+                .toList();
+        List<RefCommand> commands =
+                toCommands(refs, name -> requireNonNull(values.get(name)).getLast());
+        RepositoryState withoutRefs = replaceSnapshots(_ -> RefSnapshot.getDefaultInstance());
+        return createRepair(startRefWrite(withoutRefs, refs, commands), Set.of(Loss.REF_SNAPSHOT), commands);
+    }
+
+    /** Omits the layers below a lost one too, since that may have removed a parent's hidden refs from a fork. */
+    private RefSnapshot selectReadableLayers(RefSnapshot snapshot) {
+        return RefSnapshot.newBuilder()
+                .addAllLayers(snapshot.getLayersList().stream()
+                        .takeWhile(isSnapshotValueLost.negate())
+                        .toList())
+                .build();
+    }
+
+    /** Returns the repository with changed snapshots, and without its overlay. */
+    private RepositoryState replaceSnapshots(UnaryOperator<RefSnapshot> change) {
+        RepositoryRecord record = state.getRecord().toBuilder()
+                .setSharedRefs(change.apply(state.getRecord().getSharedRefs()))
+                .setPrivateRefs(change.apply(state.getRecord().getPrivateRefs()))
+                .build();
+        ByteString key = PoolCell.REPOSITORY.getKey(state.getId().member());
+        return new RepositoryState(
+                pool, new VersionedCell(key, record.toByteString(), state.getRecordVersion()), List.of());
+    }
+
+    /** Returns the values that each ref has had since it was last created, the oldest first. */
+    private Map<String, List<ObjectId>> readLoggedValues() {
+        Map<String, List<ObjectId>> values = new TreeMap<>();
+        for (RefLogEntry entry : RefLog.read(state).list(0, Integer.MAX_VALUE)) {
+            for (RefCommand command : entry.commands()) {
+                addValue(values, command.name(), command.oldId());
+                addValue(values, command.name(), command.newId());
+            }
+        }
+        return values;
+    }
+
+    /** Appends {@code id} to the values of {@code refName}, and returns those. The zero ID discards the older ones. */
+    private static List<ObjectId> addValue(Map<String, List<ObjectId>> values, String refName, ObjectId id) {
+        List<ObjectId> refValues = values.computeIfAbsent(refName, _ -> new ArrayList<>());
+        if (id.equals(ObjectId.zeroId())) {
+            refValues.clear();
+        }
+        refValues.add(id);
+        return refValues;
+    }
+
+    private RefEntry findReplacement(String refName, List<ObjectId> valuesOldestFirst) {
+        return history.findReplacement(pool, valuesOldestFirst.reversed())
+                .map(target -> new RefEntry(refName, createRefRecord(target)))
+                .orElseGet(() -> RefEntry.ofDeletion(refName));
+    }
+
+    private RefRecord createRefRecord(NumberedObject target) {
+        PoolObjects objects = new PoolObjects(pool);
+        RefRecord.Builder record = RefRecord.newBuilder()
+                .setId(Codecs.encodeId(objects.readInfo(target.number()).id()))
+                .setNumber(target.number())
+                .setType(target.type());
+        if (target.type() == OBJ_TAG) {
+            int peeled = new Graph(pool).peel(target, _ -> {}).number();
+            record.setPeeledId(Codecs.encodeId(objects.readInfo(peeled).id())).setPeeledNumber(peeled);
+        }
+        return record.build();
+    }
+
+    private PoolWrite startRefWrite(RepositoryState base, List<RefEntry> updates, List<RefCommand> commands) {
+        RefFold fold = RefFold.write(base, updates, new Graph(pool));
+        PoolWrite write = fold.addTo(state.startWrite())
+                .requireNoneNewer(PoolCell.REF.getRange(state.getId().member()))
+                .put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY)
+                // No ref may have reached a value that a force push had replaced.
+                .rescue(() -> RoaringBitmap.or(
+                        pool.readBitmap(fold.record().getSharedRefs().getReachable()),
+                        pool.readBitmap(fold.record().getPrivateRefs().getReachable())));
+        if (!commands.isEmpty()) {
+            RefLog.append(write, state, commands, ACTOR);
+        }
+        return write;
+    }
+
+    private Optional<Repair> createRepair(PoolWrite write, Set<Loss> losses, List<RefCommand> commands) {
+        return Optional.of(
+                new Repair(write, new SalvagedRepository(state.getSettings().name(), losses, commands)));
+    }
+
+    private static List<RefCommand> toCommands(List<RefEntry> updates, Function<String, ObjectId> oldIds) {
+        return updates.stream()
+                .map(update -> new RefCommand(update.name(), oldIds.apply(update.name()), getIdOrZero(update)))
+                .filter(command -> !command.oldId().equals(command.newId()))
+                .toList();
+    }
+
+    private static ObjectId getIdOrZero(RefEntry ref) {
+        return ref.isDeletion() ? ObjectId.zeroId() : ref.getId();
+    }
+}

@@ -1,0 +1,138 @@
+package dev.packtable.store.maintenance;
+
+import static dev.packtable.store.maintenance.LostData.isLost;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.SalvagedRepository;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolRead;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.proto.EpochRecord;
+import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Backoff;
+import dev.packtable.store.support.Nonces;
+import dev.packtable.table.Condition;
+import dev.packtable.table.Mutation;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Makes a pool that has lost cells consistent again, while it serves. Not thread-safe. Each step is a conditional write,
+ * so an interrupted salvage can be repeated.
+ *
+ * <ol>
+ *   <li>Remove the metadata that points to a lost bitmap or segment header, without which nothing else can be read.
+ *   <li>Verify the rest, and move every ref that reaches an unverified object.
+ *   <li>Run GC. The lost objects and all that reach them die, so a push that brings them again stores them as new.
+ *   <li>Repeat until nothing is left to repair, which covers the pushes and forks that ran meanwhile.
+ * </ol>
+ */
+final class PoolSalvage {
+    private final PoolMaintenance maintenance;
+    private final StoreContext context;
+    private final Verifier verifier;
+    private final Consumer<SalvagedRepository> reporter;
+    private final Map<StoredValue, Boolean> lostSnapshotValues = new HashMap<>();
+    private int repairCount;
+
+    PoolSalvage(PoolMaintenance maintenance, ProgressListener progress, Consumer<SalvagedRepository> reporter) {
+        this.maintenance = maintenance;
+        this.reporter = reporter;
+        context = maintenance.context().withEmptyCaches();
+        verifier = new Verifier(context, maintenance.poolId(), progress);
+    }
+
+    void salvage() {
+        int previousRepairCount;
+        do {
+            previousRepairCount = repairCount;
+            repairManifest();
+            repairMembers();
+            if (repairCount > previousRepairCount || verifier.hasLostChunks()) {
+                maintenance.runOnRequest(true, false, ProgressListener.NONE);
+            }
+        } while (repairCount > previousRepairCount);
+        // An interrupted salvage may have left its GC undone.
+        maintenance.collectIfDue();
+    }
+
+    /** Also fences the running pushes, which may rely on lost data. They check their objects again. */
+    private void repairManifest() {
+        for (Backoff backoff = new Backoff("the salvage"); ; backoff.awaitRetry()) {
+            Pool pool = PoolRead.executeOrThrow(context, maintenance.poolId()).pool();
+            EpochRecord.Builder epoch = pool.getManifest().getEpoch().toBuilder()
+                    .setOwnerFloor(pool.getManifest().getVersion() + 1);
+            PoolWrite write = new PoolWrite(pool);
+            if (isLost(pool, epoch.getCondemned())) {
+                epoch.clearCondemned();
+                requestGarbageCollection(write);
+            }
+            if (isLost(pool, epoch.getDead())) {
+                epoch.clearDead();
+                requestGarbageCollection(write);
+            }
+            for (SegmentEntry segment : pool.getManifest().getSegments()) {
+                if (isLost(pool, segment.record().getHeader())) {
+                    replaceWithEmptySegment(pool, segment, write);
+                    requestGarbageCollection(write);
+                }
+            }
+            if (write.putEpoch(epoch).tryCommit()) {
+                return;
+            }
+        }
+    }
+
+    private void requestGarbageCollection(PoolWrite write) {
+        write.put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY);
+        repairCount++;
+    }
+
+    /** Front ends learn that a segment is gone only from the one that replaces its ranks. */
+    private static void replaceWithEmptySegment(Pool pool, SegmentEntry segment, PoolWrite write) {
+        SegmentRecord empty = SegmentRecord.newBuilder()
+                .setHeader(StoredValue.newBuilder().setOwner(pool.createOwner().toBytes()))
+                .setMinRank(segment.getMinRank())
+                .setMaxRank(segment.getMaxRank())
+                .build();
+        write.require(new Condition.VersionEquals(segment.key(), segment.version()))
+                .add(Mutation.deleteKey(segment.key()))
+                .put(PoolCell.COMPACTED_SEGMENT.getKey(Nonces.createNonce()), empty.toByteString());
+    }
+
+    private void repairMembers() {
+        IntactHistory history = new IntactHistory(verifier.getVerified());
+        new PoolMembers(context, maintenance.poolId()).forEach(member -> repairMember(member, history));
+    }
+
+    private void repairMember(RepositoryState member, IntactHistory history) {
+        Backoff backoff = new Backoff("the salvage of " + member.getSettings().name());
+        for (var state = Optional.of(member);
+                state.isPresent();
+                state = RepositoryState.read(context, member.getId())) {
+            Pool pool = state.get().getPool();
+            verifier.verifyNewSegments(pool);
+            Optional<MemberSalvage.Repair> repair = new MemberSalvage(
+                            state.get(),
+                            history,
+                            value -> lostSnapshotValues.computeIfAbsent(value, _ -> isLost(pool, value)))
+                    .planRepair();
+            if (repair.isEmpty()) {
+                return;
+            }
+            if (repair.get().write().tryCommit()) {
+                repairCount++;
+                reporter.accept(repair.get().report());
+            }
+            backoff.awaitRetry();
+        }
+    }
+}

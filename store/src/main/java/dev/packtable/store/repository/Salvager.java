@@ -1,0 +1,108 @@
+package dev.packtable.store.repository;
+
+import dev.packtable.store.NameTakenException;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.SalvagedRepository;
+import dev.packtable.store.chunk.OwnerId;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.maintenance.Maintenance;
+import dev.packtable.store.pool.RepositoryId;
+import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Backoff;
+import dev.packtable.store.support.KeyScan;
+import dev.packtable.table.KeyRange;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Repairs pools after the table has lost acknowledged writes. It can move refs back and delete them, so only an operator
+ * starts it. Thread-safe.
+ */
+public final class Salvager {
+    private static final int NAME_PAGE_SIZE = 1000;
+
+    private final StoreContext context;
+    private final NameRegistry names;
+    private final Maintenance maintenance;
+
+    Salvager(StoreContext context, NameRegistry names, Maintenance maintenance) {
+        this.context = context;
+        this.names = names;
+        this.maintenance = maintenance;
+    }
+
+    public PoolId findPool(RepositoryName name) {
+        return names.getState(name).getId().pool();
+    }
+
+    /** Returns every pool that has a named repository or a chunk, since either can be lost. */
+    public List<PoolId> listPools() {
+        Stream<PoolId> named = Stream.iterate(
+                        names.list("", "", NAME_PAGE_SIZE),
+                        page -> !page.isEmpty(),
+                        page -> names.list("", page.getLast().getRecord().getName(), NAME_PAGE_SIZE))
+                .flatMap(List::stream)
+                .map(state -> state.getId().pool());
+        Stream<PoolId> withChunks = KeyScan.readPages(context.tables().chunks(), KeyRange.ALL)
+                .flatMap(List::stream)
+                .map(key -> OwnerId.parse(key.column()).pool());
+        return Stream.concat(named, withChunks).distinct().toList();
+    }
+
+    /**
+     * Returns when every repository of {@code pool} has a name, and the history of each of its refs can be read in full.
+     * Each change goes to {@code reporter} as soon as it is made.
+     */
+    public void salvagePool(PoolId pool, ProgressListener progress, Consumer<SalvagedRepository> reporter) {
+        List<RepositoryId> members = names.listMembers(pool);
+        boolean isUnfinishedCopy = Detacher.readMarker(context, pool).isPresent()
+                && members.stream()
+                        .flatMap(id -> RepositoryState.read(context, id).stream())
+                        .noneMatch(names::isNamed);
+        if (!members.isEmpty() && !isUnfinishedCopy) {
+            members.forEach(id -> restoreName(id, reporter));
+            maintenance.salvagePool(pool, progress, reporter);
+        }
+    }
+
+    private void restoreName(RepositoryId id, Consumer<SalvagedRepository> reporter) {
+        for (Backoff backoff = new Backoff("restoring a name"); ; backoff.awaitRetry()) {
+            Optional<RepositoryState> unnamed =
+                    RepositoryState.read(context, id).filter(state -> !state.hasMoved() && !names.isNamed(state));
+            if (unnamed.isEmpty()) {
+                return;
+            }
+            RepositoryState state = unnamed.get();
+            NameRegistry.Reservation reservation = reserveFreeName(state);
+            // The lost write may have been the repository's deletion, so it must not return in public.
+            RepositoryRecord record = state.getRecord().toBuilder()
+                    .setName(reservation.name().value())
+                    .setIsPublic(false)
+                    .build();
+            if (state.startWrite()
+                    .require(reservation.requireUnfenced())
+                    .add(state.replaceRecord(record))
+                    .tryCommit()) {
+                reporter.accept(
+                        new SalvagedRepository(reservation.name(), Set.of(SalvagedRepository.Loss.NAME), List.of()));
+                return;
+            }
+        }
+    }
+
+    private NameRegistry.Reservation reserveFreeName(RepositoryState state) {
+        RepositoryName name = state.getSettings().name();
+        try {
+            return names.reserve(name, state.getId());
+        } catch (NameTakenException e) {
+            String suffix = "/salvaged-" + Long.toHexString(state.getId().member());
+            return names.reserve(new RepositoryName(name.value().replaceFirst("/.*", suffix)), state.getId());
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package dev.packtable.store.repository;
+
+import static dev.packtable.store.StoreFixture.FORK;
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.RepositoryStore;
+import dev.packtable.store.StoreFixture;
+import dev.packtable.store.chunk.OwnerId;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.maintenance.Maintenance;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolRead;
+import dev.packtable.store.pool.StoreContext;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.UnavailableException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Interrupts a detach before each of its calls to the tables, and lets the sweep resolve it. */
+class DetacherTest {
+    private StoreFixture fixture;
+    private StoreContext context;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void interruptedDetachLosesNothingAndLeaksNoPool(boolean isKilled, @TempDir Path directory) throws IOException {
+        Set<Integer> poolCounts = new HashSet<>();
+        for (int step = 0; detachWithInterruption(directory, step, isKilled); step++) {
+            resolveInterruptedDetaches();
+
+            Set<PoolId> expectedPools = Stream.of(UPSTREAM, FORK)
+                    .map(name ->
+                            new PoolId(fixture.store.open(name).getVersion().poolId()))
+                    .collect(Collectors.toSet());
+            assertThat(listPoolsWithChunks())
+                    .filteredOn(pool -> PoolRead.execute(context, pool).isPresent())
+                    .as("step %d", step)
+                    .containsExactlyInAnyOrderElementsOf(expectedPools);
+            assertThat(fixture.store.open(FORK).findRef(MAIN)).isPresent();
+            fixture.assertCloneIsExact(FORK);
+            poolCounts.add(expectedPools.size());
+        }
+        assertThat(poolCounts).containsExactlyInAnyOrder(1, 2);
+    }
+
+    /** A front end that is not killed pauses until its lease has expired. Returns false if it finished before {@code step}. */
+    private boolean detachWithInterruption(Path directory, int step, boolean isKilled) throws IOException {
+        fixture = new StoreFixture(directory);
+        context = fixture.createContext(fixture.tables, false, ObjectHasher.SHA_1);
+        fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(Map.of("a", "a")));
+        fixture.store.fork(UPSTREAM, FORK);
+        AtomicInteger callCount = new AtomicInteger();
+        try (RepositoryStore store = fixture.createHookedStore(() -> {
+            int call = callCount.getAndIncrement();
+            if (isKilled && call >= step) {
+                throw new UnavailableException("the process was killed");
+            } else if (call == step) {
+                resolveInterruptedDetaches();
+            }
+        })) {
+            store.runMaintenance(FORK, Set.of(MaintenanceTask.DETACH), ProgressListener.NONE);
+        } catch (UnavailableException e) {
+            assertThat(callCount).hasValueGreaterThan(step);
+        }
+        return callCount.get() > step;
+    }
+
+    private void resolveInterruptedDetaches() {
+        try (Maintenance maintenance = new Maintenance(context, _ -> {})) {
+            for (PoolId pool : listPoolsWithChunks()) {
+                context.writeMetadata(pool, List.of(), List.of(Mutation.deleteRange(PoolCell.LEASE.getRange())));
+                new Detacher(context, new NameRegistry(context), maintenance).resolveIfInterrupted(pool);
+            }
+        }
+    }
+
+    private Set<PoolId> listPoolsWithChunks() {
+        return fixture.chunks.getValues().keySet().stream()
+                .map(key -> OwnerId.parse(key.column()).pool())
+                .collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,283 @@
+package dev.packtable.store.repository;
+
+import static dev.packtable.store.StoreFixture.FORK;
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPDATED;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.R_TAGS;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.RefCommand;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.RepositoryVersion;
+import dev.packtable.store.SalvagedRepository;
+import dev.packtable.store.SalvagedRepository.Loss;
+import dev.packtable.store.StoreFixture;
+import dev.packtable.store.TestHistory;
+import dev.packtable.table.CellKey;
+import dev.packtable.table.KeyRange;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.memory.InMemoryMetadataTable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SalvagerTest {
+    private static final String TOPIC = "refs/heads/topic";
+
+    private StoreFixture fixture;
+    private TestHistory history;
+    private ObjectId base;
+
+    @BeforeEach
+    void pushBase(@TempDir Path directory) throws IOException {
+        fixture = new StoreFixture(directory);
+        history = fixture.history;
+        base = history.createCommit(Map.of("a", "a"));
+        fixture.push(UPSTREAM, MAIN, base);
+    }
+
+    @Test
+    void leavesIntactRepositoryUnchanged() {
+        RepositoryVersion version = fixture.store.open(UPSTREAM).getVersion();
+
+        assertThat(salvageAllPools()).isEmpty();
+        assertThat(fixture.store.open(UPSTREAM).getVersion()).isEqualTo(version);
+    }
+
+    @Test
+    void movesRefToItsNewestIntactValueAndLogsThat() throws IOException {
+        ObjectId intact = history.createCommit(Map.of("b", "b"), base);
+        ObjectId lost = history.createCommit(Map.of("c", "c"), intact);
+        ObjectId tip = history.createCommit(Map.of("d", "d"), lost);
+        fixture.push(UPSTREAM, MAIN, intact);
+        Set<CellKey> lostKeys = listWrittenChunks(() -> fixture.push(UPSTREAM, MAIN, lost));
+        fixture.push(UPSTREAM, MAIN, tip);
+        fixture.chunks.getValues().keySet().removeAll(lostKeys);
+
+        List<RefCommand> expected = List.of(new RefCommand(MAIN, tip, intact));
+        assertThat(salvageAllPools()).containsExactly(new SalvagedRepository(UPSTREAM, Set.of(), expected));
+        assertThat(fixture.store.open(UPSTREAM).readRefLog(0, 10).getLast().commands())
+                .isEqualTo(expected);
+        fixture.assertCloneIsExact(UPSTREAM);
+    }
+
+    @Test
+    void movesRefWithoutEarlierValueToItsNewestIntactAncestor() throws IOException {
+        ObjectId lostBlob = history.createBlob("version 22");
+        Set<CellKey> lostKeys = listWrittenChunks(() -> fixture.push(UPSTREAM, "refs/tags/blob", lostBlob));
+        List<ObjectId> commits = new ArrayList<>(List.of(base));
+        for (int i = 1; i < 40; i++) {
+            commits.add(history.createCommit(Map.of("file", "version " + i), commits.getLast()));
+        }
+        fixture.push(UPSTREAM, TOPIC, commits.getLast());
+        fixture.chunks.getValues().keySet().removeAll(lostKeys);
+
+        assertThat(salvageAllPools())
+                .flatMap(SalvagedRepository::refUpdates)
+                .containsExactly(
+                        new RefCommand(TOPIC, commits.getLast(), commits.get(21)),
+                        new RefCommand("refs/tags/blob", lostBlob, ObjectId.zeroId()));
+    }
+
+    @Test
+    void lostRefLayerRevealsNoHiddenRefToAFork() throws IOException {
+        pushTags(UPSTREAM, "hidden/", base);
+        fixture.store.updateSettings(
+                UPSTREAM,
+                _ -> new RepositorySettings(UPSTREAM, "main", false, true, List.of("refs/tags/hidden/1"), List.of()));
+        fixture.chunks.getValues().keySet().removeAll(listWrittenChunks(() -> fixture.store.fork(UPSTREAM, FORK)));
+
+        assertThat(salvageAllPools())
+                .containsExactly(new SalvagedRepository(FORK, Set.of(Loss.REF_SNAPSHOT), List.of()));
+        assertThat(fixture.store.open(FORK).listRefs("refs/tags/hidden/1", "")).isEmpty();
+    }
+
+    @Test
+    void restoresLostNames() throws IOException {
+        fixture.store.fork(UPSTREAM, FORK);
+        for (int i = 0; i < 16; i++) {
+            fixture.tables
+                    .metadata()
+                    .write(
+                            ByteString.copyFromUtf8("repository_name/" + i),
+                            List.of(),
+                            List.of(Mutation.deleteRange(KeyRange.ALL)));
+        }
+        fixture.store.create(new RepositorySettings(FORK, "main", false, false, List.of(), List.of()));
+
+        List<RepositoryName> names =
+                salvageAllPools().stream().map(SalvagedRepository::name).toList();
+
+        assertThat(names)
+                .hasSize(2)
+                .contains(UPSTREAM)
+                .anyMatch(name -> name.value().startsWith("test/salvaged-"));
+        for (RepositoryName name : names) {
+            assertThat(readRefs(name)).isEqualTo(Map.of(MAIN, base));
+            fixture.assertCloneIsExact(name);
+        }
+    }
+
+    @Test
+    void metadataRollbackReusesNoObjectNumberAndNoCachedSegment() throws IOException {
+        Runnable rollback = ((InMemoryMetadataTable) fixture.tables.metadata()).createRollback();
+        ObjectId lost = history.createCommit(Map.of("b", "lost"), base);
+        pushThroughColdStore(lost);
+        fixture.assertCloneIsExact(fixture.store.open(UPSTREAM));
+        rollback.run();
+
+        pushThroughColdStore(history.createCommit(Map.of("b", "new"), base));
+
+        assertThat(fixture.createColdStore().open(UPSTREAM).findReachable(List.of(lost)))
+                .isEmpty();
+        fixture.push(UPSTREAM, TOPIC, lost);
+        fixture.assertCloneIsExact(UPSTREAM);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void anyLossLeavesReadableRefsThatAPushRestores(int seed) throws IOException {
+        Random random = new Random(new SplittableRandom(seed).nextLong());
+        runRandomOperations(random);
+        Map<RepositoryName, Map<String, ObjectId>> refsBefore =
+                Map.of(UPSTREAM, readRefs(UPSTREAM), FORK, readRefs(FORK));
+        for (int i = random.nextInt(3); i >= 0; i--) {
+            List<CellKey> keys = List.copyOf(fixture.chunks.getValues().keySet());
+            fixture.chunks.getValues().remove(keys.get(random.nextInt(keys.size())));
+        }
+        fixture.objectIndex.getValues().keySet().removeIf(_ -> random.nextInt(10) == 0);
+
+        List<SalvagedRepository> reports = salvageAllPools();
+
+        assertThat(salvageAllPools()).isEmpty();
+        for (RepositoryName name : List.of(UPSTREAM, FORK)) {
+            fixture.assertCloneIsExact(name);
+            assertChangesAreReported(name, refsBefore.get(name), reports);
+            for (var ref : refsBefore.get(name).entrySet()) {
+                if (!ref.getValue().equals(readRefs(name).get(ref.getKey()))) {
+                    fixture.push(name, ref.getKey(), ref.getValue());
+                }
+            }
+            fixture.assertCloneIsExact(name);
+        }
+        assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT, MaintenanceTask.VERIFY)
+                        .affectedRepositories())
+                .isEmpty();
+    }
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, Integer.getInteger("salvage.seedCount", 20));
+    }
+
+    private void assertChangesAreReported(
+            RepositoryName name, Map<String, ObjectId> refsBefore, List<SalvagedRepository> reports) {
+        Map<String, ObjectId> expected = new HashMap<>(refsBefore);
+        Set<Loss> losses = EnumSet.noneOf(Loss.class);
+        reports.stream().filter(report -> report.name().equals(name)).forEach(report -> {
+            losses.addAll(report.losses());
+            report.refUpdates().forEach(update -> expected.put(update.name(), update.newId()));
+        });
+        expected.values().removeIf(ObjectId.zeroId()::equals);
+        boolean hasCompleteRefLog = name.equals(UPSTREAM) && !losses.contains(Loss.REF_LOG);
+        if (hasCompleteRefLog || !losses.contains(Loss.REF_SNAPSHOT)) {
+            assertThat(readRefs(name)).isEqualTo(expected);
+        }
+    }
+
+    private void runRandomOperations(Random random) throws IOException {
+        List<ObjectId> commits = new ArrayList<>(List.of(base));
+        for (int i = 0; i < 16; i++) {
+            if (i == 6) {
+                fixture.store.fork(
+                        UPSTREAM, FORK, _ -> new RepositorySettings(FORK, "main", false, true, List.of(), List.of()));
+            }
+            RepositoryName name = i < 6 || random.nextBoolean() ? UPSTREAM : FORK;
+            ObjectId parent = commits.get(random.nextInt(commits.size()));
+            switch (random.nextInt(10)) {
+                case 0 -> fixture.runMaintenance(name, MaintenanceTask.GC);
+                case 1 -> pushTags(name, "set-" + i + "/", readRefs(name).get(MAIN));
+                case 2 -> fixture.push(name, "refs/tags/v" + i, history.createTag(parent, OBJ_COMMIT));
+                case 3 -> fixture.push(name, "refs/trees/t" + i, history.getTree(parent));
+                default -> {
+                    commits.add(
+                            random.nextInt(12) == 0
+                                    ? createLargeCommit(random, parent)
+                                    : history.createRandomCommit(random, parent));
+                    fixture.push(name, random.nextBoolean() ? MAIN : TOPIC, commits.getLast());
+                }
+            }
+        }
+    }
+
+    /** Returns a commit whose segment has chunks outside its header. */
+    private ObjectId createLargeCommit(Random random, ObjectId parent) throws IOException {
+        byte[] content = new byte[70_000];
+        random.nextBytes(content);
+        return history.createCommit(Map.of("large", new String(content, ISO_8859_1)), parent);
+    }
+
+    /** Pushes enough tags to store a ref layer, and a ref log record in a chunk. */
+    private void pushTags(RepositoryName name, String prefix, ObjectId target) throws IOException {
+        List<RefCommand> commands = IntStream.range(0, 70)
+                .mapToObj(i -> new RefCommand(R_TAGS + prefix + i, ObjectId.zeroId(), target))
+                .toList();
+        assertThat(StoreFixture.pushCommands(fixture.store.open(name), commands, null))
+                .containsOnly(UPDATED);
+    }
+
+    private void pushThroughColdStore(ObjectId commit) throws IOException {
+        byte[] pack = history.createThinPack(List.of(commit), List.of(base));
+        assertThat(StoreFixture.pushPack(fixture.createColdStore().open(UPSTREAM), MAIN, commit, pack))
+                .isEqualTo(UPDATED);
+    }
+
+    private Map<String, ObjectId> readRefs(RepositoryName name) {
+        Map<String, ObjectId> refs = new TreeMap<>();
+        fixture.store.open(name).listRefs("", "").forEach(ref -> refs.put(ref.name(), ref.id()));
+        return refs;
+    }
+
+    private Set<CellKey> listWrittenChunks(Operation operation) throws IOException {
+        Set<CellKey> before = Set.copyOf(fixture.chunks.getValues().keySet());
+        operation.run();
+        return fixture.chunks.getValues().keySet().stream()
+                .filter(key -> !before.contains(key))
+                .collect(Collectors.toSet());
+    }
+
+    private List<SalvagedRepository> salvageAllPools() {
+        List<SalvagedRepository> reports = new ArrayList<>();
+        try (var store = (TableRepositoryStore) fixture.createColdStore()) {
+            Salvager salvager = store.createSalvager();
+            salvager.listPools().forEach(pool -> salvager.salvagePool(pool, ProgressListener.NONE, reports::add));
+        }
+        return reports;
+    }
+
+    private interface Operation {
+        void run() throws IOException;
+    }
+}
