@@ -18,7 +18,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "cluster",
         description = "Run a local cluster; inspect, shrink or recover any cluster.",
-        subcommands = {ClusterStartCommand.class, ClusterStatusCommand.class, RecoverTabletCommand.class})
+        subcommands = {
+            ClusterStartCommand.class,
+            ClusterStatusCommand.class,
+            RecoverTabletCommand.class,
+            SalvageCommand.class
+        })
 public final class ClusterCommand {
     static final class DirectoryOption {
         @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The local cluster.")

@@ -27,6 +27,11 @@ final class RecoverTabletCommand implements Callable<Integer> {
     @Option(names = "--accept-data-loss", description = "Recover the tablets. Without this, only list them.")
     private boolean isDataLossAccepted;
 
+    @Option(
+            names = "--defer-salvage",
+            description = "Change no ref, so that lost objects can be pushed from a backup first.")
+    private boolean isSalvageDeferred;
+
     @Override
     public Integer call() throws IOException {
         try (TableClient client = cluster.connectClient()) {
@@ -45,10 +50,19 @@ final class RecoverTabletCommand implements Callable<Integer> {
                         "Recovered tablet %d (%s) from %s. %s%n",
                         tabletId, report.table(), report.survivor(), report.possibleLoss());
             }
+            System.out.println(
+                    "Recovered tablets have one replica until you add storage nodes and remove the lost ones.");
+            // Salvage reads every tablet.
+            List<Long> remainingIds = listTabletsWithoutQuorum(client.getStatus());
+            if (!isSalvageDeferred && tabletIds.containsAll(remainingIds)) {
+                return SalvageCommand.salvagePools(cluster.readSettings(), client, List.of());
+            }
+            System.out.println(
+                    isSalvageDeferred
+                            ? "Refs may have unreadable history until you run 'packtable cluster salvage'."
+                            : "Refs may have unreadable history until you also recover tablets " + remainingIds + ".");
+            return 0;
         }
-        System.out.println(
-                "Next, replace the lost nodes and run 'packtable verify' to find the repositories that lost objects.");
-        return 0;
     }
 
     private static List<Long> listTabletsWithoutQuorum(ClusterStatus status) {
