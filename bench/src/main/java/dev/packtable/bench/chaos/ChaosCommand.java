@@ -45,7 +45,8 @@ public final class ChaosCommand implements Callable<Integer> {
 
     @Option(
             names = "--cluster-dir",
-            description = "Gets seed-N/cluster, which is kept only if the seed fails. Default: --output-dir.")
+            description = "Gets seed-N/cluster, which is kept only if the seed fails. Default: --output-dir."
+                    + " For ATTACH, the directory of the running cluster, whose nodes the run kills and empties.")
     private @Nullable Path clusterDirectory;
 
     @Option(names = "--scenario", description = "One of ${COMPLETION-CANDIDATES}.")
@@ -60,27 +61,33 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--parallel", description = "The number of seeds that run at once.")
     private int parallelSeedCount = 1;
 
-    @Option(names = "--faults", split = ",", paramLabel = "FAULT", description = "The faults of a round.")
-    List<Fault> faults = List.of(Fault.values());
+    @Option(
+            names = "--faults",
+            split = ",",
+            paramLabel = "FAULT",
+            description = "The faults of a round. The default depends on --scenario.")
+    private @Nullable List<Fault> faults;
 
     @Option(names = "--rounds", description = "How often each fault is injected.")
     int roundCount = 1;
 
     @Option(
             names = "--storage-nodes",
-            description = "From 3 to 9. Default: 3 + seed %% 4 for the scenario FAULTS, otherwise 3.")
+            description = "From 3 to 9. Default: 3 + seed %% 4 for the scenario FAULTS, 6 for OPERATIONS, otherwise 3.")
     private @Nullable Integer storageNodeCount;
 
     @Option(names = "--frontends", description = "From 1 to 8.")
     private int frontendCount = 3;
 
-    @Option(names = "--clients", description = "The number of clients of each front end.")
+    @Option(
+            names = "--clients",
+            description = "The number of clients of each front end, or of each eighth of over 8 front ends.")
     int clientsPerFrontend = 4;
 
     @Option(
             names = "--min-pushes",
             description =
-                    "A seed of FAULTS fails with fewer acknowledged pushes, or with under a tenth as many races or clones.")
+                    "A seed with faults fails with fewer acknowledged pushes, or with under a tenth as many races or clones.")
     private int minPushCount = 500;
 
     @Option(names = "--base-port", description = "Each seed uses the next " + PORTS_PER_SEED + " loopback ports.")
@@ -106,14 +113,19 @@ public final class ChaosCommand implements Callable<Integer> {
         return outputDirectory.resolve("seed-" + seed, "history.jsonl");
     }
 
+    List<Fault> listFaults() {
+        return Objects.requireNonNullElse(faults, scenario.listDefaultFaults());
+    }
+
     Path getClusterDirectory(long seed) {
-        return Objects.requireNonNullElse(clusterDirectory, outputDirectory)
+        Path directory = Objects.requireNonNullElse(clusterDirectory, outputDirectory)
                 .toAbsolutePath()
-                .resolve("seed-" + seed, "cluster");
+                .normalize();
+        return scenario == ChaosScenario.ATTACH ? directory : directory.resolve("seed-" + seed, "cluster");
     }
 
     List<String> listLauncherOptions(long seed) {
-        int defaultNodeCount = scenario == ChaosScenario.FAULTS ? 3 + Math.floorMod(seed, 4) : 3;
+        int defaultNodeCount = scenario.getDefaultStorageNodeCount(seed);
         List<String> options = new ArrayList<>(List.of(
                 "--storage-nodes=" + Objects.requireNonNullElse(storageNodeCount, defaultNodeCount),
                 "--frontends=" + frontendCount,
@@ -131,9 +143,21 @@ public final class ChaosCommand implements Callable<Integer> {
         boolean needsHistory = scenario == ChaosScenario.RESUME || scenario == ChaosScenario.CHECK;
         for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
             checkExistence(getHistoryFile(seed), needsHistory);
-            if (scenario != ChaosScenario.CHECK) {
+            if (scenario == ChaosScenario.ATTACH) {
+                checkAttachOptions();
+            } else if (scenario != ChaosScenario.CHECK) {
                 checkExistence(getClusterDirectory(seed), needsHistory);
             }
+        }
+    }
+
+    private void checkAttachOptions() {
+        checkRange("--seed-count", seedCount, 1, 1);
+        checkExistence(getClusterDirectory(firstSeed).resolve("cluster.json"), true);
+        if (!Fault.WITHOUT_PROXIES.containsAll(listFaults())) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "--faults of ATTACH must be among " + Fault.WITHOUT_PROXIES + ": " + listFaults());
         }
     }
 
@@ -165,7 +189,7 @@ public final class ChaosCommand implements Callable<Integer> {
         }
         List<Operation> history = HistoryFile.readOperations(getHistoryFile(seed));
         Coverage coverage = Coverage.measureHistory(history);
-        if (scenario == ChaosScenario.FAULTS
+        if (!scenario.listDefaultFaults().isEmpty()
                 && Math.min(coverage.pushCount(), 10 * Math.min(coverage.raceCount(), coverage.cloneCount()))
                         < minPushCount) {
             problems.add("too few pushes, races or clones for --min-pushes " + minPushCount);
@@ -176,7 +200,7 @@ public final class ChaosCommand implements Callable<Integer> {
         System.out.print(report);
         if (scenario != ChaosScenario.CHECK) {
             Files.writeString(getHistoryFile(seed).resolveSibling("report.txt"), report);
-            if (problems.isEmpty()) {
+            if (problems.isEmpty() && scenario != ChaosScenario.ATTACH) {
                 Directories.deleteRecursively(getClusterDirectory(seed));
             }
         }

@@ -1,8 +1,8 @@
 package dev.packtable.bench.chaos;
 
+import dev.packtable.bench.chaos.fault.ChaosCluster;
 import dev.packtable.bench.chaos.fault.Fault;
 import dev.packtable.bench.chaos.fault.FaultInjector;
-import dev.packtable.bench.chaos.fault.ProxiedCluster;
 import dev.packtable.bench.chaos.record.HistoryFile;
 import dev.packtable.bench.chaos.record.Invariant;
 import dev.packtable.bench.chaos.record.Outcome;
@@ -18,7 +18,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -27,13 +29,14 @@ import java.util.stream.Stream;
 /** One seed: starts a cluster, runs a scenario on it, and audits what is left. Everything is recorded in the history. */
 final class ChaosRun {
     private static final int BULK_OBJECT_COUNT = 100_000;
+    private static final int FRONTENDS_PER_AUDIT_THREAD = 10;
     private static final String BULK_REPOSITORY = "bulk/objects";
     private static final String LARGE_BLOB_REPOSITORY = "bulk/large-blobs";
     private static final Duration FAULT_FREE_INTERVAL = Duration.ofSeconds(2);
 
     private final ChaosCommand options;
     private final long seed;
-    private final ProxiedCluster cluster;
+    private final ChaosCluster cluster;
     private final HistoryFile history;
     private final Workload workload;
     private final Probes probes;
@@ -43,7 +46,7 @@ final class ChaosRun {
     private ChaosRun(
             ChaosCommand options,
             long seed,
-            ProxiedCluster cluster,
+            ChaosCluster cluster,
             HistoryFile history,
             Workload workload,
             SplittableRandom random) {
@@ -61,7 +64,8 @@ final class ChaosRun {
         // A resumed run must not generate the commits of the killed run again.
         SplittableRandom random = new SplittableRandom(options.scenario == ChaosScenario.RESUME ? ~seed : seed);
         try (HistoryFile history = new HistoryFile(options.getHistoryFile(seed));
-                ProxiedCluster cluster = new ProxiedCluster(options.getClusterDirectory(seed))) {
+                ChaosCluster cluster =
+                        new ChaosCluster(options.getClusterDirectory(seed), options.scenario == ChaosScenario.ATTACH)) {
             cluster.startCluster(options.listLauncherOptions(seed));
             try (Workload workload = new Workload(cluster.getFrontends(), history, random.split())) {
                 ChaosRun run = new ChaosRun(options, seed, cluster, history, workload, random);
@@ -82,7 +86,7 @@ final class ChaosRun {
         // The messages of other clients would count as steps of the push.
         workload.startClients(options.scenario == ChaosScenario.PUSH_STEPS ? 0 : options.clientsPerFrontend);
         switch (options.scenario) {
-            case FAULTS -> injectFaults();
+            case FAULTS, OPERATIONS, ATTACH -> injectFaults();
             case STALE_REPLICA -> restoreStaleReplica();
             case CORRUPT_REPLICA -> {
                 importBulkRepositories();
@@ -95,7 +99,7 @@ final class ChaosRun {
     }
 
     private void injectFaults() throws IOException {
-        List<Fault> faults = new ArrayList<>(options.faults);
+        List<Fault> faults = new ArrayList<>(options.listFaults());
         for (int round = 0; round < options.roundCount; round++) {
             Collections.shuffle(faults, random);
             for (Fault fault : faults) {
@@ -103,7 +107,14 @@ final class ChaosRun {
                 long startNanos = System.nanoTime();
                 injector.injectFault(fault);
                 double faultSeconds = Timing.getSecondsSince(startNanos);
-                double recoverySeconds = Timing.measureSeconds(this::waitForRecovery);
+                if (options.scenario == ChaosScenario.ATTACH) {
+                    cluster.waitForThreeReplicas();
+                    Progress.log(
+                            "seed %d: all tablets have 3 replicas %.1f s after the start of %s",
+                            seed, Timing.getSecondsSince(startNanos), fault);
+                }
+                waitForRecovery();
+                double recoverySeconds = Timing.getSecondsSince(startNanos) - faultSeconds;
                 Progress.log("seed %d: %s for %.1f s, recovered in %.1f s", seed, fault, faultSeconds, recoverySeconds);
             }
         }
@@ -184,7 +195,7 @@ final class ChaosRun {
 
     /** Reads every name that the history mentions, through front ends with empty caches. */
     private void auditCluster() {
-        List<String> existingNames = new ArrayList<>();
+        Set<String> existingNames = new ConcurrentSkipListSet<>();
         boolean hasRecovered = assertStep(Invariant.CLUSTER_RECOVERS, "all tablets regain their replicas", () -> {
             waitForRecovery();
             cluster.killNodes(cluster.listFrontendIds());
@@ -196,11 +207,13 @@ final class ChaosRun {
             return;
         }
         assertStep(Invariant.REACHABLE_HISTORY_READABLE, "every repository can be cloned", () -> {
-            for (String name : listRecordedNames()) {
-                if (probes.cloneRepository(name)) {
-                    existingNames.add(name);
-                }
-            }
+            List<String> names = listRecordedNames();
+            Parallel.forEachIndex(
+                    Math.ceilDiv(cluster.getFrontends().size(), FRONTENDS_PER_AUDIT_THREAD), names.size(), index -> {
+                        if (probes.cloneRepository(names.get(index))) {
+                            existingNames.add(names.get(index));
+                        }
+                    });
         });
         assertStep(Invariant.REPLICAS_CONVERGE, "a second verify has nothing to repair", () -> {
             for (String name : existingNames) {
@@ -208,8 +221,10 @@ final class ChaosRun {
                     cluster.waitUntilReplicated();
                     requireNoRepair(name);
                 }
+                probes.verifyPoolWithSmallCache(name);
             }
         });
+        assertStep(Invariant.CLUSTER_RECOVERS, "refs can be read right after each update", probes::probeStaleReads);
     }
 
     private List<String> listRecordedNames() throws IOException {

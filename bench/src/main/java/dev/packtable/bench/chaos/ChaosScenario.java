@@ -1,9 +1,17 @@
 package dev.packtable.bench.chaos;
 
+import dev.packtable.bench.chaos.fault.Fault;
+import java.util.EnumSet;
+import java.util.List;
+
 /** What a run does between starting the cluster and auditing it. */
 enum ChaosScenario {
     /** Injects each selected fault once per round, in a random order. */
     FAULTS,
+    /** The same with overload, a rolling restart and the faults that need spare storage nodes. */
+    OPERATIONS,
+    /** The same on a running cluster of any size, with the faults that need no proxies. */
+    ATTACH,
     /** A replica misses 100,000 objects, and returns. */
     STALE_REPLICA,
     /** A replica of 100,000 objects is corrupted. */
@@ -15,5 +23,23 @@ enum ChaosScenario {
     /** Restarts the cluster of a killed run, and continues its history with the audit. */
     RESUME,
     /** Only checks an existing history. */
-    CHECK
+    CHECK;
+
+    /** Returns an empty list if the scenario has no schedule of faults. */
+    List<Fault> listDefaultFaults() {
+        return switch (this) {
+            case FAULTS -> List.copyOf(EnumSet.range(Fault.KILL_NODE, Fault.SPLIT_TABLETS));
+            case OPERATIONS -> List.copyOf(EnumSet.range(Fault.SPLIT_TABLETS, Fault.ROLLING_RESTART));
+            case ATTACH -> Fault.WITHOUT_PROXIES;
+            default -> List.of();
+        };
+    }
+
+    int getDefaultStorageNodeCount(long seed) {
+        return switch (this) {
+            case FAULTS -> 3 + Math.floorMod(seed, 4);
+            case OPERATIONS -> 6;
+            default -> 3;
+        };
+    }
 }

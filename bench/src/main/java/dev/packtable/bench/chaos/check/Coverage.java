@@ -18,6 +18,7 @@ import java.util.function.Predicate;
  * @param raceCount updates that lost to an acknowledged, concurrent update of the same ref from the same value
  * @param cloneCount full clones whose objects were all hashed and connected
  * @param isolationProbeCount requests that were denied because the repository did not reach an object
+ * @param copyCount forks and renames
  * @param failureCount requests that were refused or whose outcome is unknown
  */
 public record Coverage(
@@ -26,6 +27,8 @@ public record Coverage(
         long raceCount,
         long cloneCount,
         long isolationProbeCount,
+        long copyCount,
+        long deleteCount,
         long maintenanceCount,
         long faultCount,
         long failureCount) {
@@ -44,6 +47,8 @@ public record Coverage(
                 countRaces(history),
                 countSuccesses(history, request -> request instanceof Request.ReadObjects read && read.fullClone()),
                 countOutcomes(operations, Outcome.UNREACHABLE),
+                countSuccesses(history, Request.CopyRepository.class::isInstance),
+                countSuccesses(history, Request.DeleteRepository.class::isInstance),
                 countSuccesses(history, Request.RunMaintenance.class::isInstance),
                 countSuccesses(history, Request.InjectFault.class::isInstance),
                 countOutcomes(operations, Outcome.REFUSED) + countOutcomes(operations, Outcome.UNKNOWN));
@@ -54,12 +59,15 @@ public record Coverage(
         return String.format(
                 Locale.ROOT,
                 "%d operations, %d acknowledged pushes, %d same-ref races, %d verified clones, %d denied probes,"
-                        + " %d maintenance runs, %d faults, %d refused or unknown",
+                        + " %d forks and renames, %d deletes, %d maintenance runs, %d faults,"
+                        + " %d refused or unknown",
                 operationCount,
                 pushCount,
                 raceCount,
                 cloneCount,
                 isolationProbeCount,
+                copyCount,
+                deleteCount,
                 maintenanceCount,
                 faultCount,
                 failureCount);

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Finds the violations of every {@link Invariant} in one history. */
 public final class HistoryChecker {
@@ -71,6 +72,7 @@ public final class HistoryChecker {
             case Request.UpdateRefs update -> checkFastForward(operation, update);
             case Request.ReadRefLog(String repository) when outcome == Outcome.OK -> checkRefLog(repository, operation);
             case Request.LoseQuorum _ -> checkQuorumLoss(operation);
+            case Request.LoseOneReplica(List<String> frontendIds) -> checkAvailability(operation, frontendIds);
             default -> {}
         }
     }
@@ -85,14 +87,28 @@ public final class HistoryChecker {
     }
 
     private void checkQuorumLoss(Operation outage) {
-        for (Operation operation : history) {
-            if (operation.request() instanceof Request.OnRepository
-                    && operation.startNanos() > outage.startNanos()
-                    && operation.endNanos() < outage.endNanos()
-                    && ANSWERS_THAT_NEED_QUORUM.contains(operation.response().outcome())) {
-                addViolation(Invariant.FAILURES_ARE_REFUSALS, "the request was answered without a quorum", operation);
-            }
-        }
+        streamRequestsWithin(outage)
+                .filter(operation ->
+                        ANSWERS_THAT_NEED_QUORUM.contains(operation.response().outcome()))
+                .forEach(operation -> addViolation(
+                        Invariant.FAILURES_ARE_REFUSALS, "the request was answered without a quorum", operation));
+    }
+
+    private void checkAvailability(Operation outage, List<String> frontendIds) {
+        streamRequestsWithin(outage)
+                .filter(operation -> operation.response().outcome().isUnavailable()
+                        && frontendIds.contains(operation.parseFrontendId()))
+                .forEach(operation -> addViolation(
+                        Invariant.ONE_REPLICA_FAILS_NO_REQUEST,
+                        "the request failed although a quorum existed",
+                        operation));
+    }
+
+    private Stream<Operation> streamRequestsWithin(Operation interval) {
+        return history.stream()
+                .filter(operation -> operation.request() instanceof Request.OnRepository
+                        && operation.startNanos() > interval.startNanos()
+                        && operation.endNanos() < interval.endNanos());
     }
 
     /** The log must have each acknowledged update, no rejected one, and none twice, in the order of their effects. */

@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
 /** Disks that refuse writes, and disks that lose or corrupt synced data. */
 final class DiskFaults {
     private final Injection injection;
-    private final ProxiedCluster cluster;
+    private final ChaosCluster cluster;
     private final RandomGenerator random;
     private final List<String> storageIds;
 
@@ -52,12 +52,14 @@ final class DiskFaults {
         List<String> ids = storageIds.subList(0, random.nextInt(1, 3));
         for (String id : ids) {
             injection.restartNodes(
-                    List.of(id), () -> cluster.editConfig(id, config -> config.put("min_free_disk", "100000TiB")));
+                    List.of(id),
+                    () -> cluster.configs.editConfig(id, config -> config.put("min_free_disk", "100000TiB")));
         }
         injection.awaitFaultDuration();
         injection.awaitFaultDuration();
         for (String id : ids) {
-            injection.restartNodes(List.of(id), () -> cluster.editConfig(id, config -> config.remove("min_free_disk")));
+            injection.restartNodes(
+                    List.of(id), () -> cluster.configs.editConfig(id, config -> config.remove("min_free_disk")));
         }
     }
 
@@ -104,7 +106,7 @@ final class DiskFaults {
         List<CompletableFuture<Response>> responses = new ArrayList<>();
         List<String> otherIds = storageIds.subList(1, storageIds.size());
         injection.blockLinks(
-                (sender, receiver) -> !ProxiedCluster.isStorageNode(sender) && otherIds.contains(receiver), () -> {
+                (sender, receiver) -> !ChaosCluster.isStorageNode(sender) && otherIds.contains(receiver), () -> {
                     pushes.forEach(
                             push -> responses.add(CompletableFuture.supplyAsync(push, Thread::startVirtualThread)));
                     Timing.sleep(Duration.ofMillis(random.nextInt(500, 2000)));

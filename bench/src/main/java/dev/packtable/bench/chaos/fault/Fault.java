@@ -1,5 +1,7 @@
 package dev.packtable.bench.chaos.fault;
 
+import java.util.List;
+
 /** The faults of a schedule. docs/guarantees.md describes each. */
 public enum Fault {
     KILL_NODE,
@@ -25,7 +27,33 @@ public enum Fault {
     TRUNCATE_LOGS,
     DEAD_NODE,
     REPLACE_NODE,
-    SPLIT_TABLETS;
+    SPLIT_TABLETS,
+    OVERLOAD,
+    KILL_FRONTENDS,
+    KILLS_DURING_MOVES,
+    LOSE_NODE,
+    LOSE_ZONE,
+    ROLLING_RESTART;
+
+    /** The faults that need neither proxies nor the settings of {@link NodeConfigs}. */
+    public static final List<Fault> WITHOUT_PROXIES = List.of(
+            KILL_NODE,
+            KILL_TWO_NODES,
+            KILL_FRONTENDS,
+            PAUSE_NODE,
+            PAUSE_FRONTEND,
+            EMPTY_DISK,
+            LOSE_NODE,
+            LOSE_ZONE,
+            ROLLING_RESTART);
+
+    /** Returns whether the fault leaves every front end running, with two working replicas of each tablet. */
+    boolean affectsOneReplica() {
+        return switch (this) {
+            case KILL_NODE, PAUSE_NODE, CORRUPT_REPLIES, OLD_DISK, EMPTY_DISK, DEAD_NODE, LOSE_NODE, LOSE_ZONE -> true;
+            default -> false;
+        };
+    }
 
     /** Returns whether the fault can destroy data that its first node had synced. */
     boolean damagesDisk() {

@@ -6,19 +6,17 @@ import dev.packtable.bench.chaos.record.Response;
 import dev.packtable.bench.chaos.workload.Probes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Injects one fault at a time, and keeps the schedule within the fault model. Not thread-safe. */
 public final class FaultInjector {
-    static final Duration DEAD_NODE_TIMEOUT = Duration.ofSeconds(20);
-
-    private final ProxiedCluster cluster;
+    private final ChaosCluster cluster;
     private final Probes probes;
     private final HistoryFile history;
     private final SplittableRandom seeds;
@@ -26,7 +24,7 @@ public final class FaultInjector {
     /** Flipped bits can stay undetected, so no other disk is damaged until this node's is replaced. */
     private @Nullable String corruptNodeId;
 
-    public FaultInjector(ProxiedCluster cluster, Probes probes, HistoryFile history, SplittableRandom seeds) {
+    public FaultInjector(ChaosCluster cluster, Probes probes, HistoryFile history, SplittableRandom seeds) {
         this.cluster = cluster;
         this.probes = probes;
         this.history = history;
@@ -51,15 +49,20 @@ public final class FaultInjector {
         Injection injection = new Injection(cluster, probes, history, random, storageIds, frontendId);
         List<String> nodeIds =
                 Stream.concat(storageIds.stream(), Stream.of(frontendId)).toList();
+        Supplier<Response> call = () -> {
+            try {
+                runFault(fault, injection);
+                return Response.OK;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+        Request oneReplicaLoss = new Request.LoseOneReplica(cluster.listDefaultTimeoutFrontendIds());
         try {
-            history.recordOperation("test", new Request.InjectFault(fault.name(), nodeIds), () -> {
-                try {
-                    runFault(fault, injection);
-                    return Response.OK;
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-            });
+            history.recordOperation(
+                    "test",
+                    new Request.InjectFault(fault.name(), nodeIds),
+                    fault.affectsOneReplica() ? () -> history.recordOperation("test", oneReplicaLoss, call) : call);
         } catch (UncheckedIOException e) {
             throw new IOException(fault + " failed: " + e.getMessage(), e);
         }
@@ -107,6 +110,12 @@ public final class FaultInjector {
             case DEAD_NODE -> placement.exceedDeadNodeTimeout();
             case REPLACE_NODE -> placement.replaceNode();
             case SPLIT_TABLETS -> placement.splitTablets();
+            case OVERLOAD -> network.overloadFrontend();
+            case KILL_FRONTENDS -> processes.killFrontends();
+            case KILLS_DURING_MOVES -> placement.killNodesDuringMoves();
+            case LOSE_NODE -> placement.loseNode();
+            case LOSE_ZONE -> processes.loseZone();
+            case ROLLING_RESTART -> processes.restartNodesInBatches();
         }
     }
 }

@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
 
 /** The targets of one fault, and the steps that faults share. A fault of one storage node hits the first. */
 record Injection(
-        ProxiedCluster cluster,
+        ChaosCluster cluster,
         Probes probes,
         HistoryFile history,
         RandomGenerator random,

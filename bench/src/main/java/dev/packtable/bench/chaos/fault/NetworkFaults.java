@@ -1,20 +1,27 @@
 package dev.packtable.bench.chaos.fault;
 
+import dev.packtable.bench.chaos.record.Outcome;
 import dev.packtable.bench.chaos.record.Request;
 import dev.packtable.bench.chaos.record.Response;
+import dev.packtable.bench.chaos.workload.Probes;
+import dev.packtable.bench.process.Progress;
 import dev.packtable.bench.process.Timing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /** Blocked, slow and corrupting links. */
 final class NetworkFaults {
     private final Injection injection;
-    private final ProxiedCluster cluster;
+    private final ChaosCluster cluster;
     private final RandomGenerator random;
     private final List<String> storageIds;
     private final String frontendId;
@@ -56,11 +63,29 @@ final class NetworkFaults {
 
     void loseQuorum() throws IOException {
         injection.blockLinks(
-                (sender, receiver) -> ProxiedCluster.isStorageNode(sender) && ProxiedCluster.isStorageNode(receiver),
+                (sender, receiver) -> ChaosCluster.isStorageNode(sender) && ChaosCluster.isStorageNode(receiver),
                 () -> injection.history().recordOperation("test", new Request.LoseQuorum(), () -> {
                     injection.awaitFaultDuration();
                     return Response.OK;
                 }));
+    }
+
+    /** Blocks a front end's links to storage until a burst has overflowed its queues, and then lets it serve the rest. */
+    void overloadFrontend() throws IOException {
+        List<Supplier<Response>> burst = injection.probes().prepareBurst(injection.createName());
+        AtomicInteger refusedCount = new AtomicInteger();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            injection.blockLinks((sender, _) -> sender.equals(NodeConfigs.DEFAULT_FRONTEND_ID), () -> {
+                burst.forEach(request -> executor.execute(() -> {
+                    if (request.get().outcome() == Outcome.REFUSED) {
+                        refusedCount.incrementAndGet();
+                    }
+                }));
+                Timing.waitUntil("a request of the burst is refused", Probes.TIMEOUT, () -> refusedCount.get() > 0);
+                injection.awaitFaultDuration();
+            });
+        }
+        Progress.log("%d of %d requests of a burst were refused", refusedCount.get(), burst.size());
     }
 
     void delayLinks() throws IOException {
@@ -81,7 +106,7 @@ final class NetworkFaults {
     void corruptReplies() throws IOException {
         injection.applyFilter(
                 (sender, receiver, data) -> {
-                    if (sender.equals(injection.getNodeId()) && !ProxiedCluster.isStorageNode(receiver)) {
+                    if (sender.equals(injection.getNodeId()) && !ChaosCluster.isStorageNode(receiver)) {
                         DiskDamage.flipMarkedBits(data, () -> true);
                     }
                     return true;

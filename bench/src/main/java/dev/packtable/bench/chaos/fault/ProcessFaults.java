@@ -5,18 +5,26 @@ import dev.packtable.bench.chaos.workload.Probes;
 import dev.packtable.bench.process.Timing;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Kills and pauses of processes. */
 final class ProcessFaults {
     private static final int MAX_TRANSFERS_PER_PUSH = 40;
+    private static final int MAX_STORAGE_NODES_PER_RESTART = 10;
+
+    /** Longer than the default request timeout, so a request cannot succeed by waiting for the zone. */
+    private static final Duration ZONE_OUTAGE = Duration.ofSeconds(18);
 
     private final Injection injection;
-    private final ProxiedCluster cluster;
+    private final ChaosCluster cluster;
     private final RandomGenerator random;
     private final List<String> storageIds;
     private final String frontendId;
@@ -31,6 +39,36 @@ final class ProcessFaults {
 
     void killStorageNodes(int count) throws IOException {
         injection.restartNodes(storageIds.subList(0, count), injection::awaitFaultDuration);
+    }
+
+    /** Kills a tenth of the front ends. */
+    void killFrontends() throws IOException {
+        List<String> ids = new ArrayList<>(cluster.listFrontendIds());
+        Collections.shuffle(ids, random);
+        injection.restartNodes(ids.subList(0, Math.ceilDiv(ids.size(), 10)), () -> {});
+    }
+
+    void loseZone() throws IOException {
+        List<List<String>> zones = cluster.listZones();
+        injection.restartNodes(zones.get(random.nextInt(zones.size())), () -> Timing.sleep(ZONE_OUTAGE));
+    }
+
+    /** Follows docs/runbook.md. Each step restarts storage nodes of one zone, and an equal share of the front ends. */
+    void restartNodesInBatches() throws IOException {
+        List<List<String>> batches = cluster.listZones().stream()
+                .flatMap(zone -> zone.stream().gather(Gatherers.windowFixed(MAX_STORAGE_NODES_PER_RESTART)))
+                .toList();
+        List<String> frontendIds = cluster.listFrontendIds();
+        for (int index = 0; index < batches.size(); index++) {
+            List<String> frontendBatch = frontendIds.subList(
+                    index * frontendIds.size() / batches.size(), (index + 1) * frontendIds.size() / batches.size());
+            cluster.stopNodes(frontendBatch);
+            cluster.stopNodes(batches.get(index));
+            cluster.startNodes(Stream.concat(batches.get(index).stream(), frontendBatch.stream())
+                    .toList());
+            cluster.waitUntilReady();
+            cluster.waitForThreeReplicas();
+        }
     }
 
     void restartCluster() throws IOException {

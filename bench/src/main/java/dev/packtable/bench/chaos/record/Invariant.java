@@ -15,6 +15,8 @@ public enum Invariant {
     /** P6: a repository serves only what its own refs reach. */
     FORKS_ISOLATED,
     REF_LOG_COMPLETE,
+    TOKEN_REQUIRED,
+    ONE_REPLICA_FAILS_NO_REQUEST,
     REPLICAS_CONVERGE,
     CLUSTER_RECOVERS
 }

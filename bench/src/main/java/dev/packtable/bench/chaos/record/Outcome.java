@@ -10,6 +10,8 @@ public enum Outcome {
     /** The repository does not reach an object that the request names or relies on. */
     UNREACHABLE,
     NON_FAST_FORWARD,
+    /** A concurrent request or maintenance task invalidated the request, which changed nothing. */
+    PREEMPTED,
     /** The request was not delivered, or the server stated that it changed nothing. */
     REFUSED,
     /** There was no complete answer, or the server did not know the result. The request may take effect at any time. */
@@ -22,6 +24,11 @@ public enum Outcome {
     EXCESS_OBJECTS,
     /** An error that no fault excuses, such as HTTP 500. */
     UNEXPECTED_ERROR;
+
+    /** Returns whether the cluster was unavailable to the request. */
+    public boolean isUnavailable() {
+        return this == REFUSED || this == UNKNOWN;
+    }
 
     public boolean mayHaveEffect() {
         return this == OK || this == UNKNOWN || this == UNEXPECTED_ERROR || this == MISSING_OBJECTS;

@@ -46,6 +46,9 @@ public sealed interface Request {
     /** An interval throughout which no storage node could reach another. */
     record LoseQuorum() implements Request {}
 
+    /** An interval in which at most one replica of each tablet was faulty, so {@code frontendIds} had to serve. */
+    record LoseOneReplica(List<String> frontendIds) implements Request {}
+
     /** A step of the test, whose failure violates {@code invariant}. */
     record Assertion(Invariant invariant, String description) implements Request {}
 }

@@ -14,7 +14,11 @@ final class ErrorClassifier {
     private static final List<Map.Entry<Pattern, Outcome>> RULES = List.of(
             createRule("data loss|did not send all necessary objects", Outcome.MISSING_OBJECTS),
             createRule("outcome unknown", Outcome.UNKNOWN),
-            createRule("HTTP 503|retry later|not in the same fork network", Outcome.REFUSED),
+            createRule(
+                    "deleted during the request|pool \\S+ was deleted|preempted|"
+                            + "outlasted the grace period|not in the same fork network",
+                    Outcome.PREEMPTED),
+            createRule("HTTP 503|retry later", Outcome.REFUSED),
             createRule("repository \\S+ not found", Outcome.NOT_FOUND),
             createRule("it has changed|refname conflict|already exists|stale info", Outcome.CONFLICT),
             createRule(

@@ -5,9 +5,12 @@ import static org.eclipse.jgit.lib.Constants.R_HEADS;
 import dev.packtable.bench.chaos.record.Outcome;
 import dev.packtable.bench.chaos.record.RefChange;
 import dev.packtable.bench.chaos.record.Response;
+import dev.packtable.bench.process.Parallel;
 import dev.packtable.bench.process.Timing;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +30,7 @@ public final class Probes {
     public static final int LARGE_BLOB_BYTES = 200 << 10;
 
     private static final int INITIAL_COMMIT_COUNT = 100;
+    private static final int BURST_PUSH_COUNT = 500;
 
     private final List<RecordingClient> clients;
     private final WorkloadState state;
@@ -42,6 +46,10 @@ public final class Probes {
     /** Creates the repositories that the clients start from. */
     public void createRepositories() throws IOException {
         for (String name : WorkloadState.PERMANENT_NAMES) {
+            if (sendUntilAnswered(client -> client.listRefs(name, RecordingClient.Listing.REST), Outcome.NOT_FOUND)
+                    .hasSucceeded()) {
+                throw new IOException(name + " already exists; a cluster can be used for only one run");
+            }
             GeneratedCommit tip = GeneratedCommit.NONE;
             for (int index = 0; index < INITIAL_COMMIT_COUNT; index++) {
                 tip = state.createCommit(tip, random);
@@ -65,9 +73,35 @@ public final class Probes {
     }
 
     public void pushThroughEachFrontend() throws IOException {
-        for (RecordingClient client : clients) {
-            sendUntilAnswered(_ -> preparePush(client.getFrontendId()).get(), Outcome.CONFLICT);
+        Parallel.forEach(Workload.groupFrontends(clients), group -> {
+            for (RecordingClient client : group) {
+                sendUntilAnswered(
+                        _ -> preparePush(client, R_HEADS + group.getFirst().getFrontendId())
+                                .get(),
+                        Outcome.CONFLICT);
+            }
+        });
+    }
+
+    /** Creates a repository, and returns more racing pushes and listings than the first front end can queue. */
+    public List<Supplier<Response>> prepareBurst(String name) throws IOException {
+        GeneratedCommit base = importCommits(name, 1);
+        RecordingClient client = clients.getFirst();
+        List<Supplier<Response>> requests = new ArrayList<>();
+        for (int index = 0; index < BURST_PUSH_COUNT; index++) {
+            Push push = Push.ofCommits(WorkloadState.MAIN, base.id, new GeneratedCommit(base, random), base);
+            requests.add(() -> client.sendPush(name, push));
+            for (RecordingClient.Listing listing : RecordingClient.Listing.values()) {
+                requests.add(() -> client.listRefs(name, listing));
+            }
         }
+        return requests;
+    }
+
+    /** Records the requests of a {@link StaleReadProbe} on a new repository. */
+    public void probeStaleReads() throws IOException {
+        String name = "bulk/stale-read-" + HexFormat.of().toHexDigits(random.nextInt());
+        new StaleReadProbe(clients, name, random).runTrials(importCommits(name, StaleReadProbe.TRIAL_COUNT));
     }
 
     /** Lists refs now, and returns a single attempt to push a new commit through the front end. */
@@ -76,8 +110,11 @@ public final class Probes {
                 .filter(candidate -> candidate.getFrontendId().equals(frontendId))
                 .findFirst()
                 .orElseThrow();
+        return preparePush(client, R_HEADS + frontendId);
+    }
+
+    private Supplier<Response> preparePush(RecordingClient client, String branch) {
         String name = WorkloadState.PERMANENT_NAMES.getLast();
-        String branch = R_HEADS + frontendId;
         Response listing = client.listRefs(name, RecordingClient.Listing.RECEIVE_PACK);
         if (!listing.hasSucceeded()) {
             return () -> listing;
@@ -117,6 +154,21 @@ public final class Probes {
         return repairedCount.get();
     }
 
+    /** Runs {@code verify} on the last front end, which has the smallest cache. */
+    public void verifyPoolWithSmallCache(String name) throws IOException {
+        sendUntilAnswered(_ -> clients.getLast().runMaintenance(name, List.of("verify"), _ -> {}));
+    }
+
+    /** Returns the tip of a new repository whose commits the clients do not know. */
+    private GeneratedCommit importCommits(String name, int commitCount) throws IOException {
+        GeneratedCommit tip = GeneratedCommit.NONE;
+        for (int index = 0; index < commitCount; index++) {
+            tip = new GeneratedCommit(tip, random);
+        }
+        importRepository(name, Push.ofCommits(WorkloadState.MAIN, RefChange.ZERO_ID, tip, GeneratedCommit.NONE));
+        return tip;
+    }
+
     private static IOException createFailure(Response response) {
         return new IOException(
                 "a request that must succeed ended with " + response.outcome() + ": " + response.detail());
@@ -136,7 +188,7 @@ public final class Probes {
             if (outcome == Outcome.OK || List.of(toleratedOutcomes).contains(outcome)) {
                 return response;
             }
-            if ((outcome != Outcome.REFUSED && outcome != Outcome.UNKNOWN)
+            if ((!outcome.isUnavailable() && outcome != Outcome.PREEMPTED)
                     || System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
                 throw createFailure(response);
             }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.packtable.bench.chaos.record.HistoryFile;
+import dev.packtable.bench.chaos.record.Invariant;
 import dev.packtable.bench.chaos.record.Outcome;
 import dev.packtable.bench.chaos.record.RefChange;
 import dev.packtable.bench.chaos.record.Request;
@@ -19,6 +20,7 @@ import dev.packtable.bench.cluster.RestClient;
 import dev.packtable.bench.process.Parallel;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.channels.Channels;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -116,6 +118,27 @@ final class RecordingClient {
         });
     }
 
+    /** Sends the request without a token with which git starts. Every repository of the workload is private. */
+    void requestChallenge(String name) {
+        Request request = new Request.Assertion(Invariant.TOKEN_REQUIRED, name + " answers 401 or 503 without a token");
+        recordCall("challenge", request, () -> {
+            HttpURLConnection connection = (HttpURLConnection) endpoint.url()
+                    .resolve("/" + name + ".git/info/refs?service=git-upload-pack")
+                    .toURL()
+                    .openConnection();
+            connection.setReadTimeout((int) endpoint.timeout().toMillis());
+            try {
+                return switch (connection.getResponseCode()) {
+                    case HttpURLConnection.HTTP_UNAUTHORIZED -> Response.OK;
+                    case HttpURLConnection.HTTP_UNAVAILABLE -> Response.of(Outcome.REFUSED, "HTTP 503");
+                    default -> Response.of(Outcome.UNEXPECTED_ERROR, "HTTP " + connection.getResponseCode());
+                };
+            } finally {
+                connection.disconnect();
+            }
+        });
+    }
+
     Response sendPush(String name, Push push) {
         RefChange change = push.change();
         RefUpdate update =
@@ -147,7 +170,7 @@ final class RecordingClient {
                         boolean mayDescribeSource =
                                 response.outcome() == Outcome.NOT_FOUND || response.outcome() == Outcome.UNREACHABLE;
                         return mayDescribeSource && !isLocal
-                                ? Response.of(Outcome.REFUSED, response.detail())
+                                ? Response.of(Outcome.PREEMPTED, response.detail())
                                 : response;
                     }
                 });

@@ -1,5 +1,7 @@
 package dev.packtable.bench.chaos.workload;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.packtable.bench.chaos.record.Outcome;
 import dev.packtable.bench.chaos.record.RefChange;
 import dev.packtable.bench.chaos.record.Request;
@@ -9,6 +11,7 @@ import dev.packtable.bench.process.Subprocess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -30,6 +33,7 @@ final class StockGitClient implements AutoCloseable {
         this.client = client;
         this.name = name;
         directory = Files.createTempDirectory("packtable-chaos-clone-");
+        byte[] credentials = ("chaos:" + client.getEndpoint().token()).getBytes(UTF_8);
         git = Subprocess.forGit("timeout")
                 .withVariable("LC_ALL", "C")
                 // Avoids the 401 challenge, after which git reports a lost connection as an authentication failure.
@@ -37,13 +41,14 @@ final class StockGitClient implements AutoCloseable {
                 .withVariable("GIT_CONFIG_KEY_0", "http.extraHeader")
                 .withVariable(
                         "GIT_CONFIG_VALUE_0",
-                        "Authorization: Bearer " + client.getEndpoint().token())
+                        "Authorization: Basic " + Base64.getEncoder().encodeToString(credentials))
                 .withArguments(client.getEndpoint().timeout().toSeconds(), "git", "-C", directory)
                 .withArguments("-c", "transfer.fsckObjects=true", "-c", "protocol.version=" + protocolVersion);
     }
 
     /** Recorded as a listing, because git does not tell its wants. It checks the objects itself. */
     Response cloneRepository() {
+        client.requestChallenge(name);
         return client.recordCall("git clone", new Request.ListRefs(name), () -> {
             Response response = runGit(
                     "clone",
@@ -94,6 +99,6 @@ final class StockGitClient implements AutoCloseable {
         }
         Response response = ErrorClassifier.classifyMessage(error);
         // A force push can remove an advertised tip before git requests it.
-        return error.contains("not our ref") ? Response.of(Outcome.REFUSED, error) : response;
+        return error.contains("not our ref") ? Response.of(Outcome.PREEMPTED, error) : response;
     }
 }

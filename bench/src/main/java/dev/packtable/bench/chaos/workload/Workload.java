@@ -18,12 +18,19 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
 
-/** Closed-loop clients. Each is bound to one front end, so a front end that hangs does not stop the load on the others. */
+/**
+ * Closed-loop clients. Each is bound to a group of front ends, so a front end that hangs does not stop the load on the
+ * other groups. In a small cluster, each front end is a group.
+ */
 public final class Workload implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
     private static final int MAX_THINK_TIME_MILLIS = 300;
     private static final int MAX_CONCURRENT_REQUEST_COUNT = 8;
+
+    /** The cost of checking a history is exponential in the number of concurrent writes. */
+    private static final int MAX_GROUP_COUNT = 8;
 
     private final WorkloadState state = new WorkloadState();
     private final List<RecordingClient> clients;
@@ -46,18 +53,24 @@ public final class Workload implements AutoCloseable {
     }
 
     /** Requires {@link Probes#createRepositories}. */
-    public void startClients(int clientsPerFrontend) {
-        for (RecordingClient client : clients) {
-            for (int index = 0; index < clientsPerFrontend; index++) {
+    public void startClients(int clientsPerGroup) {
+        for (List<RecordingClient> group : groupFrontends(clients)) {
+            for (int index = 0; index < clientsPerGroup; index++) {
                 SplittableRandom random = seeds.split();
                 startTask(() -> {
-                    while (!isStopped) {
-                        ClientRound.runRound(this, client, random);
+                    for (int round = 0; !isStopped; round++) {
+                        ClientRound.runRound(this, group.get(round % group.size()), random);
                         Timing.sleep(Duration.ofMillis(random.nextInt(MAX_THINK_TIME_MILLIS)));
                     }
                 });
             }
         }
+    }
+
+    static List<List<RecordingClient>> groupFrontends(List<RecordingClient> clients) {
+        return clients.stream()
+                .gather(Gatherers.windowFixed(Math.ceilDiv(clients.size(), MAX_GROUP_COUNT)))
+                .toList();
     }
 
     /** Waits for the requests in progress. Throws if a client has crashed, which invalidates the run. */

@@ -37,7 +37,7 @@ class HistoryCheckerTest {
                 .addListing(14, 15, "b")
                 .addFetch(16, 17, NAME, "a", OK)
                 .assertViolations();
-        assertThat(Coverage.measureHistory(history.operations)).isEqualTo(new Coverage(8, 2, 1, 1, 0, 0, 0, 0));
+        assertThat(Coverage.measureHistory(history.operations)).isEqualTo(new Coverage(8, 2, 1, 1, 0, 0, 0, 0, 0, 0));
     }
 
     @Test
@@ -164,6 +164,18 @@ class HistoryCheckerTest {
                 .addListing(19, 21, "a")
                 .assertViolations();
         history.addListing(12, 13, "a").assertViolations(FAILURES_ARE_REFUSALS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REFUSED", "UNKNOWN"})
+    void requestFailsWithOneReplicaDown(Outcome outcome) {
+        history.addOperation(10, 20, new Request.LoseOneReplica(List.of("test")), OK)
+                .addOperation(30, 40, new Request.LoseOneReplica(List.of("other")), OK)
+                .addFetch(9, 11, NAME, "a", outcome)
+                .addFetch(12, 13, NAME, "a", Outcome.PREEMPTED)
+                .addFetch(31, 32, NAME, "a", outcome)
+                .assertViolations();
+        history.addFetch(14, 15, NAME, "a", outcome).assertViolations(Invariant.ONE_REPLICA_FAILS_NO_REQUEST);
     }
 
     @Test

@@ -2,8 +2,6 @@ package dev.packtable.bench.chaos.fault;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.packtable.bench.chaos.workload.Probes;
 import dev.packtable.bench.cluster.LocalCluster;
 import dev.packtable.bench.cluster.RestClient;
@@ -14,40 +12,41 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
-/** A local cluster whose nodes reach each other only through a {@link ProxyNetwork}. */
-public final class ProxiedCluster implements Closeable {
-    /** Proxies exist in advance for this many storage node IDs, since a running node does not reread its configuration. */
-    private static final int MAX_STORAGE_ID_COUNT = 12;
-
-    private static final ObjectMapper YAML = new YAMLMapper();
-
+/** The local cluster under test. Its nodes reach each other through a {@link ProxyNetwork}, unless it is attached. */
+public final class ChaosCluster implements Closeable {
     final LocalCluster nodes;
-    final ProxyNetwork network = new ProxyNetwork(this::readRpcPort);
+    final NodeConfigs configs;
+    final ProxyNetwork network;
+    private final boolean isAttached;
 
-    public ProxiedCluster(Path directory) {
+    /** With {@code isAttached}, the cluster is already running. It keeps its configuration, and is left running. */
+    public ChaosCluster(Path directory, boolean isAttached) {
+        this.isAttached = isAttached;
         nodes = new LocalCluster(directory, "");
+        configs = new NodeConfigs(directory);
+        network = new ProxyNetwork(configs::readRpcPort);
     }
 
-    /** Creates the cluster with {@code launcherOptions}, or restarts it if its directory exists. */
+    /** Starts every node that is not running. {@code launcherOptions} apply only to a new cluster. */
     public void startCluster(List<String> launcherOptions) throws IOException {
+        if (isAttached) {
+            nodes.runLauncher("status");
+            startNodes(listStoppedIds());
+            return;
+        }
         if (!Files.exists(nodes.getDirectory().resolve("cluster.json"))) {
             nodes.startCluster(launcherOptions.toArray());
             killNodes(listNodeIds());
         }
-        try (Stream<Path> children = Files.list(nodes.getDirectory())) {
-            for (String id :
-                    children.map(child -> child.getFileName().toString()).toList()) {
-                if (Files.exists(getConfigFile(id))) {
-                    configureNode(id);
-                }
-            }
+        for (String id : configs.listNodeIds()) {
+            configs.applyTestSettings(id, network);
         }
         nodes.startCluster();
     }
@@ -64,6 +63,22 @@ public final class ProxiedCluster implements Closeable {
         return getFrontends().stream().map(LocalCluster.Node::id).toList();
     }
 
+    /** Returns the front ends whose request timeout outlasts a leader election. */
+    List<String> listDefaultTimeoutFrontendIds() {
+        return isAttached ? listFrontendIds() : List.of(NodeConfigs.DEFAULT_FRONTEND_ID);
+    }
+
+    /** Returns the IDs of the storage nodes of each zone. */
+    List<List<String>> listZones() throws IOException {
+        Map<String, List<String>> idsByZone = new TreeMap<>();
+        for (String id : listStorageIds()) {
+            idsByZone
+                    .computeIfAbsent(configs.readZone(id), _ -> new ArrayList<>())
+                    .add(id);
+        }
+        return List.copyOf(idsByZone.values());
+    }
+
     List<String> listNodeIds() {
         return nodes.getNodes().stream().map(LocalCluster.Node::id).toList();
     }
@@ -73,7 +88,27 @@ public final class ProxiedCluster implements Closeable {
         Parallel.forEachIndex(ids.size(), ids.size(), index -> nodes.killNode(ids.get(index)));
     }
 
+    /** Sends SIGTERM to all of {@code ids} at once, and waits until they have exited. */
+    void stopNodes(List<String> ids) throws IOException {
+        for (String id : ids) {
+            requireRunning(id);
+            ProcessHandle.of(nodes.getNode(id).pid()).ifPresent(ProcessHandle::destroy);
+        }
+        Timing.waitUntil(
+                ids + " have exited", Probes.TIMEOUT, () -> ids.stream().noneMatch(nodes::isRunning));
+    }
+
     public void startNodes(List<String> ids) throws IOException {
+        if (isAttached && ids.size() > 1) {
+            // One launcher call starts all stopped nodes, which would hide a node that has exited by itself.
+            for (String id : listNodeIds()) {
+                if (!ids.contains(id)) {
+                    requireRunning(id);
+                }
+            }
+            nodes.startCluster();
+            return;
+        }
         for (String id : ids) {
             nodes.startNode(id);
         }
@@ -85,9 +120,7 @@ public final class ProxiedCluster implements Closeable {
             RestClient client = new RestClient(node.endpoint().withTimeout(Duration.ofSeconds(5)));
             Timing.waitUntil(
                     node.id() + " is ready", Probes.TIMEOUT, () -> client.isReady() || !nodes.isRunning(node.id()));
-            if (!nodes.isRunning(node.id())) {
-                throw new IOException(node.id() + " has exited");
-            }
+            requireRunning(node.id());
         }
     }
 
@@ -99,6 +132,15 @@ public final class ProxiedCluster implements Closeable {
                         .allMatch(tablet ->
                                 tablet.required("healthy_replica_count").asInt() == 3
                                         && tablet.required("moving_to").isEmpty()));
+    }
+
+    /** Waits until each tablet has three caught-up replicas. Tablets may still be moving to even out the load. */
+    public void waitForThreeReplicas() throws IOException {
+        waitForTablets(
+                "no tablet has under 3 healthy replicas",
+                tablets -> tablets.valueStream()
+                        .allMatch(tablet ->
+                                tablet.required("healthy_replica_count").asInt() >= 3));
     }
 
     void waitForTablets(String description, Predicate<JsonNode> condition) throws IOException {
@@ -118,16 +160,23 @@ public final class ProxiedCluster implements Closeable {
                 .requiredAt("/table/tablets");
     }
 
-    boolean canAddNode() {
-        return !Files.exists(getConfigFile("storage-" + (MAX_STORAGE_ID_COUNT - 1)));
+    /** Returns the estimated size of the tablets that have a replica on the node. */
+    long readStoredBytes(String id) throws IOException {
+        return readTablets()
+                .valueStream()
+                .filter(tablet -> tablet.required("replicas")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .anyMatch(id::equals))
+                .mapToLong(tablet -> tablet.required("stored_bytes").asLong())
+                .sum();
     }
 
     /** Adds a node in the zone of {@code peerId}. It uses another node's proxies until it is restarted. */
     String addNode(String peerId) throws IOException {
-        nodes.runLauncher(
-                "add-node", "--zone", readConfig(peerId).required("zone").asText());
+        nodes.runLauncher("add-node", "--zone", configs.readZone(peerId));
         String id = listStorageIds().getLast();
-        configureNode(id);
+        configs.applyTestSettings(id, network);
         return id;
     }
 
@@ -139,59 +188,27 @@ public final class ProxiedCluster implements Closeable {
         waitUntilReplicated();
     }
 
-    /** The edit takes effect when the node next starts, and survives a power loss. */
-    void editConfig(String id, Consumer<ObjectNode> edit) throws IOException {
-        ObjectNode config = readConfig(id);
-        edit.accept(config);
-        Files.write(
-                getConfigFile(id),
-                YAML.writeValueAsBytes(config),
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.SYNC);
-    }
-
     @Override
     public void close() throws IOException {
         try (network) {
-            killNodes(listNodeIds());
-            nodes.close();
-        }
-    }
-
-    /** The first front end keeps the default cache and timeout. The others read from storage more, and give up sooner. */
-    private void configureNode(String id) throws IOException {
-        ObjectNode overrides = YAML.createObjectNode();
-        for (int index = 0; index < MAX_STORAGE_ID_COUNT; index++) {
-            overrides.put("storage-" + index, network.getProxyAddress(id, "storage-" + index));
-        }
-        editConfig(id, config -> {
-            config.withObjectProperty("cluster").set("dial_overrides", overrides);
-            if (isStorageNode(id)) {
-                config.put("dead_node_timeout", FaultInjector.DEAD_NODE_TIMEOUT.toSeconds() + "s")
-                        .put("tablet_split_size", "4MiB");
-                return;
+            if (!isAttached) {
+                killNodes(listNodeIds());
+                nodes.close();
             }
-            config.put("grace_period", "5s").put("sweep_interval", "10s");
-            if (!id.equals("frontend-0")) {
-                config.put("cache_size", "1MiB").withObjectProperty("cluster").put("request_timeout", "3s");
-            }
-        });
+        }
     }
 
     static boolean isStorageNode(String id) {
         return id.startsWith("storage-");
     }
 
-    private int readRpcPort(String id) throws IOException {
-        String address = readConfig(id).required("listen").asText();
-        return Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+    private List<String> listStoppedIds() {
+        return listNodeIds().stream().filter(id -> !nodes.isRunning(id)).toList();
     }
 
-    private ObjectNode readConfig(String id) throws IOException {
-        return YAML.readValue(getConfigFile(id).toFile(), ObjectNode.class);
-    }
-
-    private Path getConfigFile(String id) {
-        return nodes.getDirectory().resolve(id).resolve("config.yaml");
+    private void requireRunning(String id) throws IOException {
+        if (!nodes.isRunning(id)) {
+            throw new IOException(id + " has exited");
+        }
     }
 }
