@@ -1,9 +1,13 @@
 package dev.packtable.store.format;
 
+import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.ScratchSpace;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
@@ -12,6 +16,7 @@ import java.util.zip.Inflater;
 /** The zlib stream of a pack entry, which holds an object's content or a delta. */
 public record Payload(ByteBuffer deflated, int inflatedSize) {
     private static final Queue<Inflater> IDLE_INFLATERS = new ConcurrentLinkedQueue<>();
+    private static final Map<Integer, Queue<Deflater>> IDLE_DEFLATERS = new ConcurrentHashMap<>();
 
     public static Payload deflate(ByteBuffer content, ScratchSpace scratch) {
         return deflate(content, Deflater.DEFAULT_COMPRESSION, scratch);
@@ -21,12 +26,17 @@ public record Payload(ByteBuffer deflated, int inflatedSize) {
         int size = content.remaining();
         // More than zlib's compressBound.
         ByteBuffer output = scratch.allocate(size + (size >> 10) + 64);
-        try (Deflater deflater = new Deflater(level)) {
-            deflater.setInput(content.duplicate());
-            deflater.finish();
-            while (!deflater.finished()) {
-                deflater.deflate(output);
-            }
+        Queue<Deflater> idleDeflaters =
+                IDLE_DEFLATERS.computeIfAbsent(level, _ -> new ArrayBlockingQueue<>(Parallel.CPU_WORKER_COUNT));
+        Deflater deflater = Objects.requireNonNullElseGet(idleDeflaters.poll(), () -> new Deflater(level));
+        deflater.setInput(content.duplicate());
+        deflater.finish();
+        while (!deflater.finished()) {
+            deflater.deflate(output);
+        }
+        deflater.reset();
+        if (!idleDeflaters.offer(deflater)) {
+            deflater.close();
         }
         return new Payload(output.flip(), size);
     }

@@ -1,5 +1,6 @@
 package dev.packtable.store.index;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.OwnerId;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.support.Parallel;
@@ -55,35 +56,35 @@ public final class ObjectIndex {
         List<ObjectId> sortedIds = uncached.stream().sorted().toList();
         Parallel.forEachBatch(sortedIds.size(), BATCH_SIZE, (start, end) -> {
             List<ObjectId> batch = sortedIds.subList(start, end);
-            readCells(pool, batch, (cell, i) -> {
-                if (isValid.test(cell.object().number())) {
-                    found.put(batch.get(i), cell.object());
-                    addToCache(pool, batch.get(i), cell.object());
-                }
-            });
+            // A valid cell is an answer wherever it comes from. Only absence needs a quorum.
+            collectValid(pool, batch, table::readRowsFromAny, isValid, found);
+            List<ObjectId> missingIds =
+                    batch.stream().filter(id -> !found.containsKey(id)).toList();
+            if (!missingIds.isEmpty()) {
+                collectValid(pool, missingIds, table::readRows, isValid, found);
+            }
         });
         return found;
     }
 
     /** Passes every cell of {@code ids}, read from a quorum, to {@code visitor} with the index of its ID. */
     public void readCells(PoolId pool, List<ObjectId> ids, ObjIntConsumer<IndexCell> visitor) {
-        keysRead.increment(ids.size());
-        List<List<Cell>> rows =
-                table.readRows(ids.stream().map(id -> IndexCell.toRow(pool, id)).toList());
-        for (int i = 0; i < rows.size(); i++) {
-            for (Cell cell : rows.get(i)) {
-                visitor.accept(IndexCell.parse(pool, cell.key()), i);
-            }
-        }
+        readCells(pool, ids, table::readRows, visitor);
     }
 
-    /** Writes one cell for each of {@code ids}. {@code objects} maps the index of an ID to its object. */
-    public void writeCells(OwnerId owner, List<ObjectId> ids, IntFunction<NumberedObject> objects) {
+    /**
+     * Writes one cell for each of {@code ids}, and returns the other cells of their rows. Of two concurrent writers of a
+     * row, at least one gets the other's cell. {@code objects} maps the index of an ID to its object.
+     */
+    public List<IndexCell> writeCells(OwnerId owner, List<ObjectId> ids, IntFunction<NumberedObject> objects) {
         List<Cell> cells = new ArrayList<>(ids.size());
         for (int i = 0; i < ids.size(); i++) {
             cells.add(new Cell(new IndexCell(owner, objects.apply(i)).toKey(ids.get(i)), EMPTY_VALUE));
         }
-        table.write(cells);
+        return table.writeAndReadRows(cells).stream()
+                .flatMap(List::stream)
+                .map(cell -> IndexCell.parse(owner.pool(), cell.key()))
+                .toList();
     }
 
     public boolean isCached(PoolId pool, ObjectId id) {
@@ -93,6 +94,35 @@ public final class ObjectIndex {
     /** Records a number that the caller learned elsewhere, which saves a later lookup. */
     public void addToCache(PoolId pool, ObjectId id, NumberedObject object) {
         cache.put(new Key(pool, id), object);
+    }
+
+    private void collectValid(
+            PoolId pool,
+            List<ObjectId> ids,
+            RowReader reader,
+            IntPredicate isValid,
+            Map<ObjectId, NumberedObject> found) {
+        readCells(pool, ids, reader, (cell, i) -> {
+            if (isValid.test(cell.object().number())) {
+                found.put(ids.get(i), cell.object());
+                addToCache(pool, ids.get(i), cell.object());
+            }
+        });
+    }
+
+    private void readCells(PoolId pool, List<ObjectId> ids, RowReader reader, ObjIntConsumer<IndexCell> visitor) {
+        keysRead.increment(ids.size());
+        List<List<Cell>> rows = reader.readRows(
+                ids.stream().map(id -> IndexCell.toRow(pool, id)).toList());
+        for (int i = 0; i < rows.size(); i++) {
+            for (Cell cell : rows.get(i)) {
+                visitor.accept(IndexCell.parse(pool, cell.key()), i);
+            }
+        }
+    }
+
+    private interface RowReader {
+        List<List<Cell>> readRows(List<ByteString> rows);
     }
 
     private record Key(PoolId pool, ObjectId id) implements SharedCache.Key<NumberedObject> {

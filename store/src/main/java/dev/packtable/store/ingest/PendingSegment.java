@@ -4,33 +4,33 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.OwnerId;
 import dev.packtable.store.format.CollisionDetector;
+import dev.packtable.store.index.IndexCell;
+import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.layout.SegmentBuilder;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.Tasks;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The stored but unpublished segment of a push. Not thread-safe.
  *
- * <p>It keeps the invariant that an object has one live number in a pool. Each push writes its index cells and then
- * reads the same rows, both at quorum, so of two pushes with a common new object at least one sees the other. That one
+ * <p>It keeps the invariant that an object has one live number in a pool. Each push reads the index rows that
+ * it writes, so of two pushes with a common new object at least one sees the other. That one
  * publishes only if the other has not, and fences the other in the same write. The loser starts over, and then finds the
  * object as a duplicate.
  */
 final class PendingSegment {
-    /** An import of more objects into an empty pool fences all other writers instead of reading its rows again. */
-    private static final int MAX_REREAD_IMPORT_COUNT = 4096;
 
     private static final int MAX_SMALL_OBJECT_COUNT = 1024;
 
@@ -39,8 +39,8 @@ final class PendingSegment {
     private final NumberedHistory history;
     private final SegmentBuilder.Result stored;
 
-    /** The numbers that other owners gave to this segment's objects. Null until the index rows are read again. */
-    private @Nullable Map<OwnerId, RoaringBitmap> competitors;
+    /** The numbers that other owners gave to this segment's objects. */
+    private final Map<OwnerId, RoaringBitmap> competitors = new HashMap<>();
 
     /** Stores the chunks and index cells of {@code content}. */
     PendingSegment(
@@ -56,10 +56,9 @@ final class PendingSegment {
         var segmentWrite = new FutureTask<>(() -> SegmentBuilder.writeSegment(pool, owner, content, progress));
         Runnable collisionCheck = needsCollisionCheck ? () -> checkForCollisionAttacks(content) : () -> {};
         if (content.storedEntries().cardinality() <= MAX_SMALL_OBJECT_COUNT) {
-            // The index takes two round trips and the segment one, which leaves time for the check.
-            Tasks.runBoth(() -> writeIndexCells(pool), () -> {
-                segmentWrite.run();
+            Parallel.runAll(segmentWrite, () -> {
                 collisionCheck.run();
+                writeIndexCells(pool);
             });
         } else {
             Tasks.runBoth(() -> writeIndexCells(pool), () -> Tasks.runBoth(segmentWrite, collisionCheck));
@@ -82,10 +81,7 @@ final class PendingSegment {
 
     /** Returns whether {@code pool} holds one of this segment's objects under another number. */
     boolean hasDuplicates(Pool pool) {
-        return !isExclusiveImport(pool)
-                && findCompetitors(pool).values().stream()
-                        .flatMapToInt(RoaringBitmap::stream)
-                        .anyMatch(pool::isLive);
+        return competitors.values().stream().flatMapToInt(RoaringBitmap::stream).anyMatch(pool::isLive);
     }
 
     void addTo(PoolWrite write, Pool pool) {
@@ -93,14 +89,7 @@ final class PendingSegment {
                 .put(
                         PoolCell.PUSHED_SEGMENT.getKey(owner.nonce()),
                         stored.record().toByteString());
-        if (isExclusiveImport(pool)) {
-            // A writer that starts from a later version than this one finds our index cells.
-            long floor = pool.refresh().getManifest().getVersion() + 1;
-            write.requireNoneNewer(PoolRead.ALL_SEGMENTS)
-                    .putEpoch(pool.getManifest().getEpoch().toBuilder().setOwnerFloor(floor));
-            return;
-        }
-        findCompetitors(pool).forEach((competitor, numbers) -> {
+        competitors.forEach((competitor, numbers) -> {
             if (!RoaringBitmap.andNot(numbers, pool.getDead()).isEmpty()) {
                 write.require(Condition.requireAbsent(PoolCell.PUSHED_SEGMENT.getKey(competitor.nonce())))
                         .requireNoneNewer(PoolCell.COMPACTED_SEGMENT.getRange())
@@ -129,35 +118,18 @@ final class PendingSegment {
                 (object, entry) -> CollisionDetector.checkObject(pack.getType(entry), object));
     }
 
-    private boolean isExclusiveImport(Pool pool) {
-        return pool.getManifest().getSegments().isEmpty()
-                && history.getNumberedEntries().cardinality() > MAX_REREAD_IMPORT_COUNT;
-    }
-
     private void writeIndexCells(Pool pool) {
+        ObjectIndex index = pool.getContext().index();
         packIndex.forEachIdBatch(
                 history.getNumberedEntries(),
-                (entries, ids) -> pool.getContext().index().writeCells(owner, ids, i -> history.getObject(entries[i])));
-        if (!isExclusiveImport(pool)) {
-            findCompetitors(pool);
-        }
+                (entries, ids) -> addCompetitors(index.writeCells(owner, ids, i -> history.getObject(entries[i]))));
     }
 
-    private Map<OwnerId, RoaringBitmap> findCompetitors(Pool pool) {
-        if (competitors == null) {
-            Map<OwnerId, RoaringBitmap> found = new HashMap<>();
-            packIndex.forEachIdBatch(
-                    history.getNumberedEntries(),
-                    (_, ids) -> pool.getContext().index().readCells(pool.getId(), ids, (cell, _) -> {
-                        if (!cell.owner().equals(owner)) {
-                            synchronized (found) {
-                                found.computeIfAbsent(cell.owner(), _ -> new RoaringBitmap())
-                                        .add(cell.object().number());
-                            }
-                        }
-                    }));
-            competitors = found;
+    private synchronized void addCompetitors(List<IndexCell> cells) {
+        for (IndexCell cell : cells) {
+            competitors
+                    .computeIfAbsent(cell.owner(), _ -> new RoaringBitmap())
+                    .add(cell.object().number());
         }
-        return competitors;
     }
 }

@@ -46,6 +46,8 @@ public final class PushProcessor {
     /** A larger push computes for too long to run on the caller's virtual thread. */
     private static final int MAX_INLINE_OBJECT_COUNT = 500;
 
+    private static final int MAX_CACHED_TIP_COUNT = 32;
+
     private final PushRequest request;
     private final ProgressListener progress;
     private final CommandSet commands;
@@ -108,6 +110,7 @@ public final class PushProcessor {
     }
 
     private PushOutcome applyCommands(PackIndex packIndex) {
+        cacheOldTips();
         PreparedObjects prepared = null;
         for (Backoff backoff = new Backoff("the push"); ; backoff.awaitRetry(), refreshState(packIndex.getPack())) {
             commands.checkAgainst(state);
@@ -122,6 +125,17 @@ public final class PushProcessor {
                 return new PushOutcome(commands.getResults(), state, hasDroppedHistory());
             }
         }
+    }
+
+    /** An old tip is usually a parent of the pushed commits, and its ref has its number. */
+    private void cacheOldTips() {
+        Pool pool = state.getPool();
+        commands.getPending().stream()
+                .limit(MAX_CACHED_TIP_COUNT)
+                .flatMap(command -> state.getRefs().find(command.name()).stream())
+                .forEach(ref -> pool.getContext()
+                        .index()
+                        .addToCache(pool.getId(), ref.toRef().id(), ref.getTarget()));
     }
 
     private void refreshState(SpooledPack pack) {
@@ -171,8 +185,10 @@ public final class PushProcessor {
             findRewinds(numbered);
             rejectForbiddenRewinds();
             commands.applyPolicy();
-            // A creation can depend on a deletion that the policy has rejected.
-            commands.checkAgainst(state);
+            if (commands.getPending().size() < request.commands().size()) {
+                // A creation can depend on a rejected deletion.
+                commands.checkAgainst(state);
+            }
             // Otherwise number again, so that nothing is stored that only a rejected command needs.
             if (commands.getPending().size() == pendingCount) {
                 return new PreparedObjects(

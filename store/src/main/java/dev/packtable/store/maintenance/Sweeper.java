@@ -12,6 +12,7 @@ import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.EpochRecord;
 import dev.packtable.store.proto.LeaseRecord;
+import dev.packtable.store.support.KeyScan;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.Condition;
 import dev.packtable.table.ContentTable;
@@ -26,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
@@ -42,7 +42,6 @@ import org.slf4j.LoggerFactory;
 final class Sweeper {
     private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
     private static final ByteString SWEEP_KEY = ByteString.copyFromUtf8("sweep");
-    private static final int SCAN_PAGE_SIZE = 4096;
 
     private final StoreContext context;
     private final Set<OwnerId> garbageOwners = new HashSet<>();
@@ -75,14 +74,12 @@ final class Sweeper {
     /** Decides what is garbage, and returns every pool that has chunks. */
     Set<PoolId> findGarbage() {
         Map<PoolId, Set<OwnerId>> ownersByPool = new HashMap<>();
-        scanKeys(
-                context.tables().chunks(),
-                KeyRange.ALL,
-                keys -> keys.stream()
-                        .map(key -> OwnerId.parse(key.column()))
-                        .forEach(owner -> ownersByPool
-                                .computeIfAbsent(owner.pool(), _ -> new HashSet<>())
-                                .add(owner)));
+        KeyScan.readPages(context.tables().chunks(), KeyRange.ALL)
+                .flatMap(List::stream)
+                .map(key -> OwnerId.parse(key.column()))
+                .forEach(owner -> ownersByPool
+                        .computeIfAbsent(owner.pool(), _ -> new HashSet<>())
+                        .add(owner));
         ownersByPool.forEach((pool, owners) -> {
             try {
                 findGarbageOwners(pool, owners);
@@ -143,18 +140,10 @@ final class Sweeper {
     }
 
     private void deleteCells(ContentTable table, KeyRange rows, Predicate<CellKey> isGarbage) {
-        scanKeys(table, rows, keys -> {
+        KeyScan.readPages(table, rows).forEach(keys -> {
             List<CellKey> garbage = keys.stream().filter(isGarbage).toList();
             table.delete(garbage);
             context.metrics().counter("packtable.maintenance.swept.cells").increment(garbage.size());
         });
-    }
-
-    private static void scanKeys(ContentTable table, KeyRange rows, Consumer<List<CellKey>> pageVisitor) {
-        for (List<CellKey> keys = table.scanKeys(rows, null, SCAN_PAGE_SIZE);
-                !keys.isEmpty();
-                keys = table.scanKeys(rows, keys.getLast(), SCAN_PAGE_SIZE)) {
-            pageVisitor.accept(keys);
-        }
     }
 }

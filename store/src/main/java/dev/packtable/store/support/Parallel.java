@@ -45,6 +45,11 @@ public final class Parallel {
         return results;
     }
 
+    /** Runs {@code tasks}, which mostly wait for the table, on virtual threads. */
+    public static void runAll(Runnable... tasks) {
+        runLoop(Thread.ofVirtual(), tasks.length, tasks.length, 1, () -> i -> tasks[i].run());
+    }
+
     /** Splits the indexes below {@code count} into batches, and passes them to {@code task} on virtual threads. */
     public static void forEachBatch(int count, int batchSize, BatchTask task) {
         runLoop(

@@ -25,8 +25,6 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class SweeperTest {
     private StoreFixture fixture;
@@ -101,9 +99,18 @@ class SweeperTest {
         assertThat(fixture.objectIndex.getValues()).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9})
-    void pushThatOutlastsTwoSweepsLosesNothing(int step) throws IOException {
+    @Test
+    void pushThatOutlastsTwoSweepsLosesNothing(@TempDir Path directory) throws IOException {
+        int step = 1;
+        while (pushWithSweepsAt(step)) {
+            pushBase(directory);
+            step++;
+        }
+        assertThat(step).as("the table calls of a push").isGreaterThan(4);
+    }
+
+    /** Returns whether the push made more than {@code step} calls to the tables. */
+    private boolean pushWithSweepsAt(int step) throws IOException {
         AtomicInteger callCount = new AtomicInteger();
         RepositoryStore store = fixture.createHookedStore(() -> {
             if (callCount.getAndIncrement() == step) {
@@ -113,10 +120,10 @@ class SweeperTest {
         byte[] pack = fixture.history.createThinPack(List.of(topic), List.of(base));
         assertThat(StoreFixture.pushPack(store.open(UPSTREAM), MAIN, topic, pack))
                 .isEqualTo(UPDATED);
-        assertThat(callCount).hasValueGreaterThan(step);
         fixture.assertCloneIsExact(UPSTREAM);
         assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.VERIFY).repairedCopyCount())
                 .isZero();
+        return callCount.get() > step;
     }
 
     private void sweepTwice() {
