@@ -55,6 +55,10 @@ record ClusterDirectory(Path path) {
         return path.resolve(node.id(), "node.log");
     }
 
+    AotCache getAotCache(Role role) {
+        return new AotCache(path.resolve(role.getCommandName() + ".aot"));
+    }
+
     Path getSecretFile(String name) {
         return path.resolve("secrets", name);
     }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param caFile the certificate that clients must trust, if the cluster has ever used TLS
  * @param frontendHeapBytes null to size the heap from the machine's memory
+ * @param largeFrontendCount how many of the first front ends get a heap for imports
  * @param jvmOptions extra options of every node's JVM
  */
 public record ClusterManifest(
@@ -18,6 +19,7 @@ public record ClusterManifest(
         List<LocalNode> nodes,
         @Nullable String caFile,
         @Nullable Long frontendHeapBytes,
+        int largeFrontendCount,
         List<String> jvmOptions) {
     static final int FORMAT_VERSION = 1;
 
@@ -38,7 +40,8 @@ public record ClusterManifest(
     }
 
     ClusterManifest withNodes(List<LocalNode> newNodes) {
-        return new ClusterManifest(formatVersion, adminToken, newNodes, caFile, frontendHeapBytes, jvmOptions);
+        return new ClusterManifest(
+                formatVersion, adminToken, newNodes, caFile, frontendHeapBytes, largeFrontendCount, jvmOptions);
     }
 
     ClusterManifest replaceNode(LocalNode replacement) {

@@ -46,7 +46,7 @@ final class ClusterSetup {
         for (LocalNode node : manifest.nodes()) {
             nodes.add(configWriter.applyOptions(node, options));
         }
-        directory.writeManifest(new ClusterManifest(
+        ClusterManifest updated = new ClusterManifest(
                 ClusterManifest.FORMAT_VERSION,
                 manifest.adminToken(),
                 nodes,
@@ -54,7 +54,11 @@ final class ClusterSetup {
                 options.frontendHeap == null
                         ? manifest.frontendHeapBytes()
                         : Long.valueOf(options.frontendHeap.bytes()),
-                options.jvmOptions.isEmpty() ? manifest.jvmOptions() : options.jvmOptions));
+                Objects.requireNonNullElse(options.largeFrontendCount, manifest.largeFrontendCount()),
+                options.jvmOptions.isEmpty() ? manifest.jvmOptions() : options.jvmOptions);
+        // A refused size must not be stored, or later starts would fail too.
+        var _ = JvmSizing.compute(Machine.detect(), updated);
+        directory.writeManifest(updated);
     }
 
     private static ClusterManifest createCluster(
@@ -67,7 +71,7 @@ final class ClusterSetup {
             throw new CommandException("--storage-nodes and --frontends must be from 1 to " + MAX_NODES_PER_ROLE);
         }
         // Refuses a cluster that is too large for this machine before any file is written.
-        var _ = JvmSizing.compute(Machine.detect(), storageNodeCount, frontendCount, null);
+        var _ = JvmSizing.compute(Machine.detect(), storageNodeCount, frontendCount, 0, null);
         int basePort = Ports.selectBasePort(options.basePort, storageNodeCount + frontendCount);
 
         List<LocalNode> nodes = new ArrayList<>();
@@ -81,7 +85,7 @@ final class ClusterSetup {
                     directory.path() + " has node data but no cluster.json; restore that file or choose another --dir");
         }
         ClusterManifest manifest = new ClusterManifest(
-                ClusterManifest.FORMAT_VERSION, Credentials.createSecrets(directory), nodes, null, null, List.of());
+                ClusterManifest.FORMAT_VERSION, Credentials.createSecrets(directory), nodes, null, null, 0, List.of());
         configWriter.createConfigs(manifest);
         return manifest;
     }

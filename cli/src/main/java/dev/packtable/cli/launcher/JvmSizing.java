@@ -4,10 +4,11 @@ import dev.packtable.cli.config.ByteSize;
 import dev.packtable.cli.support.CommandException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Divides one machine among the JVMs of a local cluster. Each node sizes its own caches from its heap. */
-record JvmSizing(long storageHeapBytes, long frontendHeapBytes, int processorCount) {
+record JvmSizing(Jvm storageNode, Jvm frontend, Jvm largeFrontend) {
     private static final long MIB = 1 << 20;
     private static final long GIB = 1 << 30;
 
@@ -15,60 +16,109 @@ record JvmSizing(long storageHeapBytes, long frontendHeapBytes, int processorCou
     private static final int USABLE_MEMORY_PERCENT = 80;
 
     /** What a JVM needs beside its heap and buffers: classes, compiled code and thread stacks. */
-    private static final long JVM_OVERHEAD_BYTES = 80 * MIB;
+    private static final long JVM_OVERHEAD_BYTES = 64 * MIB;
 
-    private static final long MIN_NODE_BYTES = 180 * MIB;
+    private static final long MIN_NODE_BYTES = 160 * MIB;
     private static final long MAX_STORAGE_NODE_BYTES = 2 * GIB + JVM_OVERHEAD_BYTES;
+
+    /** The few nodes that hold a large pool's metadata need more than their share. The others never grow this far. */
+    private static final long MIN_STORAGE_HEAP_LIMIT_BYTES = 192 * MIB;
+
     private static final long MIN_FRONTEND_HEAP_BYTES = 64 * MIB;
     private static final long MAX_FRONTEND_HEAP_BYTES = 6 * GIB;
+    private static final long LARGE_FRONTEND_HEAP_BYTES = 2 * GIB;
     private static final long MIN_G1_HEAP_BYTES = GIB;
 
     /** Thread pools are sized from the processor count, so each node of a large cluster is told of only a few. */
     private static final int MAX_CORE_OVERSUBSCRIPTION = 16;
 
+    /** The resources of one process. {@code expectedHeapBytes} is its share, which it may exceed up to the limit. */
+    record Jvm(long expectedHeapBytes, long maxHeapBytes, int processorCount) {
+        List<String> listOptions() {
+            List<String> options = new ArrayList<>(List.of(
+                    "-Xmx" + maxHeapBytes / MIB + "m",
+                    "-XX:ActiveProcessorCount=" + processorCount,
+                    "-XX:+ExitOnOutOfMemoryError",
+                    "-XX:-UsePerfData"));
+            if (maxHeapBytes >= MIN_G1_HEAP_BYTES && processorCount > 2) {
+                // An array of half a region or more is a humongous allocation, and a chunk must not be one.
+                options.addAll(List.of("-Xms" + expectedHeapBytes / 2 / MIB + "m", "-XX:G1HeapRegionSize=16m"));
+            } else {
+                options.addAll(List.of(
+                        "-Xms" + Math.min(expectedHeapBytes / 2 / MIB, 256) + "m",
+                        "-XX:+UseSerialGC",
+                        "-XX:TrimNativeHeapInterval=10000"));
+            }
+            return options;
+        }
+    }
+
+    static JvmSizing compute(Machine machine, ClusterManifest manifest) {
+        return compute(
+                machine,
+                manifest.listNodes(Role.STORAGE).size(),
+                manifest.listNodes(Role.FRONTEND).size(),
+                manifest.largeFrontendCount(),
+                manifest.frontendHeapBytes());
+    }
+
+    /** {@code frontendCount} includes the large front ends. */
     static JvmSizing compute(
-            Machine machine, int storageNodeCount, int frontendCount, @Nullable Long requestedFrontendHeapBytes) {
-        int nodeCount = storageNodeCount + frontendCount;
-        long usableBytes = machine.memoryBytes() / 100 * USABLE_MEMORY_PERCENT;
+            Machine machine,
+            int storageNodeCount,
+            int frontendCount,
+            int largeFrontendCount,
+            @Nullable Long requestedFrontendHeapBytes) {
         if (requestedFrontendHeapBytes != null && requestedFrontendHeapBytes < MIN_FRONTEND_HEAP_BYTES) {
             throw new CommandException("--frontend-heap must be at least " + new ByteSize(MIN_FRONTEND_HEAP_BYTES));
         }
-        if (usableBytes / nodeCount < MIN_NODE_BYTES) {
+        if (largeFrontendCount < 0 || largeFrontendCount >= frontendCount) {
             throw new CommandException(
-                    "%d nodes need %s of memory, and this machine has %s; it can run at most %d nodes"
-                            .formatted(
-                                    nodeCount,
-                                    new ByteSize(nodeCount * MIN_NODE_BYTES * 100 / USABLE_MEMORY_PERCENT),
-                                    new ByteSize(machine.memoryBytes()),
-                                    usableBytes / MIN_NODE_BYTES));
+                    "--large-frontends must be from 0 to " + (frontendCount - 1) + ", got " + largeFrontendCount);
         }
-        long storageNodeBytes = Math.min(usableBytes / nodeCount, MAX_STORAGE_NODE_BYTES);
-        long frontendBytes = (usableBytes - storageNodeCount * storageNodeBytes) / frontendCount;
+        int smallFrontendCount = frontendCount - largeFrontendCount;
+        int nodeCount = storageNodeCount + smallFrontendCount;
+        long sharedBytes = computeSharedBytes(machine, nodeCount, largeFrontendCount);
+        long storageNodeBytes = Math.min(sharedBytes / nodeCount, MAX_STORAGE_NODE_BYTES);
+        long frontendBytes = (sharedBytes - storageNodeCount * storageNodeBytes) / smallFrontendCount;
         // Beside the heap, a front end needs socket buffers, and a storage node needs RocksDB's memory too.
-        long frontendHeapBytes = Math.min((frontendBytes - JVM_OVERHEAD_BYTES) / 8 * 7, MAX_FRONTEND_HEAP_BYTES);
+        long storageHeapBytes = (storageNodeBytes - JVM_OVERHEAD_BYTES) / 2;
+        long frontendHeapBytes = Objects.requireNonNullElse(
+                requestedFrontendHeapBytes,
+                Math.min((frontendBytes - JVM_OVERHEAD_BYTES) / 8 * 7, MAX_FRONTEND_HEAP_BYTES));
+        long largeHeapBytes = Math.max(frontendHeapBytes, LARGE_FRONTEND_HEAP_BYTES);
+        int processorCount =
+                Math.min(machine.coreCount(), Math.max(2, machine.coreCount() * MAX_CORE_OVERSUBSCRIPTION / nodeCount));
         return new JvmSizing(
-                (storageNodeBytes - JVM_OVERHEAD_BYTES) / 2,
-                requestedFrontendHeapBytes == null ? frontendHeapBytes : requestedFrontendHeapBytes,
-                Math.min(
-                        machine.coreCount(), Math.max(2, machine.coreCount() * MAX_CORE_OVERSUBSCRIPTION / nodeCount)));
+                new Jvm(storageHeapBytes, Math.max(storageHeapBytes, MIN_STORAGE_HEAP_LIMIT_BYTES), processorCount),
+                new Jvm(frontendHeapBytes, frontendHeapBytes, processorCount),
+                new Jvm(largeHeapBytes, largeHeapBytes, machine.coreCount()));
     }
 
-    List<String> listJvmOptions(Role role) {
-        long heapBytes = role == Role.STORAGE ? storageHeapBytes : frontendHeapBytes;
-        List<String> options = new ArrayList<>(List.of(
-                "-Xmx" + heapBytes / MIB + "m",
-                "-XX:ActiveProcessorCount=" + processorCount,
-                "-XX:+ExitOnOutOfMemoryError",
-                "-XX:-UsePerfData"));
-        if (heapBytes >= MIN_G1_HEAP_BYTES && processorCount > 2) {
-            // An array of half a region or more is a humongous allocation, and a chunk must not be one.
-            options.addAll(List.of("-Xms" + heapBytes / 2 / MIB + "m", "-XX:G1HeapRegionSize=16m"));
-        } else {
-            options.addAll(List.of(
-                    "-Xms" + Math.min(heapBytes / 2 / MIB, 256) + "m",
-                    "-XX:+UseSerialGC",
-                    "-XX:TrimNativeHeapInterval=10000"));
+    /** Returns the memory that the large front ends leave to the other {@code nodeCount} nodes, if that is enough. */
+    private static long computeSharedBytes(Machine machine, int nodeCount, int largeFrontendCount) {
+        long largeFrontendBytes = largeFrontendCount * (LARGE_FRONTEND_HEAP_BYTES / 7 * 8 + JVM_OVERHEAD_BYTES);
+        long sharedBytes = machine.memoryBytes() / 100 * USABLE_MEMORY_PERCENT - largeFrontendBytes;
+        if (sharedBytes < nodeCount * MIN_NODE_BYTES) {
+            throw new CommandException("%d nodes need %s of memory, and this machine has %s; it can run %s"
+                    .formatted(
+                            nodeCount + largeFrontendCount,
+                            new ByteSize(
+                                    (nodeCount * MIN_NODE_BYTES + largeFrontendBytes) * 100 / USABLE_MEMORY_PERCENT),
+                            new ByteSize(machine.memoryBytes()),
+                            sharedBytes < 0
+                                    ? "only fewer --large-frontends"
+                                    : "at most " + (sharedBytes / MIN_NODE_BYTES + largeFrontendCount) + " nodes"));
         }
-        return options;
+        return sharedBytes;
+    }
+
+    Jvm getJvm(ClusterManifest manifest, LocalNode node) {
+        if (node.role() == Role.STORAGE) {
+            return storageNode;
+        }
+        return manifest.listNodes(Role.FRONTEND).indexOf(node) < manifest.largeFrontendCount()
+                ? largeFrontend
+                : frontend;
     }
 }

@@ -37,6 +37,13 @@ public final class LaunchOptions {
     @Nullable
     ByteSize frontendHeap;
 
+    @Option(
+            names = "--large-frontends",
+            paramLabel = "N",
+            description = "Give the first N front ends all cores and at least 2GiB of heap, for imports. Default: 0.")
+    @Nullable
+    Integer largeFrontendCount;
+
     @Option(names = "--tls", negatable = true, description = "Serve HTTPS, with a self-signed certificate.")
     @Nullable
     Boolean useTls;

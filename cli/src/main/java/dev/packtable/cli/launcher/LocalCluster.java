@@ -1,5 +1,6 @@
 package dev.packtable.cli.launcher;
 
+import dev.packtable.cli.launcher.NodeProcesses.Probe;
 import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.support.HttpClients;
 import dev.packtable.cli.support.PrivateFiles;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -71,8 +73,12 @@ public final class LocalCluster {
                 .map(LocalNode::id)
                 .collect(Collectors.toSet());
         try {
-            spawnNodes(stoppedIds);
-            waitUntilReady(readManifest().nodes());
+            if (stoppedIds.size() >= AotCache.MIN_NODE_COUNT
+                    && stoppedIds.size() == readManifest().nodes().size()) {
+                createAotCaches();
+            }
+            spawnNodes(stoppedIds, AotCache::listOptions);
+            waitUntilPassing(Probe.READINESS, readManifest().nodes());
         } catch (IOException | CommandException e) {
             processes.stopNodes(readManifest().nodes().stream()
                     .filter(node -> stoppedIds.contains(node.id()))
@@ -115,7 +121,7 @@ public final class LocalCluster {
         if (!processes.waitForExit(List.of(node))) {
             throw new CommandException(id + " is already running, with pid " + node.pid());
         }
-        spawnNodes(Set.of(id));
+        spawnNodes(Set.of(id), AotCache::listOptions);
         return readManifest().getNodeOrThrow(id);
     }
 
@@ -136,7 +142,7 @@ public final class LocalCluster {
                     Stream.concat(manifest.nodes().stream(), Stream.of(node)).toList()));
         }
         LocalNode startedNode = startNode(node.id());
-        waitUntilReady(List.of(startedNode));
+        waitUntilPassing(Probe.READINESS, List.of(startedNode));
         return startedNode;
     }
 
@@ -196,21 +202,34 @@ public final class LocalCluster {
     }
 
     private boolean isReady(LocalNode node, HttpClient client) {
-        return isRunning(node) && NodeProcesses.isReady(node, client);
+        return isRunning(node) && NodeProcesses.isPassing(Probe.READINESS, node, client);
+    }
+
+    /** Runs one node of each role until it answers. Each writes its role's cache as it exits. */
+    private void createAotCaches() throws IOException, InterruptedException {
+        Set<String> ids = new HashSet<>();
+        for (Role role : Role.values()) {
+            ids.add(readManifest().listNodes(role).getLast().id());
+        }
+        spawnNodes(ids, AotCache::listTrainingOptions);
+        List<LocalNode> nodes = readManifest().nodes().stream()
+                .filter(node -> ids.contains(node.id()))
+                .toList();
+        waitUntilPassing(Probe.LIVENESS, nodes);
+        processes.stopNodes(nodes);
     }
 
     /** Records each pid at once, so that {@link #stop} finds the process even if the launcher is killed. */
-    private synchronized void spawnNodes(Set<String> ids) throws IOException, InterruptedException {
+    private synchronized void spawnNodes(Set<String> ids, Function<AotCache, List<String>> aotOptions)
+            throws IOException, InterruptedException {
         try (var _ = directory.acquireLock()) {
             ClusterManifest manifest = readManifest();
-            JvmSizing sizing = JvmSizing.compute(
-                    Machine.detect(),
-                    manifest.listNodes(Role.STORAGE).size(),
-                    manifest.listNodes(Role.FRONTEND).size(),
-                    manifest.frontendHeapBytes());
+            JvmSizing sizing = JvmSizing.compute(Machine.detect(), manifest);
             for (LocalNode node : manifest.nodes()) {
                 if (ids.contains(node.id()) && !isRunning(node)) {
-                    List<String> jvmOptions = new ArrayList<>(sizing.listJvmOptions(node.role()));
+                    List<String> jvmOptions =
+                            new ArrayList<>(sizing.getJvm(manifest, node).listOptions());
+                    jvmOptions.addAll(aotOptions.apply(directory.getAotCache(node.role())));
                     jvmOptions.addAll(manifest.jvmOptions());
                     manifest = manifest.replaceNode(processes.spawnNode(node, jvmOptions));
                     directory.writeManifest(manifest);
@@ -219,9 +238,9 @@ public final class LocalCluster {
         }
     }
 
-    private void waitUntilReady(List<LocalNode> nodes) throws IOException, InterruptedException {
+    private void waitUntilPassing(Probe probe, List<LocalNode> nodes) throws IOException, InterruptedException {
         try (HttpClient client = HttpClients.create(readManifest().findCaFile())) {
-            processes.waitUntilReady(nodes, client);
+            processes.waitUntilPassing(probe, nodes, client);
         }
     }
 }

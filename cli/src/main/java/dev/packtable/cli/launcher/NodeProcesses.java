@@ -25,6 +25,17 @@ final class NodeProcesses {
 
     private final ClusterDirectory directory;
 
+    enum Probe {
+        LIVENESS("/healthz"),
+        READINESS("/readyz");
+
+        private final String path;
+
+        Probe(String path) {
+            this.path = path;
+        }
+    }
+
     NodeProcesses(ClusterDirectory directory) {
         this.directory = directory;
     }
@@ -89,9 +100,13 @@ final class NodeProcesses {
     }
 
     /** Fails as soon as any node exits, since the others may be waiting for it. */
-    void waitUntilReady(List<LocalNode> nodes, HttpClient client) throws IOException, InterruptedException {
+    void waitUntilPassing(Probe probe, List<LocalNode> nodes, HttpClient client)
+            throws IOException, InterruptedException {
         for (LocalNode node : nodes) {
-            if (!waitUntil(() -> isReady(node, client) || findExitedNode(nodes).isPresent(), READY_TIMEOUT)) {
+            if (!waitUntil(
+                    () -> isPassing(probe, node, client)
+                            || findExitedNode(nodes).isPresent(),
+                    READY_TIMEOUT)) {
                 throw describeFailure(node, "is not ready after " + READY_TIMEOUT.toSeconds() + " s");
             }
         }
@@ -105,8 +120,8 @@ final class NodeProcesses {
         return nodes.stream().filter(node -> findProcess(node).isEmpty()).findFirst();
     }
 
-    static boolean isReady(LocalNode node, HttpClient client) {
-        HttpRequest request = HttpRequest.newBuilder(node.url().resolve("/readyz"))
+    static boolean isPassing(Probe probe, LocalNode node, HttpClient client) {
+        HttpRequest request = HttpRequest.newBuilder(node.url().resolve(probe.path))
                 .timeout(PROBE_TIMEOUT)
                 .build();
         return client.sendAsync(request, BodyHandlers.discarding())
