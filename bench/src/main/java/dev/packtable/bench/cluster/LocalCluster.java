@@ -28,6 +28,7 @@ public final class LocalCluster implements Closeable {
     private final Subprocess launcher;
     private final Path directory;
     private volatile List<Node> nodes = List.of();
+    private volatile int largeFrontendCount;
 
     public record Node(String id, boolean isFrontend, long pid, Endpoint endpoint, Path dataDirectory) {
         public RestClient getRestClient() {
@@ -52,7 +53,10 @@ public final class LocalCluster implements Closeable {
     /** Runs a subcommand of {@code packtable cluster}, and returns its output. */
     public synchronized String runLauncher(String subcommand, Object... arguments) throws IOException {
         String output = launcher.withArguments(subcommand, "--dir", directory).run(arguments);
-        nodes = readNodes();
+        JsonNode manifest =
+                new ObjectMapper().readTree(directory.resolve("cluster.json").toFile());
+        nodes = parseNodes(manifest);
+        largeFrontendCount = manifest.path("large_frontend_count").asInt();
         return output;
     }
 
@@ -66,6 +70,11 @@ public final class LocalCluster implements Closeable {
 
     public List<Node> getFrontends() {
         return nodes.stream().filter(Node::isFrontend).toList();
+    }
+
+    /** Returns the value of {@code --large-frontends}. Those front ends come first. */
+    public int getLargeFrontendCount() {
+        return largeFrontendCount;
     }
 
     public List<Node> getStorageNodes() {
@@ -137,9 +146,7 @@ public final class LocalCluster implements Closeable {
                         .contains(node.dataDirectory().getParent() + "/"));
     }
 
-    private List<Node> readNodes() throws IOException {
-        JsonNode manifest =
-                new ObjectMapper().readTree(directory.resolve("cluster.json").toFile());
+    private static List<Node> parseNodes(JsonNode manifest) throws IOException {
         SocketFactory tlsSockets = manifest.hasNonNull("ca_file")
                 ? Endpoint.createTlsSocketFactory(
                         Path.of(manifest.get("ca_file").asText()))

@@ -11,6 +11,11 @@ public interface GitHost extends GitServer {
 
     void deleteRepository(String name) throws IOException;
 
+    /** Returns the servers that take imports and other large pushes. */
+    default GitHost getImportHost() {
+        return this;
+    }
+
     /** Does the least work after which a newly pushed repository clones at full speed. */
     default void finishImport(String name) throws IOException {}
 

@@ -52,6 +52,11 @@ public record PacktableHost(LocalCluster cluster) implements GitHost {
         getRestClient().deleteRepository(name);
     }
 
+    @Override
+    public GitHost getImportHost() {
+        return cluster.getLargeFrontendCount() == 0 ? this : new LargeFrontends(this);
+    }
+
     public double readPeakFrontendMebibytes() throws IOException {
         long peakBytes = 0;
         for (LocalCluster.Node node : cluster.getFrontends()) {

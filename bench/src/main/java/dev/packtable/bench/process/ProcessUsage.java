@@ -86,6 +86,11 @@ public final class ProcessUsage {
         return readField(pid, "status", "VmHWM:") << 10;
     }
 
+    /** Returns the resident set size, with each shared page divided among the processes that map it. */
+    public static long readProportionalBytes(long pid) throws IOException {
+        return readField(pid, "smaps_rollup", "Pss:") << 10;
+    }
+
     private static long readField(long pid, String fileName, String fieldName) throws IOException {
         return Files.readAllLines(Path.of("/proc/" + pid, fileName)).stream()
                 .filter(line -> line.startsWith(fieldName))

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.packtable.bench.client.GitClient;
 import dev.packtable.bench.client.RefUpdate;
+import dev.packtable.bench.client.Retry;
 import dev.packtable.bench.client.WrongAnswerException;
 import dev.packtable.bench.host.GitHost;
 import dev.packtable.bench.host.PacktableHost;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.eclipse.jgit.internal.storage.file.FileRepository;
 import org.eclipse.jgit.lib.CommitBuilder;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** A stale fork receives objects that its pool already holds, in the packs that {@code git push} would send. */
 final class DuplicateScenario {
     private static final int DUPLICATE_COUNT = 500_000;
+    private static final int CONCURRENT_PUSH_COUNT = 6;
 
     private final Testbed testbed;
     private final BaseHistory history;
@@ -63,13 +66,7 @@ final class DuplicateScenario {
                 () -> pushes[1] = preparePush(staleTip, history.getTip()),
                 () -> pushes[2] = preparePush(staleTip, rewriteCommits(staleTip), "--no-reuse-delta", "--window=4"));
         String owner = Testbed.createOwnerName("duplicates");
-        Parallel.forEach(testbed.getHosts(), host -> {
-            host.createRepository(owner + "/upstream", history.defaultBranch());
-            pushes[0].sendPush(host, owner + "/upstream");
-            host.forkRepository(owner + "/upstream", owner + "/stale");
-            pushes[1].sendPush(host, owner + "/upstream");
-            host.optimizePool(List.of(owner + "/upstream", owner + "/stale"));
-        });
+        Parallel.forEach(testbed.getHosts(), host -> createStaleFork(host, owner, pushes[0], pushes[1]));
         testbed.getReport()
                 .addNote("the duplicate push has " + countObjectsSince(staleTip.name()) + " objects in "
                         + Files.size(pushes[1].packFile()) + " bytes");
@@ -84,6 +81,33 @@ final class DuplicateScenario {
             verifyColdClone(
                     packtable, rebasedForks.getFirst(), pushes[2].update().newId());
         }
+    }
+
+    void measureConcurrentPushes() throws IOException {
+        ObjectId staleTip = findStaleTip();
+        PreparedPush push = preparePush(staleTip, history.getTip());
+        GitHost host = testbed.getPacktable().getImportHost();
+        String owner = Testbed.createOwnerName("duplicates");
+        createStaleFork(host, owner, preparePush(ObjectId.zeroId(), staleTip), push);
+        List<String> forks = IntStream.range(0, CONCURRENT_PUSH_COUNT)
+                .mapToObj(index -> owner + "/fork-" + index)
+                .toList();
+        Parallel.forEach(forks, fork -> host.forkRepository(owner + "/stale", fork));
+        new StorageLoad(
+                        testbed,
+                        forks.size() + " concurrent pushes of " + countObjectsSince(staleTip.name()) + " duplicates")
+                .measureDuring(() ->
+                        Parallel.forEach(forks, fork -> Retry.runUntilAccepted(() -> push.sendPush(host, fork))));
+    }
+
+    /** Creates {@code owner/upstream} with both pushes, and {@code owner/stale} with only the first. */
+    private void createStaleFork(GitHost host, String owner, PreparedPush firstPush, PreparedPush secondPush)
+            throws IOException {
+        host.createRepository(owner + "/upstream", history.defaultBranch());
+        firstPush.sendPush(host, owner + "/upstream");
+        host.forkRepository(owner + "/upstream", owner + "/stale");
+        secondPush.sendPush(host, owner + "/upstream");
+        host.optimizePool(List.of(owner + "/upstream", owner + "/stale"));
     }
 
     /** Pushes into a new stale fork, and returns its name. */

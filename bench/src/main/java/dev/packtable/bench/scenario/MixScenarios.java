@@ -61,8 +61,7 @@ record MixScenarios(Testbed testbed) {
     void measureFixedRates() throws IOException {
         List<Target> targets = testbed.loadWarmTargets();
         runDegraded(() -> {
-            for (double rate :
-                    testbed.getSettings().rates.isEmpty() ? DEFAULT_FIXED_RATES : testbed.getSettings().rates) {
+            for (double rate : getFixedRates()) {
                 testbed.runAlternately(targets, target -> measureFixedRate(target, rate));
             }
         });
@@ -97,7 +96,11 @@ record MixScenarios(Testbed testbed) {
         }
     }
 
-    private void measureFixedRate(Target target, double rate) throws IOException {
+    List<Double> getFixedRates() {
+        return testbed.getSettings().rates.isEmpty() ? DEFAULT_FIXED_RATES : testbed.getSettings().rates;
+    }
+
+    void measureFixedRate(Target target, double rate) throws IOException {
         MixResult result = offerMix(target, rate);
         String prefix = "mix at " + Report.formatNumber(rate) + "/s: ";
         reportRun(prefix, result);

@@ -27,7 +27,11 @@ public enum Scenario {
     COLD_CLONES,
     FIXED_RATES,
     OVERLOAD,
-    GC;
+    GC,
+    SCALE,
+    STEADY_MIX,
+    REQUEST_COST,
+    CONCURRENT_DUPLICATES;
 
     /** The order keeps the scenarios that add much history, or restart front ends, from affecting the others. */
     public static final List<Scenario> GOAL_TABLE = List.copyOf(EnumSet.range(IMPORT, COLD_CLONES));
@@ -54,6 +58,10 @@ public enum Scenario {
             case FIXED_RATES -> new MixScenarios(testbed).measureFixedRates();
             case OVERLOAD -> new FaultScenarios(testbed).measureOverload();
             case GC -> new MaintenanceScenarios(testbed).measureGarbageCollection();
+            case SCALE -> new ScaleScenarios(testbed).measureAtScale();
+            case STEADY_MIX -> new ScaleScenarios(testbed).offerSteadyMix();
+            case REQUEST_COST -> new RequestCostScenario(testbed).measureRequestCosts();
+            case CONCURRENT_DUPLICATES -> new DuplicateScenario(testbed).measureConcurrentPushes();
         }
     }
 

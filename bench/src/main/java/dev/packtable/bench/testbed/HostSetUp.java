@@ -42,7 +42,9 @@ record HostSetUp(Settings settings, Report report, GitHost host) {
                 host.getName(), population.getRepositories().size());
         List<Pool> pools = population.getPools();
         Parallel.forEachIndex(
-                4, pools.size(), index -> pools.get(index).createRepositories(host, settings.forkCommitCount));
+                4,
+                pools.size(),
+                index -> pools.get(index).createRepositories(host.getImportHost(), settings.forkCommitCount));
         if (settings.ageingPushCount > 0) {
             agePool(population.getBigPool());
         }

@@ -74,6 +74,13 @@ public final class Settings {
     public int forkCount = 1000;
 
     @Option(
+            names = "--cost-forks",
+            split = ",",
+            paramLabel = "N",
+            description = "The fork counts that the request-cost scenario compares.")
+    public List<Integer> costForkCounts = List.of(500, 50_000);
+
+    @Option(
             names = "--fork-commits",
             paramLabel = "N",
             description = "The commits by which each repository diverges before ageing.")

@@ -34,6 +34,7 @@ public final class RequestDispatcher implements RequestHandler {
     private final ContentService contentService;
     private final Map<Request.BodyCase, Counter> requestCounters = new EnumMap<>(Request.BodyCase.class);
     private final Counter refusalCounter;
+    private final Counter readRowCounter;
 
     public RequestDispatcher(Node node) {
         this.node = node;
@@ -54,11 +55,15 @@ public final class RequestDispatcher implements RequestHandler {
                                     kind.name().toLowerCase(Locale.ROOT)));
         }
         refusalCounter = context.meters().counter("packtable.node.refused.requests");
+        readRowCounter = context.meters().counter("packtable.node.read.rows");
     }
 
     @Override
     public CompletableFuture<Reply> handle(Request request) {
         requireNonNull(requestCounters.get(request.getBodyCase())).increment();
+        if (request.hasReadRows()) {
+            readRowCounter.increment(request.getReadRows().getKeysCount());
+        }
         try {
             CompletableFuture<Reply> reply = TrafficClass.of(request) == TrafficClass.CONTENT
                     ? contentService.handle(request)
