@@ -7,6 +7,7 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.table.DataLossException;
 import io.micrometer.core.instrument.Counter;
@@ -46,6 +47,36 @@ class DuplicateTest {
         fixture.push(FORK, MAIN, tip);
         assertThat(fixture.store.open(FORK).getPoolStatistics()).isEqualTo(before);
         fixture.assertCloneIsExact(FORK);
+    }
+
+    @Test
+    void largePushFindsDuplicatesWithoutObjectIndexReads() throws IOException {
+        ObjectId tip = createCommitForPoolScan();
+        fixture.push(UPSTREAM, MAIN, tip);
+        PoolStatistics before = fixture.store.open(FORK).getPoolStatistics();
+        Counter keysRead = fixture.metrics.counter("packtable.object.index.keys.read");
+        double keysBefore = keysRead.count();
+
+        fixture.push(FORK, MAIN, tip);
+
+        assertThat(keysRead.count()).isEqualTo(keysBefore);
+        assertThat(fixture.store.open(FORK).getPoolStatistics()).isEqualTo(before);
+        fixture.assertCloneIsExact(FORK);
+    }
+
+    @Test
+    void largePushSucceedsDespiteALostLocalIndex() throws IOException {
+        ObjectId tip = createCommitForPoolScan();
+        fixture.push(UPSTREAM, MAIN, tip);
+        // The blobs are shorter than their rows, so the largest cell is their local index.
+        var cells = fixture.chunks.getValues();
+        cells.remove(Collections.max(cells.keySet(), Comparator.comparingInt(key -> cells.get(key).length)));
+        fixture.assertCloneIsExact(UPSTREAM);
+
+        fixture.push(FORK, MAIN, tip);
+
+        fixture.assertCloneIsExact(FORK);
+        assertThat(fixture.objectIndex.getValues()).as("one number per object").hasSize(ObjectIndex.BATCH_SIZE + 3);
     }
 
     @Test
@@ -135,6 +166,12 @@ class DuplicateTest {
         byte[] pack = history.createThinPack(List.of(tip), List.of(secret));
         assertThat(StoreFixture.pushPack(fixture.store.open(FORK), MAIN, tip, pack))
                 .isEqualTo(new RefResult.Rejected("missing necessary objects"));
+    }
+
+    private ObjectId createCommitForPoolScan() throws IOException {
+        return history.createCommit(IntStream.rangeClosed(0, ObjectIndex.BATCH_SIZE)
+                .boxed()
+                .collect(Collectors.toMap(i -> "f" + i, String::valueOf)));
     }
 
     /** Each call gives the same trees under new commits. */

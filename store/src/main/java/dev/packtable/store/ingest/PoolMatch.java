@@ -36,7 +36,9 @@ record PoolMatch(int[] numbers, BitSet newEntries, RoaringBitmap duplicates) {
         PoolMatch allNew = assumeAllNew(packIndex);
         int[] numbers = allNew.numbers();
         BitSet newEntries = allNew.newEntries();
-        if (!pool.getManifest().getSegments().isEmpty()) {
+        boolean isScanned = PoolScan.isCheaperThanLookups(pool, newEntries.cardinality())
+                && PoolScan.tryFindNumbers(pool, packIndex, numbers);
+        if (!isScanned && !pool.getManifest().getSegments().isEmpty()) {
             packIndex.forEachIdBatch(
                     newEntries,
                     (entries, ids) -> pool.getContext().index().readCells(pool.getId(), ids, (cell, i) -> {

@@ -3,6 +3,8 @@ package dev.packtable.store.segment;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
@@ -26,6 +28,10 @@ public record ObjectInfo(ObjectId id, int number, int size, int baseHint, int gr
                 input.getInt(),
                 input.get(),
                 input.get());
+    }
+
+    public static Stream<ObjectInfo> parseAll(byte[] localIndex) {
+        return IntStream.range(0, localIndex.length / BYTES).mapToObj(entry -> parse(localIndex, entry));
     }
 
     byte[] encode() {

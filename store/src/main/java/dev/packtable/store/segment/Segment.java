@@ -92,9 +92,11 @@ public final class Segment {
 
     /** Reads the local indexes of the chunks that hold the tip tree. */
     public Stream<ObjectInfo> readTipTreeObjects() {
-        return chunks.readAll(tipTreeIndexes).stream()
-                .flatMap(index -> IntStream.range(0, index.length / ObjectInfo.BYTES)
-                        .mapToObj(entry -> ObjectInfo.parse(index, entry)));
+        return chunks.readAll(tipTreeIndexes).stream().flatMap(ObjectInfo::parseAll);
+    }
+
+    public List<ChunkAddress> listLocalIndexes() {
+        return dataChunks.stream().map(DataChunkAddress::index).toList();
     }
 
     /** Returns the page that {@link #locate} reads for {@code number}. */

@@ -1,0 +1,59 @@
+package dev.packtable.store.ingest;
+
+import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.index.ObjectIndex;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.segment.ObjectInfo;
+import dev.packtable.store.support.Parallel;
+import dev.packtable.table.DataLossException;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Finds the objects of a large pack in a pool by reading all the pool's local indexes. These are chunks, so all storage
+ * nodes share the load, whereas a pool's object-index rows are on three. See journal/index-load.md.
+ */
+final class PoolScan {
+    /** A row of a local index costs a small fraction of a quorum read of an object-index row. */
+    private static final int MAX_POOL_OBJECTS_PER_PACK_OBJECT = 32;
+
+    private static final int CHUNK_BATCH_SIZE = 8;
+
+    private PoolScan() {}
+
+    static boolean isCheaperThanLookups(Pool pool, int packObjectCount) {
+        long poolObjectCount = pool.getManifest().getSegments().stream()
+                .mapToLong(segment -> segment.record().getObjectCount())
+                .sum();
+        return packObjectCount > ObjectIndex.BATCH_SIZE
+                && poolObjectCount <= (long) MAX_POOL_OBJECTS_PER_PACK_OBJECT * packObjectCount;
+    }
+
+    /**
+     * Sets {@code numbers[entry]} for each entry that is live in {@code pool}. Returns false if a local index is lost,
+     * since the result may then lack entries.
+     */
+    static boolean tryFindNumbers(Pool pool, PackIndex packIndex, int[] numbers) {
+        try {
+            pool.loadSegments(pool.getManifest().getSegments());
+            RoaringBitmap live = pool.listLiveNumbers();
+            List<ChunkAddress> localIndexes = pool.getManifest().getSegments().stream()
+                    .flatMap(segment -> pool.getSegment(segment).listLocalIndexes().stream())
+                    .toList();
+            Parallel.forEachBatch(
+                    localIndexes.size(),
+                    CHUNK_BATCH_SIZE,
+                    (start, end) -> pool.getContext().chunks().readOnce(localIndexes.subList(start, end)).stream()
+                            .flatMap(ObjectInfo::parseAll)
+                            .forEach(object -> {
+                                int entry = packIndex.findEntry(object.id());
+                                if (entry != PackIndex.NOT_FOUND && live.contains(object.number())) {
+                                    numbers[entry] = object.number();
+                                }
+                            }));
+            return true;
+        } catch (DataLossException e) {
+            return false;
+        }
+    }
+}
