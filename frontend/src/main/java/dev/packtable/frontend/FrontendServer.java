@@ -131,11 +131,7 @@ public final class FrontendServer implements AutoCloseable {
 
     private static GitSshServer.Options createSshOptions(FrontendConfig.Ssh ssh, FrontendLimits limits) {
         return new GitSshServer.Options(
-                ssh.address(),
-                ssh.hostKeyFile(),
-                limits.ioThreadCount(),
-                limits.getMaxSshConnections(),
-                limits.clientTimeout());
+                ssh.address(), ssh.hostKeyFile(), limits.getMaxSshConnections(), limits.clientTimeout());
     }
 
     private static @Nullable SslContext loadTls(FrontendConfig.@Nullable Tls tls) throws IOException {

@@ -7,6 +7,14 @@ import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.ssh.HostKeys;
 import dev.packtable.table.UnavailableException;
 import java.nio.file.Files;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +68,30 @@ final class SshTransportTest extends TransportTestBase {
 
         assertThat(runFailingGit("ls-remote " + getUrl("acme/app"))).contains("retry later: no quorum");
         assertThat(frontend.interceptor.openCount).hasValue(0);
+    }
+
+    @Test
+    void loginsThatWaitForTheirKeysDelayNoOtherConnection() throws Exception {
+        CountDownLatch waitingLogins = new CountDownLatch(8);
+        CompletableFuture<Object> keyRead = new CompletableFuture<>();
+        frontend.interceptor.replacements.put("readCell", () -> {
+            waitingLogins.countDown();
+            return keyRead.get();
+        });
+        try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<String>> outputs = Stream.generate(
+                            () -> clients.submit(() -> runFailingGit("ls-remote " + getUrl("acme/app"))))
+                    .limit(waitingLogins.getCount())
+                    .toList();
+            try {
+                assertThat(waitingLogins.await(30, TimeUnit.SECONDS)).isTrue();
+                frontend.interceptor.replacements.clear();
+                runGit("ls-remote " + getUrl("acme/app"));
+            } finally {
+                keyRead.complete(Optional.empty());
+            }
+            assertThat(outputs).allSatisfy(output -> assertThat(output.get()).contains("Permission denied"));
+        }
     }
 
     @Test

@@ -13,11 +13,15 @@ import java.nio.file.Path;
 import java.security.PublicKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.TimeUnit;
 import org.apache.sshd.common.AttributeRepository.AttributeKey;
 import org.apache.sshd.common.cipher.BuiltinCiphers;
 import org.apache.sshd.common.compression.BuiltinCompressions;
+import org.apache.sshd.common.io.nio2.Nio2ServiceFactoryFactory;
 import org.apache.sshd.common.session.Session;
 import org.apache.sshd.common.session.SessionListener;
+import org.apache.sshd.common.util.threads.SshThreadPoolExecutor;
 import org.apache.sshd.core.CoreModuleProperties;
 import org.apache.sshd.server.SshServer;
 import org.apache.sshd.server.auth.pubkey.UserAuthPublicKeyFactory;
@@ -33,8 +37,7 @@ public final class GitSshServer implements AutoCloseable {
     /** How much a client may send ahead of the server's reads, on each channel. */
     private static final long WINDOW_BYTES = 1 << 20;
 
-    public record Options(
-            InetSocketAddress address, Path hostKeyFile, int threadCount, int maxConnections, Duration clientTimeout) {}
+    public record Options(InetSocketAddress address, Path hostKeyFile, int maxConnections, Duration clientTimeout) {}
 
     private final SshServer server = SshServer.setUpDefaultServer();
     private final SshKeyStore keys;
@@ -91,8 +94,15 @@ public final class GitSshServer implements AutoCloseable {
                 BuiltinCiphers.aes128ctr,
                 BuiltinCiphers.aes256ctr));
         server.setCompressionFactories(List.of(BuiltinCompressions.none));
-        // A login reads its key on one of these threads, so there are more of them than HTTP needs.
-        CoreModuleProperties.NIO_WORKERS.set(server, 4 * options.threadCount());
+        // MINA checks a key on the thread that read the packet. With a thread per event, that wait delays nobody else.
+        // Its AsyncAuthException is no alternative for public keys, since it skips the check of the signature.
+        server.setIoServiceFactoryFactory(new Nio2ServiceFactoryFactory(() -> new SshThreadPoolExecutor(
+                0,
+                Integer.MAX_VALUE,
+                1,
+                TimeUnit.SECONDS,
+                new SynchronousQueue<>(),
+                Thread.ofVirtual().name("ssh-io").factory())));
         CoreModuleProperties.TCP_NODELAY.set(server, true);
         CoreModuleProperties.WINDOW_SIZE.set(server, WINDOW_BYTES);
         CoreModuleProperties.MAX_CONCURRENT_CHANNELS.set(server, MAX_CHANNELS_PER_CONNECTION);
