@@ -45,6 +45,15 @@ public record PoolObjects(Pool pool) implements DeltaSource {
      * reading them does not wait for each chunk in turn.
      */
     public void prefetch(List<Integer> numbers) {
+        prefetchChunks(numbers, /* includesLocalIndexes= */ true);
+    }
+
+    /** Like {@link #prefetch}, for a caller that does not need {@link #readInfo}. */
+    public void prefetchContent(List<Integer> numbers) {
+        prefetchChunks(numbers, /* includesLocalIndexes= */ false);
+    }
+
+    private void prefetchChunks(List<Integer> numbers, boolean includesLocalIndexes) {
         Stream<Integer> candidates = numbers.stream().limit(MAX_PREFETCH_COUNT);
         for (int round = 0; round < MAX_PREFETCH_ROUND_COUNT; round++) {
             List<Integer> uncached =
@@ -55,7 +64,7 @@ public record PoolObjects(Pool pool) implements DeltaSource {
             List<ObjectLocation> locations = locateAll(uncached);
             List<ChunkAddress> addresses = new ArrayList<>();
             locations.forEach(location -> addresses.add(location.chunk().data()));
-            if (round == 0) {
+            if (round == 0 && includesLocalIndexes) {
                 locations.forEach(location -> addresses.add(location.chunk().index()));
             }
             List<byte[]> chunks = pool.getContext().chunks().readAll(addresses);

@@ -1,42 +1,43 @@
 package dev.packtable.store.repository;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.GitObject;
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.format.Deltas;
+import dev.packtable.store.format.Payload;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.segment.DataChunk;
+import dev.packtable.store.segment.ObjectLocation;
 import java.io.InputStream;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.eclipse.jgit.lib.ObjectId;
 
-/** An object whose first read prefetches the chunks of its whole batch. Thread-safe. */
-record StoredObject(PoolObjects objects, NumberedObject object, Batch batch) implements GitObject {
-    /** The numbers of consecutive objects of one lookup. */
-    record Batch(List<Integer> numbers, AtomicBoolean isPrefetched) {
-        Batch() {
-            this(new ArrayList<>(), new AtomicBoolean());
-        }
-    }
+/** One object of a lookup. Reading it prefetches the chunks of those that follow. Thread-safe. */
+record StoredObject(PoolObjects objects, NumberedObject object, ReadAhead readAhead, int position)
+        implements GitObject {
+    /** A larger delta takes longer to inflate than a local index takes to read. */
+    private static final int MAX_INFLATED_DELTA_BYTES = 64 << 10;
 
     static Map<ObjectId, GitObject> findAll(RepositoryState state, Collection<ObjectId> ids) {
         PoolObjects objects = new PoolObjects(state.getPool());
         Map<ObjectId, NumberedObject> reachable = state.findReachable(ids);
+        List<ObjectId> foundIds = ids.stream().filter(reachable::containsKey).toList();
+        List<NumberedObject> foundObjects =
+                foundIds.stream().map(id -> requireNonNull(reachable.get(id))).toList();
+        ReadAhead readAhead = new ReadAhead(
+                objects, foundObjects.stream().map(NumberedObject::number).toList());
         Map<ObjectId, GitObject> found = new HashMap<>();
-        Batch batch = new Batch();
-        for (ObjectId id : ids) {
-            NumberedObject object = reachable.get(id);
-            if (object != null) {
-                if (batch.numbers().size() == PoolObjects.MAX_PREFETCH_COUNT) {
-                    batch = new Batch();
-                }
-                batch.numbers().add(object.number());
-                found.put(id, new StoredObject(objects, object, batch));
-            }
+        for (int i = 0; i < foundIds.size(); i++) {
+            found.put(foundIds.get(i), new StoredObject(objects, foundObjects.get(i), readAhead, i));
         }
         return found;
     }
@@ -46,22 +47,31 @@ record StoredObject(PoolObjects objects, NumberedObject object, Batch batch) imp
         return object.type();
     }
 
+    /** Prefers the data chunk, which callers read next anyway, to its local index. */
     @Override
     public long getSize() {
-        prefetchBatch();
-        return objects.readInfo(object.number()).size();
+        ByteBuffer cachedContent = objects.findContent(object.number());
+        if (cachedContent != null) {
+            return cachedContent.remaining();
+        }
+        readAhead.prefetchFrom(position);
+        StoreContext context = objects.pool().getContext();
+        ObjectLocation location = objects.pool().locate(object.number());
+        DataChunk chunk = new DataChunk(context.chunks().read(location.chunk().data()));
+        Payload payload = chunk.getPayload(location.entry());
+        if (chunk.getBaseNumber(location.entry()) == DeltaSource.NO_BASE) {
+            return payload.inflatedSize();
+        }
+        return payload.inflatedSize() <= MAX_INFLATED_DELTA_BYTES
+                        && location.chunk().continuations().isEmpty()
+                ? Deltas.getResultSize(payload.inflate(context.scratch()))
+                : objects.readInfo(object.number()).size();
     }
 
     @Override
     public InputStream openStream() {
-        prefetchBatch();
+        readAhead.prefetchFrom(position);
         return UnsafeByteOperations.unsafeWrap(objects.readContent(object.number()))
                 .newInput();
-    }
-
-    private void prefetchBatch() {
-        if (!batch.isPrefetched().getAndSet(true)) {
-            objects.prefetch(batch.numbers());
-        }
     }
 }
