@@ -1,5 +1,6 @@
 package dev.packtable.store.pool;
 
+import dev.packtable.store.support.Search;
 import dev.packtable.store.proto.EpochRecord;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.VersionedCell;
@@ -73,22 +74,26 @@ public final class Manifest {
     private record Segments(List<SegmentEntry> byRank, List<SegmentEntry> sparse, List<SegmentEntry> dense) {
         /** A compacted segment names the ranks that it replaces, so deleted cells need not be read. */
         Segments add(List<VersionedCell> cells) {
-            List<SegmentEntry> candidates = new ArrayList<>(byRank);
-            cells.forEach(cell -> candidates.add(SegmentEntry.parse(cell)));
-            candidates.sort(
-                    Comparator.comparingLong(SegmentEntry::getMinRank).thenComparingLong(entry -> -entry.version()));
-            List<SegmentEntry> live = new ArrayList<>();
-            List<SegmentEntry> newSparse = new ArrayList<>();
-            List<SegmentEntry> newDense = new ArrayList<>();
-            for (SegmentEntry entry : candidates) {
-                if (live.isEmpty() || entry.getMinRank() > live.getLast().getMaxRank()) {
-                    live.add(entry);
-                    (entry.isDense() ? newDense : newSparse).add(entry);
-                }
+            Segments next = new Segments(new ArrayList<>(byRank), new ArrayList<>(sparse), new ArrayList<>(dense));
+            cells.stream().map(SegmentEntry::parse).sorted(SegmentEntry.OLDEST_FIRST).forEach(next::insert);
+            return next;
+        }
+
+        private void insert(SegmentEntry entry) {
+            int start = Search.findFirst(byRank.size(), i -> byRank.get(i).getMinRank() >= entry.getMinRank());
+            if (start < byRank.size() && entry.replaces(byRank.get(start))) {
+                List.of(byRank, sparse, dense).forEach(entries -> entries.removeIf(entry::replaces));
             }
-            Collections.reverse(newSparse);
-            newDense.sort(Comparator.comparingInt(entry -> entry.record().getMinNumber()));
-            return new Segments(live, newSparse, newDense);
+            byRank.add(start, entry);
+            if (entry.isDense()) {
+                insertSorted(dense, entry, Comparator.comparingInt(other -> other.record().getMinNumber()));
+            } else {
+                insertSorted(sparse, entry, SegmentEntry.OLDEST_FIRST.reversed());
+            }
+        }
+
+        private static void insertSorted(List<SegmentEntry> entries, SegmentEntry entry, Comparator<SegmentEntry> order) {
+            entries.add(Search.findFirst(entries.size(), i -> order.compare(entries.get(i), entry) > 0), entry);
         }
     }
 }

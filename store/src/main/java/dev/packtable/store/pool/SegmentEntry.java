@@ -41,6 +41,11 @@ public record SegmentEntry(ByteString key, long version, SegmentRecord record) i
                 && record.getObjectCount() == record.getMaxNumber() - record.getMinNumber() + 1;
     }
 
+    /** Returns whether this segment was compacted from {@code older}. */
+    boolean replaces(SegmentEntry older) {
+        return getMinRank() <= older.getMinRank() && older.getMinRank() <= getMaxRank();
+    }
+
     boolean isInRange(int number) {
         return record.getMinNumber() <= number && number <= record.getMaxNumber();
     }
