@@ -117,6 +117,7 @@ public final class SegmentBuilder {
     private DeltaSource.Entry reencode(int entry, ContentReader reader) {
         ScratchSpace scratch = pool.getContext().scratch();
         ByteBuffer object = reader.read(entry);
+        pack.verifyId(entry, object);
         int baseKey = deltas.getBaseKey(entry);
         ByteBuffer delta = baseKey == NO_BASE ? null : Deltas.create(reader.read(baseKey), object, scratch);
         return delta == null
@@ -146,6 +147,7 @@ public final class SegmentBuilder {
     }
 
     private Result finish() {
+        pack.getSpool().verifyChecksum();
         SegmentHeader header = writer.finish(content.nodes());
         StoredValue storedHeader = chunks.writeValue(header.toByteString());
         chunks.flush();

@@ -6,11 +6,13 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Bytes that are appended by one thread, sealed, and then read by any. Moves to a scratch file when it grows. */
 public final class Spool implements AutoCloseable {
     private final ScratchSpace scratch;
+    private final CRC32C checksum = new CRC32C();
     private ByteBuffer buffer = ByteBuffer.allocate(16 << 10);
     private long size;
     private @Nullable FileChannel file;
@@ -27,6 +29,7 @@ public final class Spool implements AutoCloseable {
 
     public void append(ByteBuffer bytes) {
         size += bytes.remaining();
+        checksum.update(bytes.duplicate());
         if (bytes.remaining() > buffer.remaining() && buffer.capacity() < ScratchSpace.MAX_HEAP_BUFFER_BYTES) {
             buffer = ByteBuffer.allocate((int) Math.min(ScratchSpace.MAX_HEAP_BUFFER_BYTES, 2 * size))
                     .put(buffer.flip());
@@ -51,6 +54,17 @@ public final class Spool implements AutoCloseable {
             content = file.map(FileChannel.MapMode.READ_ONLY, 0, size, mapping);
         } catch (IOException e) {
             throw ScratchSpace.wrapFailure(e);
+        }
+    }
+
+    /** Throws if the sealed content is no longer what was appended. */
+    void verifyChecksum() {
+        CRC32C actual = new CRC32C();
+        for (long offset = 0; offset < size; offset += ScratchSpace.MAX_HEAP_BUFFER_BYTES) {
+            actual.update(slice(offset, (int) Math.min(ScratchSpace.MAX_HEAP_BUFFER_BYTES, size - offset)));
+        }
+        if (actual.getValue() != checksum.getValue()) {
+            throw new IllegalStateException("a spool of " + size + " bytes fails its checksum; check the scratch disk");
         }
     }
 

@@ -132,6 +132,13 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
         id.copyRawTo(ids, entry * OBJECT_ID_LENGTH);
     }
 
+    public void verifyId(int entry, ByteBuffer content) {
+        if (!hasId(entry, poolObjects.pool().getContext().hasher().computeId(types[entry], content))) {
+            throw new IllegalStateException(
+                    "stored object " + getId(entry).name() + " does not hash to its ID; run verify");
+        }
+    }
+
     public ContentReader createReader() {
         return new ContentReader(this, poolObjects.pool().getContext().scratch());
     }

@@ -1,7 +1,6 @@
 package dev.packtable.store.maintenance;
 
 import dev.packtable.store.ProgressListener;
-import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
@@ -23,7 +22,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** The stored entries that a compaction rewrites, copied to a spool and hashed again. */
+/** The stored entries that a compaction rewrites, copied from verified chunks to a spool. */
 final class CompactionInput {
     private static final int CHUNK_BATCH_SIZE = 32;
 
@@ -35,7 +34,7 @@ final class CompactionInput {
     private final int entryCount;
 
     /** Adds {@code objects} to the empty {@code pack}. */
-    CompactionInput(Pool pool, RoaringBitmap objects, SpooledPack pack, ProgressListener progress) {
+    CompactionInput(Pool pool, RoaringBitmap objects, SpooledPack pack) {
         this.pool = pool;
         this.pack = pack;
         entryCount = objects.getCardinality();
@@ -47,7 +46,15 @@ final class CompactionInput {
                 .forEach(this::spoolChunks);
         pack.getSpool().seal();
         linkBases();
-        verifyIds(new ProgressCounter(progress, "Hashing objects", entryCount));
+    }
+
+    /** Resolves every delta, and hashes every object again. */
+    void verifyIds(ProgressListener listener) {
+        ProgressCounter progress = new ProgressCounter(listener, "Hashing objects", entryCount);
+        pack.forEachContent(_ -> true, (content, entry) -> {
+            pack.verifyId(entry, content);
+            progress.increment();
+        });
     }
 
     /** Lays out the objects of {@code regrouped} for {@code newGroup}, and the others as they were. */
@@ -111,15 +118,5 @@ final class CompactionInput {
         for (int entry = 0; entry < entryCount; entry++) {
             pack.setBaseKey(entry, entriesByPoolKey.getOrDefault(pack.getBaseKey(entry), pack.getBaseKey(entry)));
         }
-    }
-
-    private void verifyIds(ProgressCounter progress) {
-        pack.forEachContent(_ -> true, (content, entry) -> {
-            if (!pack.hasId(entry, ObjectHasher.SHA_1.computeId(pack.getType(entry), content))) {
-                throw new IllegalStateException(
-                        "stored object " + pack.getId(entry).name() + " does not hash to its ID; run verify");
-            }
-            progress.increment();
-        });
     }
 }

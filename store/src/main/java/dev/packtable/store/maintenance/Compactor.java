@@ -26,8 +26,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Rewrites consecutive segments as one, without their dead objects. Thread-safe. */
 record Compactor(DeletionQueue deletions) {
-    /** A compaction of at least this fraction of a pool lays out upstream's tip tree. */
-    private static final int TIP_TREE_FRACTION_DIVISOR = 32;
+    /** A compaction of at least this fraction of a pool hashes every object again, and lays out upstream's tip tree. */
+    private static final int LARGE_FRACTION_DIVISOR = 32;
 
     /** Returns false, and changes nothing, if another writer replaced one of {@code inputs} meanwhile. */
     boolean compact(Pool pool, List<SegmentEntry> inputs, ProgressListener progress) {
@@ -36,8 +36,11 @@ record Compactor(DeletionQueue deletions) {
         RoaringBitmap kept = findKeptObjects(pool, inputs);
         SegmentBuilder.Result output;
         try (SpooledPack pack = new SpooledPack(pool, kept.getCardinality())) {
-            SegmentContent content = planContent(pool, inputs, kept, new CompactionInput(pool, kept, pack, progress));
-            output = SegmentBuilder.writeSegment(pool, owner, content, progress);
+            CompactionInput input = new CompactionInput(pool, kept, pack);
+            if (isLarge(pool, inputs)) {
+                input.verifyIds(progress);
+            }
+            output = SegmentBuilder.writeSegment(pool, owner, planContent(pool, inputs, kept, input), progress);
         }
         MeterRegistry metrics = pool.getContext().metrics();
         metrics.counter("packtable.maintenance.compaction.written.bytes")
@@ -81,16 +84,20 @@ record Compactor(DeletionQueue deletions) {
                         .anyMatch(segment -> segment.record().getIsSuperseding())
                 ? RoaringBitmap.and(kept, pool.listNumbers(segments.subList(0, segments.indexOf(inputs.getFirst()))))
                 : new RoaringBitmap();
-        boolean isLarge = CompactionPolicy.getStoredBytes(inputs)
-                >= CompactionPolicy.getStoredBytes(segments) / TIP_TREE_FRACTION_DIVISOR;
-        Optional<RepositoryState> upstream =
-                isLarge ? new PoolMembers(pool.getContext(), pool.getId()).findOldest() : Optional.empty();
+        Optional<RepositoryState> upstream = isLarge(pool, inputs)
+                ? new PoolMembers(pool.getContext(), pool.getId()).findOldest()
+                : Optional.empty();
         return input.toContent(
                 upstream.map(RepositoryState::getReachable).orElseGet(RoaringBitmap::new),
                 upstream.map(state -> state.getId().getLayoutGroup()).orElse(0),
                 upstream.flatMap(Compactor::findTipTree).orElseGet(RoaringBitmap::new),
                 superseded,
                 nodes);
+    }
+
+    private static boolean isLarge(Pool pool, List<SegmentEntry> inputs) {
+        return CompactionPolicy.getStoredBytes(inputs)
+                >= CompactionPolicy.getStoredBytes(pool.getManifest().getSegments()) / LARGE_FRACTION_DIVISOR;
     }
 
     private static Optional<RoaringBitmap> findTipTree(RepositoryState state) {

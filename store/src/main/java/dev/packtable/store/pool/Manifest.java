@@ -1,11 +1,10 @@
 package dev.packtable.store.pool;
 
-import dev.packtable.store.support.Search;
 import dev.packtable.store.proto.EpochRecord;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.Search;
 import dev.packtable.table.VersionedCell;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -75,7 +74,10 @@ public final class Manifest {
         /** A compacted segment names the ranks that it replaces, so deleted cells need not be read. */
         Segments add(List<VersionedCell> cells) {
             Segments next = new Segments(new ArrayList<>(byRank), new ArrayList<>(sparse), new ArrayList<>(dense));
-            cells.stream().map(SegmentEntry::parse).sorted(SegmentEntry.OLDEST_FIRST).forEach(next::insert);
+            cells.stream()
+                    .map(SegmentEntry::parse)
+                    .sorted(SegmentEntry.OLDEST_FIRST)
+                    .forEach(next::insert);
             return next;
         }
 
@@ -86,13 +88,17 @@ public final class Manifest {
             }
             byRank.add(start, entry);
             if (entry.isDense()) {
-                insertSorted(dense, entry, Comparator.comparingInt(other -> other.record().getMinNumber()));
+                insertSorted(
+                        dense,
+                        entry,
+                        Comparator.comparingInt(other -> other.record().getMinNumber()));
             } else {
                 insertSorted(sparse, entry, SegmentEntry.OLDEST_FIRST.reversed());
             }
         }
 
-        private static void insertSorted(List<SegmentEntry> entries, SegmentEntry entry, Comparator<SegmentEntry> order) {
+        private static void insertSorted(
+                List<SegmentEntry> entries, SegmentEntry entry, Comparator<SegmentEntry> order) {
             entries.add(Search.findFirst(entries.size(), i -> order.compare(entries.get(i), entry) > 0), entry);
         }
     }
