@@ -7,8 +7,7 @@ import java.util.BitSet;
 public record ChunkSelection(DataChunkAddress chunk, BitSet entries) {
     /** Returns the selected share of the chunk's bytes, as if its entries had equal sizes. */
     public long estimateBytes() {
-        int entryCount = chunk.index().size() / ObjectInfo.BYTES;
-        return (long) chunk.data().size() * entries.cardinality() / entryCount
+        return (long) chunk.data().size() * entries.cardinality() / chunk.getEntryCount()
                 + chunk.continuations().stream().mapToLong(ChunkAddress::size).sum();
     }
 }

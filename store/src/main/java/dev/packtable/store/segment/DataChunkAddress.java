@@ -17,6 +17,10 @@ import java.util.stream.Stream;
  * @param continuations the payload of the only entry, if that exceeds a chunk
  */
 public record DataChunkAddress(ChunkAddress data, ChunkAddress index, List<ChunkAddress> continuations) {
+    int getEntryCount() {
+        return index.size() / ObjectInfo.BYTES;
+    }
+
     public List<CellKey> listKeys() {
         return ChunkAddress.listKeys(
                 Stream.concat(Stream.of(data, index), continuations.stream()).toList());

@@ -115,21 +115,32 @@ public final class Segment {
                 LocatorPage.getType(location));
     }
 
-    /** Returns the entries of {@code subset}, a subset of this segment's numbers, in stored order. */
+    /**
+     * Returns the entries of {@code subset}, a subset of this segment's numbers, in stored order. Locates the subset or
+     * its complement, whichever is smaller, so selecting everything reads no page.
+     */
     public List<ChunkSelection> selectEntries(RoaringBitmap subset) {
+        boolean isComplement = subset.getCardinality() > numbers.getCardinality() / 2;
         long[][] words = new long[dataChunks.size()][];
-        visitLocations(subset, (_, location) -> {
+        visitLocations(isComplement ? RoaringBitmap.andNot(numbers, subset) : subset, (_, location) -> {
             int chunkIndex = LocatorPage.getChunkIndex(location);
             int entry = LocatorPage.getEntry(location);
             if (words[chunkIndex] == null) {
-                words[chunkIndex] = new long[LocatorPage.MAX_ENTRIES_PER_CHUNK / Long.SIZE];
+                words[chunkIndex] = new long[Math.ceilDiv(dataChunks.get(chunkIndex).getEntryCount(), Long.SIZE)];
             }
             words[chunkIndex][entry / Long.SIZE] |= 1L << entry;
         });
         List<ChunkSelection> selections = new ArrayList<>();
         for (int i = 0; i < words.length; i++) {
-            if (words[i] != null) {
-                selections.add(new ChunkSelection(dataChunks.get(i), BitSet.valueOf(words[i])));
+            if (words[i] == null && !isComplement) {
+                continue;
+            }
+            BitSet entries = words[i] == null ? new BitSet() : BitSet.valueOf(words[i]);
+            if (isComplement) {
+                entries.flip(0, dataChunks.get(i).getEntryCount());
+            }
+            if (!entries.isEmpty()) {
+                selections.add(new ChunkSelection(dataChunks.get(i), entries));
             }
         }
         return selections;
