@@ -41,7 +41,7 @@ final class CompactionInput {
         numbers = new int[entryCount];
         baseHints = new int[entryCount];
         groups = new int[entryCount];
-        pool.selectEntries(objects, SegmentEntry.OLDEST_FIRST).stream()
+        pool.selectEntries(objects).stream()
                 .gather(Gatherers.windowFixed(CHUNK_BATCH_SIZE))
                 .forEach(this::spoolChunks);
         pack.getSpool().seal();

@@ -1,5 +1,6 @@
 package dev.packtable.store.pack;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -14,16 +15,27 @@ import dev.packtable.store.support.Codecs;
 import java.security.MessageDigest;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Everything that determines the bytes of a pack. Immutable. */
+/**
+ * Everything that determines the bytes of a pack. Immutable.
+ *
+ * <p>A pack has two sections. The young one is a small share of its bytes, from the newest segments, which compaction
+ * replaces within seconds. The stable one is the rest.
+ */
 final class PackPlan {
+    private static final int PACK_BYTES_PER_YOUNG_BYTE = 8;
+
     private final Pool pool;
     private final RoaringBitmap selected;
     private final RoaringBitmap clientBases;
     private final boolean useOffsetDeltas;
-    private final List<ChunkSelection> selections;
-    private final IdentityHashMap<DataChunkAddress, Integer> chunkPositions = new IdentityHashMap<>();
+    private final List<ChunkSelection> youngSelections = new ArrayList<>();
+    private final List<ChunkSelection> stableSelections = new ArrayList<>();
+    private final List<SegmentEntry> stableSegments = new ArrayList<>();
+    private final IdentityHashMap<DataChunkAddress, Integer> thinChunkPositions = new IdentityHashMap<>();
+    private final long estimatedBytes;
 
     /** Plans a pack of {@code selected}. {@code clientBases} are not sent, but may be delta bases. */
     PackPlan(Pool pool, RoaringBitmap selected, RoaringBitmap clientBases, boolean useOffsetDeltas) {
@@ -31,10 +43,15 @@ final class PackPlan {
         this.selected = selected;
         this.clientBases = clientBases;
         this.useOffsetDeltas = useOffsetDeltas;
-        // A slow clone can outlast the grace period, so it starts with the newest segments, which are dropped soonest.
-        selections = pool.selectEntries(
-                selected, isThin() ? SegmentEntry.OLDEST_FIRST : SegmentEntry.OLDEST_FIRST.reversed());
-        selections.forEach(selection -> chunkPositions.put(selection.chunk(), chunkPositions.size()));
+        SequencedMap<SegmentEntry, List<ChunkSelection>> selections = pool.selectEntriesBySegment(selected);
+        estimatedBytes = selections.values().stream().mapToLong(ChunkSelection::estimateTotalBytes).sum();
+        if (isThin()) {
+            selections.forEach(this::addStableSegment);
+            stableSelections.forEach(selection -> thinChunkPositions.put(selection.chunk(), thinChunkPositions.size()));
+        } else {
+            // A slow clone can outlast the grace period, so it starts with the segments that are dropped soonest.
+            splitIntoSections(selections.reversed());
+        }
     }
 
     Pool getPool() {
@@ -45,8 +62,16 @@ final class PackPlan {
         return selected.getCardinality();
     }
 
-    List<ChunkSelection> getSelections() {
-        return selections;
+    long getEstimatedBytes() {
+        return estimatedBytes;
+    }
+
+    List<ChunkSelection> getYoungSelections() {
+        return youngSelections;
+    }
+
+    List<ChunkSelection> getStableSelections() {
+        return stableSelections;
     }
 
     boolean isThin() {
@@ -69,19 +94,35 @@ final class PackPlan {
                 && (!isThin() || chunk.getLocalBase(entry) >= 0 || isSentBefore(pool.locate(base), address));
     }
 
-    /** Returns a digest that is equal for two plans only if their packs are. */
-    ByteString computeFingerprint() {
+    /** Returns a digest that is equal for two plans only if their packs are, given a digest of the young section. */
+    ByteString computeFingerprint(byte[] youngDigest) {
         MessageDigest digest = Codecs.createDigest("SHA-256");
+        digest.update(youngDigest);
         digest.update((byte) (useOffsetDeltas ? 1 : 0));
         digest.update(Codecs.encodeBitmap(selected).asReadOnlyByteBuffer());
         digest.update(Codecs.encodeBitmap(clientBases).asReadOnlyByteBuffer());
-        pool.partition(selected)
-                .keySet()
-                .forEach(segment -> digest.update(segment.getOwner().asReadOnlyByteBuffer()));
+        stableSegments.forEach(segment -> digest.update(segment.getOwner().asReadOnlyByteBuffer()));
         return ByteString.copyFrom(digest.digest());
     }
 
+    private void splitIntoSections(SequencedMap<SegmentEntry, List<ChunkSelection>> newestFirst) {
+        long newerBytes = 0;
+        for (var segment : newestFirst.entrySet()) {
+            newerBytes += ChunkSelection.estimateTotalBytes(segment.getValue());
+            if (newerBytes * PACK_BYTES_PER_YOUNG_BYTE <= estimatedBytes) {
+                youngSelections.addAll(segment.getValue());
+            } else {
+                addStableSegment(segment.getKey(), segment.getValue());
+            }
+        }
+    }
+
+    private void addStableSegment(SegmentEntry segment, List<ChunkSelection> selections) {
+        stableSegments.add(segment);
+        stableSelections.addAll(selections);
+    }
+
     private boolean isSentBefore(ObjectLocation base, DataChunkAddress address) {
-        return requireNonNull(chunkPositions.get(base.chunk())) < requireNonNull(chunkPositions.get(address));
+        return requireNonNull(thinChunkPositions.get(base.chunk())) < requireNonNull(thinChunkPositions.get(address));
     }
 }

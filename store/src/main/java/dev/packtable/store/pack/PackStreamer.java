@@ -1,5 +1,8 @@
 package dev.packtable.store.pack;
 
+import dev.packtable.store.support.Codecs;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.ShallowUpdate;
@@ -47,24 +50,26 @@ final class PackStreamer implements PackResponse {
 
     @Override
     public long getEstimatedBytes() {
-        return plan.getSelections().stream()
-                .mapToLong(ChunkSelection::estimateBytes)
-                .sum();
+        return plan.getEstimatedBytes();
     }
 
     @Override
     public void writeTo(OutputStream output) throws IOException {
-
+        MessageDigest digest = Codecs.createDigest("SHA-1");
+        OutputStream hashedOutput = new DigestOutputStream(output, digest);
+        hashedOutput.write(PackHeader.of(getObjectCount()).encode());
+        writeSelections(plan.getYoungSelections(), hashedOutput);
+        TrailerCache.Section stableSection = stream -> writeSelections(plan.getStableSelections(), stream);
         ByteString trailer = getObjectCount() < MIN_OBJECT_COUNT_TO_CACHE_TRAILER
-                ? TrailerCache.writeAndHash(this::writeContent, output)
+                ? TrailerCache.writeAndHash(digest, stableSection, output)
                 : new TrailerCache(context)
-                        .writeContent(plan.computeFingerprint(), getEstimatedBytes(), this::writeContent, output);
+                        .writeLastSection(
+                                plan.computeFingerprint(Codecs.peekDigest(digest)), getEstimatedBytes(), digest, stableSection, output);
         output.write(trailer.toByteArray());
     }
 
-    private void writeContent(OutputStream output) throws IOException {
-        List<List<ChunkSelection>> batches = splitIntoBatches(plan.getSelections());
-        output.write(PackHeader.of(getObjectCount()).encode());
+    private void writeSelections(List<ChunkSelection> selections, OutputStream output) throws IOException {
+        List<List<ChunkSelection>> batches = splitIntoBatches(selections);
         Queue<Supplier<List<PackPart>>> pending = new ArrayDeque<>();
         for (int i = 0; i < batches.size(); i++) {
             List<ChunkSelection> batch = batches.get(i);

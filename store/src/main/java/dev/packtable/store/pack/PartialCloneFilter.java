@@ -69,7 +69,7 @@ record PartialCloneFilter(Pool pool, ObjectFilter filter, RoaringBitmap common, 
 
     private RoaringBitmap findSmallBlobs(RoaringBitmap blobs) {
         ChunkStore chunks = pool.getContext().chunks();
-        List<ChunkSelection> selections = pool.selectEntries(blobs, SegmentEntry.OLDEST_FIRST);
+        List<ChunkSelection> selections = pool.selectEntries(blobs);
         IntList numbers = IntLists.synchronize(new IntArrayList());
         Parallel.forEachBatch(selections.size(), INDEX_BATCH_SIZE, (start, end) -> {
             for (ChunkSelection selection : selections.subList(start, end)) {

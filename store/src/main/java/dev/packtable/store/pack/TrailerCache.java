@@ -31,20 +31,20 @@ record TrailerCache(StoreContext context) {
     private static final int PARTITION_COUNT = 16;
     private static final Duration SHARED_READ_TIMEOUT = Duration.ofMillis(50);
 
-    /** The bytes of a pack before its trailer. They can be written more than once. */
-    interface PackContent {
+    /** Consecutive bytes of a pack. They can be written more than once. */
+    interface Section {
         void writeTo(OutputStream output) throws IOException;
     }
 
-    /** Writes {@code content} to {@code output}, and returns its SHA-1. */
-    static ByteString writeAndHash(PackContent content, OutputStream output) throws IOException {
-        MessageDigest digest = Codecs.createDigest("SHA-1");
-        content.writeTo(new DigestOutputStream(output, digest));
+    /** Like {@link #writeLastSection}, but always hashes. */
+    static ByteString writeAndHash(MessageDigest digest, Section section, OutputStream output) throws IOException {
+        section.writeTo(new DigestOutputStream(output, digest));
         return ByteString.copyFrom(digest.digest());
     }
 
-    /** Writes {@code content} to {@code output}, and returns its trailer. */
-    ByteString writeContent(ByteString fingerprint, long estimatedBytes, PackContent content, OutputStream output)
+    /** Writes {@code section}, and returns the pack's trailer. {@code digest} has hashed all earlier bytes. */
+    ByteString writeLastSection(
+            ByteString fingerprint, long estimatedBytes, MessageDigest digest, Section section, OutputStream output)
             throws IOException {
         boolean isShared = estimatedBytes >= MIN_SHARED_PACK_BYTES;
         Key key = new Key(fingerprint);
@@ -56,12 +56,12 @@ record TrailerCache(StoreContext context) {
         OutputStream checkedOutput = new CheckedOutputStream(output, checksum);
         ByteString trailer;
         if (known == null) {
-            trailer = writeAndHash(content, checkedOutput);
+            trailer = writeAndHash(digest, section, checkedOutput);
         } else {
-            content.writeTo(checkedOutput);
+            section.writeTo(checkedOutput);
             trailer = known.getCrc32C() == (int) checksum.getValue()
                     ? known.getTrailer()
-                    : writeAndHash(content, OutputStream.nullOutputStream());
+                    : writeAndHash(digest, section, OutputStream.nullOutputStream());
         }
         TrailerRecord record = TrailerRecord.newBuilder()
                 .setFingerprint(fingerprint)

@@ -1,5 +1,6 @@
 package dev.packtable.store.pool;
 
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
@@ -21,6 +22,7 @@ import dev.packtable.table.Mutation;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -119,12 +121,15 @@ public final class Pool {
         return getSegment(getSegmentOrThrow(number)).locate(number);
     }
 
-    /** Returns the entries of {@code numbers} by segment, and in stored order within each. */
-    public List<ChunkSelection> selectEntries(RoaringBitmap numbers, Comparator<SegmentEntry> segmentOrder) {
-        return partitionAndLoad(numbers).entrySet().stream()
-                .sorted(Map.Entry.comparingByKey(segmentOrder))
-                .flatMap(part -> getSegment(part.getKey()).selectEntries(part.getValue()).stream())
-                .toList();
+    /** Returns the entries of {@code numbers}, the oldest segment first, and in stored order within each. */
+    public List<ChunkSelection> selectEntries(RoaringBitmap numbers) {
+        return selectEntriesBySegment(numbers).values().stream().flatMap(List::stream).toList();
+    }
+
+    public SequencedMap<SegmentEntry, List<ChunkSelection>> selectEntriesBySegment(RoaringBitmap numbers) {
+        SequencedMap<SegmentEntry, List<ChunkSelection>> selections = new LinkedHashMap<>();
+        partitionAndLoad(numbers).forEach((entry, part) -> selections.put(entry, getSegment(entry).selectEntries(part)));
+        return selections;
     }
 
     public RoaringBitmap filterByType(RoaringBitmap numbers, IntPredicate isSelected) {

@@ -1,10 +1,15 @@
 package dev.packtable.store.segment;
 
+import java.util.List;
 import dev.packtable.store.chunk.ChunkAddress;
 import java.util.BitSet;
 
 /** Some entries of one data chunk. */
 public record ChunkSelection(DataChunkAddress chunk, BitSet entries) {
+    public static long estimateTotalBytes(List<ChunkSelection> selections) {
+        return selections.stream().mapToLong(ChunkSelection::estimateBytes).sum();
+    }
+
     /** Returns the selected share of the chunk's bytes, as if its entries had equal sizes. */
     public long estimateBytes() {
         return (long) chunk.data().size() * entries.cardinality() / chunk.getEntryCount()

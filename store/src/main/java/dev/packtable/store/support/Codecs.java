@@ -73,6 +73,15 @@ public final class Codecs {
         return UnsafeByteOperations.unsafeWrap(bytes);
     }
 
+    /** Returns the digest of the bytes so far, and leaves {@code digest} ready for more. */
+    public static byte[] peekDigest(MessageDigest digest) {
+        try {
+            return ((MessageDigest) digest.clone()).digest();
+        } catch (CloneNotSupportedException e) {
+            throw new IllegalStateException("the JDK cannot clone a " + digest.getAlgorithm() + " digest", e);
+        }
+    }
+
     public static MessageDigest createDigest(String algorithm) {
         try {
             return MessageDigest.getInstance(algorithm);
