@@ -26,6 +26,8 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class PackPlan {
     private static final int PACK_BYTES_PER_YOUNG_BYTE = 8;
+    private static final int STABLE_BYTES_PER_UNCOMPRESSED_BYTE = 10;
+    private static final long MIN_STABLE_BYTES_TO_SKIP_COMPRESSION = 2 << 20;
 
     private final Pool pool;
     private final RoaringBitmap selected;
@@ -72,6 +74,19 @@ final class PackPlan {
 
     List<ChunkSelection> getStableSelections() {
         return stableSelections;
+    }
+
+    /**
+     * Returns the size up to which a young object is not compressed if it is re-encoded. Few other requests reuse such an
+     * entry, and compressing a byte costs far more than sending it. Even if every young object had this size, they would
+     * add only a tenth to the pack.
+     */
+    long computeMaxUncompressedBytes() {
+        long stableBytes = ChunkSelection.estimateTotalBytes(stableSelections);
+        int youngObjectCount = youngSelections.stream().mapToInt(selection -> selection.entries().cardinality()).sum();
+        return stableBytes < MIN_STABLE_BYTES_TO_SKIP_COMPRESSION
+                ? 0
+                : stableBytes / STABLE_BYTES_PER_UNCOMPRESSED_BYTE / Math.max(1, youngObjectCount);
     }
 
     boolean isThin() {

@@ -58,8 +58,8 @@ final class PackStreamer implements PackResponse {
         MessageDigest digest = Codecs.createDigest("SHA-1");
         OutputStream hashedOutput = new DigestOutputStream(output, digest);
         hashedOutput.write(PackHeader.of(getObjectCount()).encode());
-        writeSelections(plan.getYoungSelections(), hashedOutput);
-        TrailerCache.Section stableSection = stream -> writeSelections(plan.getStableSelections(), stream);
+        writeSelections(plan.getYoungSelections(), new WholeObjectEncoder(plan.getPool(), plan.computeMaxUncompressedBytes()), hashedOutput);
+        TrailerCache.Section stableSection = stream -> writeSelections(plan.getStableSelections(), new WholeObjectEncoder(plan.getPool(), 0), stream);
         ByteString trailer = getObjectCount() < MIN_OBJECT_COUNT_TO_CACHE_TRAILER
                 ? TrailerCache.writeAndHash(digest, stableSection, output)
                 : new TrailerCache(context)
@@ -68,12 +68,13 @@ final class PackStreamer implements PackResponse {
         output.write(trailer.toByteArray());
     }
 
-    private void writeSelections(List<ChunkSelection> selections, OutputStream output) throws IOException {
+    private void writeSelections(List<ChunkSelection> selections, WholeObjectEncoder encoder, OutputStream output) throws IOException {
         List<List<ChunkSelection>> batches = splitIntoBatches(selections);
         Queue<Supplier<List<PackPart>>> pending = new ArrayDeque<>();
         for (int i = 0; i < batches.size(); i++) {
             List<ChunkSelection> batch = batches.get(i);
-            pending.add(i > 0 && isWorthPrefetching(batch) ? startPrefetch(batch) : () -> loadParts(batch));
+            Supplier<List<PackPart>> loader = () -> loadParts(batch, encoder);
+pending.add(i > 0 && isWorthPrefetching(batch) ? startPrefetch(loader) : loader);
             if (pending.size() == MAX_PREFETCHED_BATCH_COUNT) {
                 writeParts(pending.remove().get(), output);
             }
@@ -93,8 +94,8 @@ final class PackStreamer implements PackResponse {
                                                 < selection.chunk().data().size()));
     }
 
-    private Supplier<List<PackPart>> startPrefetch(List<ChunkSelection> batch) {
-        Future<List<PackPart>> parts = Tasks.start(() -> loadParts(batch));
+    private static Supplier<List<PackPart>> startPrefetch(Supplier<List<PackPart>> loader) {
+        Future<List<PackPart>> parts = Tasks.start(loader::get);
         return () -> Tasks.getResult(parts);
     }
 
@@ -113,13 +114,12 @@ final class PackStreamer implements PackResponse {
         return batches;
     }
 
-    private List<PackPart> loadParts(List<ChunkSelection> batch) {
+    private List<PackPart> loadParts(List<ChunkSelection> batch, WholeObjectEncoder encoder) {
         List<byte[]> chunks = context.chunks()
                 .readAll(batch.stream()
                         .map(selection -> selection.chunk().data())
                         .toList());
         List<PackPart> parts = new ArrayList<>();
-        WholeObjectEncoder encoder = new WholeObjectEncoder(plan.getPool());
         for (int i = 0; i < batch.size(); i++) {
             new ChunkSlicer(plan, batch.get(i), new DataChunk(chunks.get(i)), encoder, parts).appendParts();
         }
