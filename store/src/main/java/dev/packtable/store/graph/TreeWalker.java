@@ -1,5 +1,9 @@
 package dev.packtable.store.graph;
 
+import java.util.HashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import dev.packtable.store.segment.ObjectInfo;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.chunk.PoolId;
@@ -59,15 +63,17 @@ public final class TreeWalker {
         for (int depth = 1; depth < levelCount && !level.isEmpty(); depth++) {
             IntList nextLevel = new IntArrayList();
             for (int start = 0; start < level.size(); start += TREE_BATCH_SIZE) {
+                IntArrayList batchBlobs = new IntArrayList();
                 for (Children children :
                         getChildren(level.subList(start, Math.min(level.size(), start + TREE_BATCH_SIZE)))) {
-                    blobs.add(children.blobs());
+                    batchBlobs.addElements(batchBlobs.size(), children.blobs());
                     for (int tree : children.trees()) {
                         if (visitedTrees.checkedAdd(tree)) {
                             nextLevel.add(tree);
                         }
                     }
                 }
+                blobs.or(RoaringBitmap.bitmapOfUnordered(batchBlobs.toIntArray()));
             }
             level = nextLevel;
         }
@@ -102,24 +108,39 @@ public final class TreeWalker {
     private List<Children> readBatch(List<ChildrenKey> keys) {
         List<List<ObjectId>> childIds = Parallel.map(keys, key -> readChildIds(key.treeNumber()));
         List<ObjectId> allIds = childIds.stream().flatMap(List::stream).toList();
-        cacheTipTreeIfCheaper(keys.get(keys.size() / 2).treeNumber(), allIds);
-        Map<ObjectId, NumberedObject> objects = pool.getContext().index().find(pool.getId(), allIds, pool::isLive);
+        ObjectIndex index = pool.getContext().index();
+        Set<ObjectId> uncachedIds = new HashSet<>(allIds);
+        uncachedIds.removeIf(id -> index.isCached(pool.getId(), id));
+        cacheNumbersFromSameChunks(keys, uncachedIds);
+        cacheTipTreeIfCheaper(keys.get(keys.size() / 2).treeNumber(), uncachedIds.size());
+        Map<ObjectId, NumberedObject> objects = index.find(pool.getId(), allIds, pool::isLive);
         return childIds.stream().map(ids -> toChildren(ids, objects)).toList();
     }
 
+    /** A fork's trees and their changed children mostly share a chunk. Removes what it finds from {@code uncachedIds}. */
+    private void cacheNumbersFromSameChunks(List<ChildrenKey> trees, Set<ObjectId> uncachedIds) {
+        IntSet idPrefixes = IntOpenHashSet.toSet(uncachedIds.stream().mapToInt(ObjectInfo::getIdPrefix));
+        trees.stream()
+                .takeWhile(_ -> !uncachedIds.isEmpty())
+                .map(tree -> pool.locate(tree.treeNumber()).chunk().index())
+                .distinct()
+                .flatMap(address -> ObjectInfo.findByIdPrefix(pool.getContext().chunks().read(address), idPrefixes))
+                .filter(object -> uncachedIds.remove(object.id()))
+                .forEach(this::cacheNumber);
+    }
+
     /** A cold walk needs most of the tip tree, whose numbers are far cheaper to read from its local indexes. */
-    private void cacheTipTreeIfCheaper(int sampleTree, List<ObjectId> ids) {
-        ObjectIndex index = pool.getContext().index();
+    private void cacheTipTreeIfCheaper(int sampleTree, int lookupCount) {
         SegmentEntry entry = pool.getSegmentOrThrow(sampleTree);
-        long lookupCount =
-                ids.stream().filter(id -> !index.isCached(pool.getId(), id)).count();
-        if (lookupCount * LOCAL_ROWS_PER_LOOKUP > pool.getSegment(entry).getTipTreeObjectCount()
+        if (lookupCount > pool.getSegment(entry).getTipTreeObjectCount() / LOCAL_ROWS_PER_LOOKUP
                 && cachedTipTrees.add(entry)) {
-            pool.getSegment(entry)
-                    .readTipTreeObjects()
-                    .filter(object -> !pool.getDead().contains(object.number()))
-                    .forEach(object -> index.addToCache(
-                            pool.getId(), object.id(), new NumberedObject(object.number(), object.type())));
+            pool.getSegment(entry).readTipTreeObjects().forEach(this::cacheNumber);
+        }
+    }
+
+    private void cacheNumber(ObjectInfo object) {
+        if (!pool.getDead().contains(object.number())) {
+            pool.getContext().index().addToCache(pool.getId(), object.id(), new NumberedObject(object.number(), object.type()));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.packtable.store.segment;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
 import java.nio.ByteBuffer;
@@ -32,6 +33,19 @@ public record ObjectInfo(ObjectId id, int number, int size, int baseHint, int gr
 
     public static Stream<ObjectInfo> parseAll(byte[] localIndex) {
         return IntStream.range(0, localIndex.length / BYTES).mapToObj(entry -> parse(localIndex, entry));
+    }
+
+    /** Returns the first four bytes of {@code id}. */
+    public static int getIdPrefix(ObjectId id) {
+        return (id.getByte(0) << 24) | (id.getByte(1) << 16) | (id.getByte(2) << 8) | id.getByte(3);
+    }
+
+    /** Returns the rows whose {@link #getIdPrefix} is in {@code idPrefixes}, without parsing the others. */
+    public static Stream<ObjectInfo> findByIdPrefix(byte[] localIndex, IntSet idPrefixes) {
+        ByteBuffer rows = ByteBuffer.wrap(localIndex);
+        return IntStream.range(0, localIndex.length / BYTES)
+                .filter(entry -> idPrefixes.contains(rows.getInt(entry * BYTES)))
+                .mapToObj(entry -> parse(localIndex, entry));
     }
 
     byte[] encode() {
