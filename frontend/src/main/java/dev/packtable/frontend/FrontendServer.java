@@ -77,6 +77,7 @@ public final class FrontendServer implements AutoCloseable {
             throw e;
         }
         scheduleTask(admission::reclaimSlots, TICK_INTERVAL);
+        scheduleTask(admission::shedLoad, TICK_INTERVAL);
         scheduleTask(heartbeats::sendDue, TICK_INTERVAL);
         scheduleTask(statistics::recordSample, RequestStatistics.SAMPLE_INTERVAL);
     }

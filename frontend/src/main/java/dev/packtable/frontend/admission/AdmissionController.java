@@ -1,5 +1,7 @@
 package dev.packtable.frontend.admission;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import static java.util.Objects.requireNonNull;
 
 import dev.packtable.frontend.request.ActiveRequest;
@@ -20,6 +22,16 @@ public final class AdmissionController {
     private static final Duration SLOW_CLIENT_STALL = Duration.ofMillis(200);
     /** If every slow-client slot is taken too, it is disconnected after this long. */
     private static final Duration EVICTION_STALL = Duration.ofSeconds(5);
+
+    /** A queue that lasts longer than a leader election and its backlog is overload, and waiting in it gains nothing. */
+    private static final Duration MAX_BURST = Duration.ofSeconds(5);
+
+    private static final Duration OVERLOAD_QUEUE_TIMEOUT = Duration.ofMillis(250);
+    private static final int MAX_REMEMBERED_POOL_COUNT = 4096;
+
+    /** The pool in which each repository was last found. A request is admitted before it reads its repository. */
+    private final Cache<String, Long> poolIds =
+            Caffeine.newBuilder().maximumSize(MAX_REMEMBERED_POOL_COUNT).executor(Runnable::run).build();
 
     private final Map<Workload, FairQueue<AdmissionPermit>> queues = new EnumMap<>(Workload.class);
     private final MeterRegistry registry;
@@ -61,6 +73,12 @@ public final class AdmissionController {
         }
     }
 
+    /** Shortens the queues of small requests and pushes under overload. Call it a few times a second. */
+    public void shedLoad() {
+        getQueue(Workload.SMALL).shedStandingQueues(MAX_BURST, OVERLOAD_QUEUE_TIMEOUT);
+        getQueue(Workload.PUSH).shedStandingQueues(MAX_BURST, OVERLOAD_QUEUE_TIMEOUT);
+    }
+
     private void reclaimFromSlowClients(FairQueue<AdmissionPermit> queue) {
         int evictedCount = 0;
         for (FairQueue.Claim<AdmissionPermit> claim : queue.listRunning()) {
@@ -77,6 +95,16 @@ public final class AdmissionController {
                 evictedCount++;
             }
         }
+    }
+
+    /** A repository whose pool is not known counts as a pool of its own. */
+    FairQueue.Key resolveKey(String fairnessKey) {
+        Long poolId = poolIds.getIfPresent(fairnessKey);
+        return new FairQueue.Key(poolId == null ? fairnessKey.hashCode() : poolId.longValue(), fairnessKey);
+    }
+
+    void recordPool(String fairnessKey, long poolId) {
+        poolIds.put(fairnessKey, poolId);
     }
 
     FairQueue<AdmissionPermit> getQueue(Workload workload) {

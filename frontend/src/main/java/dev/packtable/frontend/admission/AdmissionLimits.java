@@ -23,9 +23,9 @@ public record AdmissionLimits(
     public static AdmissionLimits createFor(long heapBytes, int coreCount) {
         long heapMebibytes = heapBytes >> 20;
         return new AdmissionLimits(
-                Math.clamp(heapMebibytes / 4, 16, 64 * coreCount),
+                Math.clamp(heapMebibytes / 4, 16, 16 * coreCount),
                 Math.clamp(heapMebibytes / 32, 4, 16 * coreCount),
-                Math.clamp(heapMebibytes / 8, 8, 64 * coreCount),
+                Math.clamp(heapMebibytes / 8, 8, 16 * coreCount),
                 Math.clamp(heapMebibytes / 64, 2, 1024),
                 Math.clamp(heapMebibytes * 4, 256, 16_384),
                 Math.clamp(heapBytes / 6, 1 << 20, 1 << 30));
@@ -33,9 +33,9 @@ public record AdmissionLimits(
 
     FairQueue<AdmissionPermit> createQueue(Workload workload) {
         return switch (workload) {
-            case SMALL -> new FairQueue<>(smallSlots, maxQueuedRequests);
-            case LARGE -> new FairQueue<>(largeSlots, maxQueuedRequests / 4);
-            case PUSH -> new FairQueue<>(pushSlots, maxQueuedRequests / 4);
+            case SMALL -> new FairQueue<>(smallSlots, maxQueuedRequests, System::nanoTime);
+            case LARGE -> new FairQueue<>(largeSlots, maxQueuedRequests / 4, System::nanoTime);
+            case PUSH -> new FairQueue<>(pushSlots, maxQueuedRequests / 4, System::nanoTime);
         };
     }
 }

@@ -27,7 +27,7 @@ public final class AdmissionPermit implements AutoCloseable {
     public void acquireSlot(Workload workload) {
         releaseSlot();
         FairQueue<AdmissionPermit> queue = controller.getQueue(workload);
-        FairQueue.Claim<AdmissionPermit> claim = queue.claimSlot(fairnessKey, this);
+        FairQueue.Claim<AdmissionPermit> claim = queue.claimSlot(controller.resolveKey(fairnessKey), this);
         synchronized (this) {
             currentClaim = claim;
             slotReleaser = () -> queue.release(claim);
@@ -45,6 +45,11 @@ public final class AdmissionPermit implements AutoCloseable {
             throw new UnavailableException("the client disconnected while queued");
         }
         throw controller.createRefusal(workload.getLabel(), "too many " + workload.getLabel() + " requests");
+    }
+
+    /** Counts the later claims of this request's repository, from any request, against the share of {@code poolId}. */
+    public void recordPool(long poolId) {
+        controller.recordPool(fairnessKey, poolId);
     }
 
     public synchronized void releaseSlot() {

@@ -98,7 +98,8 @@ final class ResponseBody extends ResponseStream {
 
     private void awaitWrite(ChannelFuture write) throws IOException {
         long timeoutMillis = connection.getClientTimeout().toMillis();
-        if (!request.waitForClient(() -> write.await(timeoutMillis)) || !write.isSuccess()) {
+        boolean isDone = write.isDone() || request.waitForClient(() -> write.await(timeoutMillis));
+        if (!isDone || !write.isSuccess()) {
             connection.disconnect();
             throw new IOException("the client stopped reading the response", write.cause());
         }

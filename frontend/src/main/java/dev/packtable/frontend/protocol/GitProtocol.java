@@ -1,5 +1,6 @@
 package dev.packtable.frontend.protocol;
 
+import java.util.concurrent.Semaphore;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
@@ -14,6 +15,10 @@ public final class GitProtocol {
     private final AdmissionController admission;
     private final RefAdvertiser advertiser;
     private final Heartbeats heartbeats;
+
+    /** One core streams about 8 Gbit/s, so half of the cores fill a server's network link. */
+    private final Semaphore bulkCpuPermits =
+            new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2), true);
 
     public GitProtocol(
             RepositoryAccess access,
@@ -38,6 +43,10 @@ public final class GitProtocol {
                 call,
                 streams,
                 admission.createPermit(request, call.repositoryName().value()));
+    }
+
+    Semaphore getBulkCpuPermits() {
+        return bulkCpuPermits;
     }
 
     Heartbeats getHeartbeats() {

@@ -1,5 +1,6 @@
 package dev.packtable.frontend.protocol;
 
+import dev.packtable.frontend.request.PreemptibleThreads;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.VisibleRefs;
 import dev.packtable.frontend.admission.AdmissionPermit;
@@ -82,7 +83,14 @@ public final class GitSession implements AutoCloseable {
     /** Waits for a slot, and then reads the repository's current state. */
     Repository openRepository(Workload workload) {
         permit.acquireSlot(workload);
-        return protocol.getAccess().openReadable(call.grant(), call.repositoryName());
+        Repository repository = protocol.getAccess().openReadable(call.grant(), call.repositoryName());
+        permit.recordPool(repository.getVersion().poolId());
+        return repository;
+    }
+
+    /** Runs a task that streams a large response, in a way that leaves CPU time to small requests. */
+    void runBulkTask(IoTask task) throws IOException {
+        PreemptibleThreads.runTask(() -> request.runWithCpuPermit(protocol.getBulkCpuPermits(), task));
     }
 
     void writeRefs(Repository repository, RefFormat format) throws IOException {

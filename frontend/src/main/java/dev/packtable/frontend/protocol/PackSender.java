@@ -56,7 +56,7 @@ final class PackSender {
         }
         writeProgress("Counting objects: " + pack.getObjectCount() + ", done.\n");
         if (isLarge) {
-            PreemptibleThreads.runTask(() -> pack.writeTo(writer.getDataStream()));
+            session.runBulkTask(() -> pack.writeTo(writer.getDataStream()));
         } else {
             pack.writeTo(writer.getDataStream());
         }

@@ -1,5 +1,7 @@
 package dev.packtable.frontend.request;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Semaphore;
 import dev.packtable.table.DataLossException;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,6 +26,7 @@ public final class ActiveRequest {
     private String kind = "other";
     private int status = 200;
     private String detail = "";
+    private @Nullable CpuPermit cpuPermit;
     private volatile long stallStartNanos = NOT_STALLED;
 
     public ActiveRequest(String id, ClientConnection connection) {
@@ -80,8 +83,22 @@ public final class ActiveRequest {
         return problem;
     }
 
+    /** Runs {@code task} with one of {@code permits}, which it gives up whenever it waits for the client. */
+    public void runWithCpuPermit(Semaphore permits, IoTask task) throws IOException {
+        CpuPermit permit = new CpuPermit(permits);
+        permit.acquire();
+        cpuPermit = permit;
+        try {
+            task.run();
+        } finally {
+            cpuPermit = null;
+            permit.release();
+        }
+    }
+
     /** Runs {@code io}, and counts its duration as a stall. */
     public <T> T waitForClient(ClientIo<T> io) throws IOException {
+        if (cpuPermit != null) {cpuPermit.release();}
         stallStartNanos = System.nanoTime();
         try {
             return io.run();
@@ -90,6 +107,7 @@ public final class ActiveRequest {
             throw new IOException("interrupted while waiting for the client", e);
         } finally {
             stallStartNanos = NOT_STALLED;
+if (cpuPermit != null) {cpuPermit.acquire();}
         }
     }
 

@@ -2,6 +2,7 @@ package dev.packtable.frontend.request;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.packtable.store.support.Tasks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
@@ -16,31 +17,20 @@ import org.slf4j.MDC;
  * even if they yield: see journal/response-streaming.md. The callers' admission slots bound the number of threads.
  */
 public final class PreemptibleThreads {
-    private static final Executor EXECUTOR = Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("response-", 0).daemon().factory());
-
     private PreemptibleThreads() {}
 
     /** Returns when {@code task} has ended, and throws what it threw. */
     public static void runTask(IoTask task) throws IOException {
         String requestId = MDC.get(RequestTracker.REQUEST_ID_KEY);
         try {
-            CompletableFuture.runAsync(() -> runWithRequestId(task, requestId), EXECUTOR)
-                    .join();
-        } catch (CompletionException e) {
-            switch (e.getCause()) {
-                case UncheckedIOException cause -> throw requireNonNull(cause.getCause());
-                case RuntimeException cause -> throw cause;
-                case null, default -> throw e;
-            }
-        }
-    }
-
-    private static void runWithRequestId(IoTask task, @Nullable String requestId) {
-        try (var _ = MDC.putCloseable(RequestTracker.REQUEST_ID_KEY, requestId)) {
-            task.run();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            Tasks.callOnPlatformThread(() -> {
+                try (var _ = MDC.putCloseable(RequestTracker.REQUEST_ID_KEY, requestId)) {
+                    task.run();
+                    return true;
+                }
+            });
+        } catch (UncheckedIOException e) {
+            throw requireNonNull(e.getCause());
         }
     }
 }

@@ -1,5 +1,8 @@
 package dev.packtable.frontend.admission;
 
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -11,41 +14,79 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 final class FairQueueTest {
+    private final AtomicLong nanoClock = new AtomicLong();
+
     @Test
-    void oneKeyFillsNeitherSlotsNorQueue() throws InterruptedException {
-        FairQueue<String> queue = new FairQueue<>(8, 20);
+    void oneRepositoryFillsNeitherSlotsNorQueue() throws InterruptedException {
+        FairQueue<String> queue = new FairQueue<>(8, 20, nanoClock::get);
         for (int i = 0; i < 100; i++) {
-            queue.claimSlot("busy", "busy");
+            queue.claimSlot(new FairQueue.Key(1, "busy"), "busy");
         }
 
         assertThat(queue.getRunningCount()).isEqualTo(6);
         assertThat(queue.getQueuedCount()).isEqualTo(10);
-        assertThat(queue.claimSlot("other", "other").awaitGrant(Duration.ZERO)).isTrue();
+        assertThat(queue.claimSlot(new FairQueue.Key(1, "fork"), "fork").awaitGrant(Duration.ZERO)).isTrue();
     }
 
     @Test
-    void servesKeysRoundRobin() {
-        FairQueue<String> queue = new FairQueue<>(1, 100);
-        List.of("a1", "a2", "a3", "a4", "b1", "b2", "c1")
-                .forEach(owner -> queue.claimSlot(owner.substring(0, 1), owner));
-        List<String> order = new ArrayList<>();
+    void onePoolFillsNeitherSlotsNorQueue() throws InterruptedException {
+        FairQueue<String> queue = new FairQueue<>(8, 20, nanoClock::get);
+        for (int i = 0; i < 100; i++) {
+            queue.claimSlot(new FairQueue.Key(1, "fork" + i), "busy");
+        }
 
+        assertThat(queue.getRunningCount()).isEqualTo(7);
+        assertThat(queue.getQueuedCount()).isEqualTo(15);
+        assertThat(queue.claimSlot(new FairQueue.Key(2, "other"), "other").awaitGrant(Duration.ZERO)).isTrue();
+    }
+
+    /** An owner's name consists of its pool, its repository and a sequence number. */
+    @ParameterizedTest
+    @CsvSource({
+        "Pa1 Pa2 Pa3 Pa4 Pb1 Pb2 Pc1, Pa1 Pa2 Pb1 Pc1 Pa3 Pb2 Pa4",
+        "Pa1 Pb1 Pc1 Pd1 Qa1 Qa2 Ra1, Pa1 Pb1 Qa1 Ra1 Pc1 Qa2 Pd1"
+    })
+    void servesPoolsAndRepositoriesRoundRobin(String arrivalOrder, String expectedOrder) {
+        FairQueue<String> queue = new FairQueue<>(1, 100, nanoClock::get);
+        for (String owner : arrivalOrder.split(" ", -1)) {
+            queue.claimSlot(new FairQueue.Key(owner.charAt(0), owner.substring(1, 2)), owner);
+        }
+
+        List<String> order = new ArrayList<>();
         while (queue.getRunningCount() > 0) {
             order.add(queue.listRunning().getFirst().getOwner());
             queue.release(queue.listRunning().getFirst());
         }
 
-        assertThat(order).containsExactly("a1", "a2", "b1", "c1", "a3", "b2", "a4");
+        assertThat(String.join(" ", order)).isEqualTo(expectedOrder);
+    }
+
+    @Test
+    void shedsOnlyOldClaimsOfPoolWithStandingQueue() {
+        FairQueue<String> queue = new FairQueue<>(1, 100, nanoClock::get);
+        FairQueue.Key busy = new FairQueue.Key(1, "busy");
+        queue.claimSlot(busy, "running");
+        queue.claimSlot(busy, "old");
+        nanoClock.set(40);
+        queue.claimSlot(new FairQueue.Key(2, "other"), "other pool");
+        queue.shedStandingQueues(Duration.ofNanos(50), Duration.ofNanos(5));
+        assertThat(queue.getQueuedCount()).isEqualTo(2);
+
+        nanoClock.set(50);
+        queue.claimSlot(busy, "new");
+        queue.shedStandingQueues(Duration.ofNanos(50), Duration.ofNanos(5));
+
+        assertThat(queue.listQueued()).extracting(FairQueue.Claim::getOwner).containsExactly("new", "other pool");
     }
 
     @Property(tries = 100, seed = "1")
     void staysBoundedAndLeaksNoSlot(@ForAll long seed) {
         Random random = new Random(seed);
-        FairQueue<Integer> queue = new FairQueue<>(8, 16);
+        FairQueue<Integer> queue = new FairQueue<>(8, 16, nanoClock::get);
         List<FairQueue.Claim<Integer>> claims = new ArrayList<>();
         for (int step = 0; step < 300; step++) {
             if (claims.isEmpty() || random.nextInt(5) < 3) {
-                claims.add(queue.claimSlot("key" + random.nextInt(5), step));
+                claims.add(queue.claimSlot(new FairQueue.Key(random.nextInt(2), "key" + random.nextInt(5)), step));
             } else {
                 queue.release(claims.remove(random.nextInt(claims.size())));
             }
