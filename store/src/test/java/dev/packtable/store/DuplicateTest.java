@@ -77,6 +77,8 @@ class DuplicateTest {
 
         fixture.assertCloneIsExact(FORK);
         assertThat(fixture.objectIndex.getValues()).as("one number per object").hasSize(ObjectIndex.BATCH_SIZE + 3);
+        fixture.createColdStore().runMaintenance(FORK, Set.of(MaintenanceTask.COMPACT), ProgressListener.NONE);
+        fixture.assertCloneIsExact(FORK);
     }
 
     @Test

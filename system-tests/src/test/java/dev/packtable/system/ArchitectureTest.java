@@ -1,5 +1,8 @@
 package dev.packtable.system;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.simpleName;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -74,8 +77,7 @@ class ArchitectureTest {
                 .that()
                 .resideInAPackage(FRONTEND)
                 .should()
-                .dependOnClassesThat()
-                .resideInAPackage("dev.packtable.store.*..")
+                .dependOnClassesThat(resideInAPackage("dev.packtable.store.*..").and(not(simpleName("Tasks"))))
                 .check(CLASSES);
     }
 

@@ -1,9 +1,9 @@
 package dev.packtable.frontend.admission;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
@@ -30,8 +30,10 @@ public final class AdmissionController {
     private static final int MAX_REMEMBERED_POOL_COUNT = 4096;
 
     /** The pool in which each repository was last found. A request is admitted before it reads its repository. */
-    private final Cache<String, Long> poolIds =
-            Caffeine.newBuilder().maximumSize(MAX_REMEMBERED_POOL_COUNT).executor(Runnable::run).build();
+    private final Cache<String, Long> poolIds = Caffeine.newBuilder()
+            .maximumSize(MAX_REMEMBERED_POOL_COUNT)
+            .executor(Runnable::run)
+            .build();
 
     private final Map<Workload, FairQueue<AdmissionPermit>> queues = new EnumMap<>(Workload.class);
     private final MeterRegistry registry;

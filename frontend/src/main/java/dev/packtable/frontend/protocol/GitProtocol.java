@@ -1,12 +1,12 @@
 package dev.packtable.frontend.protocol;
 
-import java.util.concurrent.Semaphore;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.AdmissionController;
 import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.Heartbeats;
+import java.util.concurrent.Semaphore;
 
 /** Starts Git sessions, and holds what they share. Thread-safe. */
 public final class GitProtocol {

@@ -1,6 +1,5 @@
 package dev.packtable.frontend.protocol;
 
-import dev.packtable.frontend.request.PreemptibleThreads;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.VisibleRefs;
 import dev.packtable.frontend.admission.AdmissionPermit;
@@ -8,6 +7,7 @@ import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.Heartbeats;
 import dev.packtable.frontend.request.IoTask;
+import dev.packtable.frontend.request.PreemptibleThreads;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.store.Repository;
 import java.io.IOException;

@@ -2,7 +2,6 @@ package dev.packtable.frontend.protocol;
 
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.request.IoTask;
-import dev.packtable.frontend.request.PreemptibleThreads;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.ShallowUpdate;
 import java.io.IOException;

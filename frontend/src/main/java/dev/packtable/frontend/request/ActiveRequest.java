@@ -1,12 +1,12 @@
 package dev.packtable.frontend.request;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Semaphore;
 import dev.packtable.table.DataLossException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,7 +98,9 @@ public final class ActiveRequest {
 
     /** Runs {@code io}, and counts its duration as a stall. */
     public <T> T waitForClient(ClientIo<T> io) throws IOException {
-        if (cpuPermit != null) {cpuPermit.release();}
+        if (cpuPermit != null) {
+            cpuPermit.release();
+        }
         stallStartNanos = System.nanoTime();
         try {
             return io.run();
@@ -107,7 +109,9 @@ public final class ActiveRequest {
             throw new IOException("interrupted while waiting for the client", e);
         } finally {
             stallStartNanos = NOT_STALLED;
-if (cpuPermit != null) {cpuPermit.acquire();}
+            if (cpuPermit != null) {
+                cpuPermit.acquire();
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package dev.packtable.frontend.request;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+
 /**
  * One response's share of a limit on the responses that compute at once. Not thread-safe.
  *

@@ -5,11 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.packtable.store.support.Tasks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.MDC;
 
 /**

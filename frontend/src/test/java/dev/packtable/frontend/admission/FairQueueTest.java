@@ -1,17 +1,17 @@
 package dev.packtable.frontend.admission;
 
-import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class FairQueueTest {
     private final AtomicLong nanoClock = new AtomicLong();
@@ -25,7 +25,8 @@ final class FairQueueTest {
 
         assertThat(queue.getRunningCount()).isEqualTo(6);
         assertThat(queue.getQueuedCount()).isEqualTo(10);
-        assertThat(queue.claimSlot(new FairQueue.Key(1, "fork"), "fork").awaitGrant(Duration.ZERO)).isTrue();
+        assertThat(queue.claimSlot(new FairQueue.Key(1, "fork"), "fork").awaitGrant(Duration.ZERO))
+                .isTrue();
     }
 
     @Test
@@ -37,7 +38,8 @@ final class FairQueueTest {
 
         assertThat(queue.getRunningCount()).isEqualTo(7);
         assertThat(queue.getQueuedCount()).isEqualTo(15);
-        assertThat(queue.claimSlot(new FairQueue.Key(2, "other"), "other").awaitGrant(Duration.ZERO)).isTrue();
+        assertThat(queue.claimSlot(new FairQueue.Key(2, "other"), "other").awaitGrant(Duration.ZERO))
+                .isTrue();
     }
 
     /** An owner's name consists of its pool, its repository and a sequence number. */

@@ -1,9 +1,5 @@
 package dev.packtable.store.graph;
 
-import java.util.HashSet;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import dev.packtable.store.segment.ObjectInfo;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.chunk.PoolId;
@@ -14,13 +10,18 @@ import dev.packtable.store.pool.MissingObjectException;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.DataLossException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -124,7 +125,8 @@ public final class TreeWalker {
                 .takeWhile(_ -> !uncachedIds.isEmpty())
                 .map(tree -> pool.locate(tree.treeNumber()).chunk().index())
                 .distinct()
-                .flatMap(address -> ObjectInfo.findByIdPrefix(pool.getContext().chunks().read(address), idPrefixes))
+                .flatMap(address ->
+                        ObjectInfo.findByIdPrefix(pool.getContext().chunks().read(address), idPrefixes))
                 .filter(object -> uncachedIds.remove(object.id()))
                 .forEach(this::cacheNumber);
     }
@@ -134,13 +136,19 @@ public final class TreeWalker {
         SegmentEntry entry = pool.getSegmentOrThrow(sampleTree);
         if (lookupCount > pool.getSegment(entry).getTipTreeObjectCount() / LOCAL_ROWS_PER_LOOKUP
                 && cachedTipTrees.add(entry)) {
-            pool.getSegment(entry).readTipTreeObjects().forEach(this::cacheNumber);
+            try {
+                pool.getSegment(entry).readTipTreeObjects().forEach(this::cacheNumber);
+            } catch (DataLossException _) {
+                // A push may have superseded the objects of the lost local index, and then the lookup finds them.
+            }
         }
     }
 
     private void cacheNumber(ObjectInfo object) {
         if (!pool.getDead().contains(object.number())) {
-            pool.getContext().index().addToCache(pool.getId(), object.id(), new NumberedObject(object.number(), object.type()));
+            pool.getContext()
+                    .index()
+                    .addToCache(pool.getId(), object.id(), new NumberedObject(object.number(), object.type()));
         }
     }
 

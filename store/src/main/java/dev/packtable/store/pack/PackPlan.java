@@ -1,6 +1,5 @@
 package dev.packtable.store.pack;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import dev.packtable.store.segment.DataChunkAddress;
 import dev.packtable.store.segment.ObjectLocation;
 import dev.packtable.store.support.Codecs;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -46,7 +46,9 @@ final class PackPlan {
         this.clientBases = clientBases;
         this.useOffsetDeltas = useOffsetDeltas;
         SequencedMap<SegmentEntry, List<ChunkSelection>> selections = pool.selectEntriesBySegment(selected);
-        estimatedBytes = selections.values().stream().mapToLong(ChunkSelection::estimateTotalBytes).sum();
+        estimatedBytes = selections.values().stream()
+                .mapToLong(ChunkSelection::estimateTotalBytes)
+                .sum();
         if (isThin()) {
             selections.forEach(this::addStableSegment);
             stableSelections.forEach(selection -> thinChunkPositions.put(selection.chunk(), thinChunkPositions.size()));
@@ -83,7 +85,9 @@ final class PackPlan {
      */
     long computeMaxUncompressedBytes() {
         long stableBytes = ChunkSelection.estimateTotalBytes(stableSelections);
-        int youngObjectCount = youngSelections.stream().mapToInt(selection -> selection.entries().cardinality()).sum();
+        int youngObjectCount = youngSelections.stream()
+                .mapToInt(selection -> selection.entries().cardinality())
+                .sum();
         return stableBytes < MIN_STABLE_BYTES_TO_SKIP_COMPRESSION
                 ? 0
                 : stableBytes / STABLE_BYTES_PER_UNCOMPRESSED_BYTE / Math.max(1, youngObjectCount);

@@ -1,8 +1,5 @@
 package dev.packtable.store.pack;
 
-import dev.packtable.store.support.Codecs;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.ShallowUpdate;
@@ -10,11 +7,14 @@ import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
+import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.Tasks;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,23 +58,32 @@ final class PackStreamer implements PackResponse {
         MessageDigest digest = Codecs.createDigest("SHA-1");
         OutputStream hashedOutput = new DigestOutputStream(output, digest);
         hashedOutput.write(PackHeader.of(getObjectCount()).encode());
-        writeSelections(plan.getYoungSelections(), new WholeObjectEncoder(plan.getPool(), plan.computeMaxUncompressedBytes()), hashedOutput);
-        TrailerCache.Section stableSection = stream -> writeSelections(plan.getStableSelections(), new WholeObjectEncoder(plan.getPool(), 0), stream);
+        writeSelections(
+                plan.getYoungSelections(),
+                new WholeObjectEncoder(plan.getPool(), plan.computeMaxUncompressedBytes()),
+                hashedOutput);
+        TrailerCache.Section stableSection = stream ->
+                writeSelections(plan.getStableSelections(), new WholeObjectEncoder(plan.getPool(), 0), stream);
         ByteString trailer = getObjectCount() < MIN_OBJECT_COUNT_TO_CACHE_TRAILER
                 ? TrailerCache.writeAndHash(digest, stableSection, output)
                 : new TrailerCache(context)
                         .writeLastSection(
-                                plan.computeFingerprint(Codecs.peekDigest(digest)), getEstimatedBytes(), digest, stableSection, output);
+                                plan.computeFingerprint(Codecs.peekDigest(digest)),
+                                getEstimatedBytes(),
+                                digest,
+                                stableSection,
+                                output);
         output.write(trailer.toByteArray());
     }
 
-    private void writeSelections(List<ChunkSelection> selections, WholeObjectEncoder encoder, OutputStream output) throws IOException {
+    private void writeSelections(List<ChunkSelection> selections, WholeObjectEncoder encoder, OutputStream output)
+            throws IOException {
         List<List<ChunkSelection>> batches = splitIntoBatches(selections);
         Queue<Supplier<List<PackPart>>> pending = new ArrayDeque<>();
         for (int i = 0; i < batches.size(); i++) {
             List<ChunkSelection> batch = batches.get(i);
             Supplier<List<PackPart>> loader = () -> loadParts(batch, encoder);
-pending.add(i > 0 && isWorthPrefetching(batch) ? startPrefetch(loader) : loader);
+            pending.add(i > 0 && isWorthPrefetching(batch) ? startPrefetch(loader) : loader);
             if (pending.size() == MAX_PREFETCHED_BATCH_COUNT) {
                 writeParts(pending.remove().get(), output);
             }

@@ -1,19 +1,20 @@
 package dev.packtable.store.pack;
 
-import java.nio.ByteBuffer;
+import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ContentReader;
-import java.util.zip.Deflater;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.EntryHeader;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.pool.Pool;
-import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
-import dev.packtable.store.pool.StoreContext;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.Deflater;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Encodes objects that are stored as deltas as whole pack entries, and caches the entries. Thread-safe. A delta chain
  * ends at the first cached entry, so the next version of a file costs only its new deltas.

@@ -1,6 +1,5 @@
 package dev.packtable.store.pool;
 
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
@@ -20,10 +19,10 @@ import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.Search;
 import dev.packtable.table.Mutation;
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
@@ -123,12 +122,16 @@ public final class Pool {
 
     /** Returns the entries of {@code numbers}, the oldest segment first, and in stored order within each. */
     public List<ChunkSelection> selectEntries(RoaringBitmap numbers) {
-        return selectEntriesBySegment(numbers).values().stream().flatMap(List::stream).toList();
+        return selectEntriesBySegment(numbers).values().stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     public SequencedMap<SegmentEntry, List<ChunkSelection>> selectEntriesBySegment(RoaringBitmap numbers) {
         SequencedMap<SegmentEntry, List<ChunkSelection>> selections = new LinkedHashMap<>();
-        partitionAndLoad(numbers).forEach((entry, part) -> selections.put(entry, getSegment(entry).selectEntries(part)));
+        partitionAndLoad(numbers)
+                .forEach(
+                        (entry, part) -> selections.put(entry, getSegment(entry).selectEntries(part)));
         return selections;
     }
 

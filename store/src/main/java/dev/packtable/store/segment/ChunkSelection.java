@@ -1,8 +1,8 @@
 package dev.packtable.store.segment;
 
-import java.util.List;
 import dev.packtable.store.chunk.ChunkAddress;
 import java.util.BitSet;
+import java.util.List;
 
 /** Some entries of one data chunk. */
 public record ChunkSelection(DataChunkAddress chunk, BitSet entries) {

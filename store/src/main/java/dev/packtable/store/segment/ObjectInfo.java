@@ -1,8 +1,8 @@
 package dev.packtable.store.segment;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -126,7 +126,8 @@ public final class Segment {
             int chunkIndex = LocatorPage.getChunkIndex(location);
             int entry = LocatorPage.getEntry(location);
             if (words[chunkIndex] == null) {
-                words[chunkIndex] = new long[Math.ceilDiv(dataChunks.get(chunkIndex).getEntryCount(), Long.SIZE)];
+                words[chunkIndex] =
+                        new long[Math.ceilDiv(dataChunks.get(chunkIndex).getEntryCount(), Long.SIZE)];
             }
             words[chunkIndex][entry / Long.SIZE] |= 1L << entry;
         });

@@ -40,8 +40,12 @@ class TrailerCacheTest {
 
     private static void assertTrailerIsSha1(TrailerCache cache, String content) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        ByteString trailer = cache.writeContent(
-                FINGERPRINT, Long.MAX_VALUE, stream -> stream.write(content.getBytes(UTF_8)), output);
+        ByteString trailer = cache.writeLastSection(
+                FINGERPRINT,
+                Long.MAX_VALUE,
+                Codecs.createDigest("SHA-1"),
+                stream -> stream.write(content.getBytes(UTF_8)),
+                output);
         assertThat(output.toString(UTF_8)).isEqualTo(content);
         assertThat(trailer.toByteArray()).isEqualTo(Codecs.createDigest("SHA-1").digest(output.toByteArray()));
     }
