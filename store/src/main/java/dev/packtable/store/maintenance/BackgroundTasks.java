@@ -3,6 +3,7 @@ package dev.packtable.store.maintenance;
 import dev.packtable.store.support.Parallel;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Set;
@@ -24,10 +25,10 @@ final class BackgroundTasks implements AutoCloseable {
             Thread.ofPlatform().daemon().name("maintenance-", 0).factory(),
             new ThreadPoolExecutor.DiscardPolicy());
     private final Set<TaskId> pending = ConcurrentHashMap.newKeySet();
-    private final MeterRegistry metrics;
+    private final Counter failures;
 
     BackgroundTasks(MeterRegistry metrics) {
-        this.metrics = metrics;
+        failures = metrics.counter("packtable.maintenance.failures");
         metrics.gauge("packtable.maintenance.pending.tasks", pending, Set::size);
         metrics.gauge("packtable.maintenance.running.tasks", executor, ThreadPoolExecutor::getActiveCount);
     }
@@ -64,7 +65,7 @@ final class BackgroundTasks implements AutoCloseable {
         } catch (UnavailableException | UnknownOutcomeException e) {
             LOG.info("task '{}' for {} did not finish: {}", id.kind(), id.subject(), e.getMessage());
         } catch (RuntimeException | Error e) {
-            metrics.counter("packtable.maintenance.failures").increment();
+            failures.increment();
             LOG.error("task '{}' for {} failed", id.kind(), id.subject(), e);
         }
     }
