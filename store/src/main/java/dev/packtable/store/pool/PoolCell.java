@@ -35,7 +35,7 @@ public enum PoolCell {
     GARBAGE('g'),
     /** By lease kind: a {@code LeaseRecord}. */
     LEASE('w'),
-    /** In the new pool of an unresolved detach: the {@link RepositoryId} of the source. */
+    /** In the new pool of an unresolved detach: the {@link RepositoryId}s of the source and of the copy. */
     DETACH_SOURCE('d'),
     /** Written by a sweep. The next sweep makes its version the owner floor. */
     SWEEP('x');

@@ -92,8 +92,8 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
                 .build();
         List<Mutation> cells = new ArrayList<>(Pool.listInitialCells());
         cells.add(new Mutation.Put(PoolCell.REPOSITORY.getKey(copyId.member()), unrestricted.toByteString()));
-        cells.add(
-                new Mutation.Put(PoolCell.DETACH_SOURCE.getKey(), source.getId().toBytes()));
+        cells.add(new Mutation.Put(
+                PoolCell.DETACH_SOURCE.getKey(), source.getId().toBytes().concat(copyId.toBytes())));
         var creation = (WriteResult.Applied) context.writeMetadata(copyId.pool(), List.of(), cells);
         Condition unfenced = new Condition.VersionEquals(PoolCell.DETACH_SOURCE.getKey(), creation.version());
         for (Backoff backoff = new Backoff("detaching");
@@ -179,10 +179,7 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
 
     private void tryResolveOutcome(PoolId copyPool) {
         try {
-            readMarker(context, copyPool)
-                    .ifPresent(marker -> names.listMembers(copyPool).stream()
-                            .flatMap(id -> RepositoryState.read(context, id).stream())
-                            .forEach(copy -> resolveOutcome(marker, copy)));
+            readMarker(context, copyPool).ifPresent(this::resolveOutcome);
         } catch (UnavailableException | UnknownOutcomeException e) {
             LOG.info("the sweep will resolve the detach into pool {}: {}", copyPool, e.getMessage());
         }
@@ -192,22 +189,22 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
      * Completes the move if the pointer is written, and otherwise deletes the copy. A paused front end may still try to
      * write the pointer. Rewriting the marker stops its later rounds, and rewriting the source's record its current one.
      */
-    private void resolveOutcome(VersionedCell marker, RepositoryState copy) {
-        PoolId copyPool = copy.getId().pool();
+    private void resolveOutcome(VersionedCell marker) {
+        RepositoryId sourceId = RepositoryId.parse(marker.value());
+        RepositoryId copyId =
+                RepositoryId.parse(marker.value().substring(sourceId.toBytes().size()));
+        PoolId copyPool = copyId.pool();
         Mutation rewriteMarker = new Mutation.Put(marker.key(), marker.value());
         if (!(context.writeMetadata(copyPool, List.of(Condition.requireUnchanged(marker)), List.of(rewriteMarker))
                 instanceof WriteResult.Applied fence)) {
             return;
         }
-        RepositoryId sourceId = RepositoryId.parse(marker.value());
         Optional<RepositoryState> source = RepositoryState.read(context, sourceId);
-        boolean hasPointer = source.filter(state ->
-                        state.getRecord().getMovedTo().equals(copy.getId().toBytes()))
-                .isPresent();
-        // A copy can have its marker without the pointer only if the table has lost the marker's deletion.
-        if (hasPointer || names.isNamed(copy)) {
+        Optional<RepositoryState> pointer =
+                source.filter(state -> state.getRecord().getMovedTo().equals(copyId.toBytes()));
+        if (pointer.isPresent() || isInUse(copyId)) {
             context.writeMetadata(copyPool, List.of(), List.of(Mutation.deleteKey(marker.key())));
-            removePointer(sourceId, copy);
+            pointer.ifPresent(this::removePointer);
         } else if (source.stream()
                 .allMatch(state -> state.startWrite()
                         .add(state.replaceRecord(state.getRecord()))
@@ -219,9 +216,16 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
         }
     }
 
+    /** A copy without a pointer can be in use if the table has lost the deletion of its marker. */
+    private boolean isInUse(RepositoryId copyId) {
+        return names.listMembers(copyId.pool()).stream().anyMatch(member -> !member.equals(copyId))
+                || RepositoryState.read(context, copyId).filter(names::isNamed).isPresent();
+    }
+
     /** Points the name straight to the copy. Until that is done, readers follow the pointer. */
-    private void removePointer(RepositoryId sourceId, RepositoryState copy) {
-        if (names.tryRedirect(copy.getSettings().name())) {
+    private void removePointer(RepositoryState pointer) {
+        RepositoryId sourceId = pointer.getId();
+        if (names.tryRedirect(pointer.getSettings().name())) {
             context.writeMetadata(
                     sourceId.pool(),
                     List.of(),

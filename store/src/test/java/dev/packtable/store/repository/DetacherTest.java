@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.chunk.OwnerId;
@@ -41,6 +42,8 @@ class DetacherTest {
     void interruptedDetachLosesNothingAndLeaksNoPool(boolean isKilled, @TempDir Path directory) throws IOException {
         Set<Integer> poolCounts = new HashSet<>();
         for (int step = 0; detachWithInterruption(directory, step, isKilled); step++) {
+            RepositoryName laterFork = new RepositoryName("test/later-fork");
+            fixture.store.fork(FORK, laterFork);
             resolveInterruptedDetaches();
 
             Set<PoolId> expectedPools = Stream.of(UPSTREAM, FORK)
@@ -53,6 +56,7 @@ class DetacherTest {
                     .containsExactlyInAnyOrderElementsOf(expectedPools);
             assertThat(fixture.store.open(FORK).findRef(MAIN)).isPresent();
             fixture.assertCloneIsExact(FORK);
+            fixture.assertCloneIsExact(laterFork);
             poolCounts.add(expectedPools.size());
         }
         assertThat(poolCounts).containsExactlyInAnyOrder(1, 2);
