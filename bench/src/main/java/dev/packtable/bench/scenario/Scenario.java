@@ -25,6 +25,7 @@ public enum Scenario {
     PUSH_RATE,
     SAMPLE_PACKS,
     COLD_CLONES,
+    CLONE_STORM,
     FIXED_RATES,
     OVERLOAD,
     GC,
@@ -55,6 +56,7 @@ public enum Scenario {
             case PUSH_RATE -> new RequestScenarios(testbed).measurePushRate();
             case SAMPLE_PACKS -> new StockClientScenarios(testbed).verifySamplePacks();
             case COLD_CLONES -> new CloneScenarios(testbed).measureColdClones();
+            case CLONE_STORM -> new CloneStormScenario(testbed).measureCloneStorm();
             case FIXED_RATES -> new MixScenarios(testbed).measureFixedRates();
             case OVERLOAD -> new FaultScenarios(testbed).measureOverload();
             case GC -> new MaintenanceScenarios(testbed).measureGarbageCollection();
