@@ -31,13 +31,13 @@ final class LogCodec {
                     .setEndpoint(Endpoint.encode(change.getEndpoint()))
                     .setMode(change.getMode().name());
         } else {
-            record.setCommand((ByteString) entry.getOperation());
+            record.setCommand(((LogCommand) entry.getOperation()).loadBytes());
         }
         return record.build();
     }
 
     static LogEntry decodeEntry(LogEntryRecord record) {
-        Object operation = record.getCommand();
+        Object operation = new LogCommand(record.getCommand());
         if (record.hasMembershipChange()) {
             LogEntryRecord.MembershipChange change = record.getMembershipChange();
             operation = MODELS.createUpdateRaftGroupMembersOpBuilder()

@@ -5,7 +5,7 @@ import dev.packtable.cluster.placement.TabletMap;
 import io.microraft.RaftConfig.RaftConfigBuilder;
 
 /**
- * Bounds the part of a group's log that MicroRaft keeps on the heap.
+ * Bounds the length of a group's log, and the bytes that are not committed.
  *
  * @param snapshotInterval MicroRaft takes a snapshot at each multiple of this log index
  */

@@ -127,9 +127,9 @@ public final class RaftHost {
         }
         Endpoint endpoint = new Endpoint(context.nodeId(), createToken());
         try {
-            StoredReplica recovered = StoredReplica.load(
-                            context.store(), group.replica().getLog().getRecord())
-                    .toSoleMember(createRecord(tablet, endpoint, List.of(endpoint)));
+            RaftLogStore log = group.replica().getLog();
+            StoredReplica recovered = StoredReplica.load(context.store(), log.getRecord())
+                    .toSoleMember(createRecord(tablet, endpoint, List.of(endpoint)), log);
             Batch batch = RaftKeys.deleteGroup(tablet.getId())
                     .put(RaftKeys.ofReplica(tablet.getId()), recovered.record().toByteArray());
             for (SnapshotChunkRecord chunk : recovered.snapshot()) {

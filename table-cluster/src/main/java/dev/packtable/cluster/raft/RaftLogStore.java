@@ -1,9 +1,12 @@
 package dev.packtable.cluster.raft;
 
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.proto.LogEntryRecord;
 import dev.packtable.cluster.proto.ReplicaRecord;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.KeyValueStore;
+import dev.packtable.cluster.storage.StorageException;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
@@ -75,6 +78,19 @@ final class RaftLogStore implements RaftStore {
             }
         }
         action.run();
+    }
+
+    void evictWhenDurable(long logIndex, LogCommand command) {
+        runWhenDurable(logIndex, () -> command.evict(() -> readCommand(logIndex)));
+    }
+
+    /** Reads the command of a durable entry. */
+    ByteString readCommand(long logIndex) {
+        byte[] stored = store.get(RaftKeys.ofEntry(groupId, logIndex));
+        if (stored == null) {
+            throw new IllegalStateException("group " + groupId + " has no stored entry at index " + logIndex);
+        }
+        return StorageException.parseOrThrow(LogEntryRecord.parser(), stored).getCommand();
     }
 
     @Override

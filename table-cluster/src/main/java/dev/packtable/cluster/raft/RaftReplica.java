@@ -66,11 +66,11 @@ final class RaftReplica implements Transport {
             context.failureListener().accept(failure);
         };
         log = new RaftLogStore(context.store(), context.scheduler(), stored, onFailure);
-        stateMachine = new RaftStateMachine(this::recordElection, onFailure);
+        stateMachine = new RaftStateMachine(log, this::recordElection, onFailure);
         leadershipCheck = new LeadershipCheck(this, context.scheduler(), network);
         node = RaftNode.newBuilder()
                 .setGroupId(groupId)
-                .setRestoredState(stored.toRaftState())
+                .setRestoredState(stored.toRaftState(log))
                 .setConfig(limits.applyTo(RaftTiming.newConfig())
                         .setTransferSnapshotsFromFollowersEnabled(false)
                         .build())
@@ -169,7 +169,7 @@ final class RaftReplica implements Transport {
         }
         uncommittedBytes += command.size();
         CompletableFuture<WriteOutcome> outcome = new CompletableFuture<>();
-        CompletableFuture<Ordered<WriteOutcome>> replicated = node.replicate(command);
+        CompletableFuture<Ordered<WriteOutcome>> replicated = node.replicate(new LogCommand(command));
         Futures.onCompletion(
                 replicated.whenComplete((_, _) -> finishWrite(command.size())),
                 applied -> log.runWhenDurable(applied.getCommitIndex(), () -> outcome.complete(applied.getResult())),

@@ -4,19 +4,31 @@ import com.google.protobuf.ByteString;
 import dev.packtable.cluster.metadata.MetadataState;
 import dev.packtable.cluster.proto.MetadataWrite;
 import io.microraft.statemachine.StateMachine;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
 /** Adapts {@link MetadataState} to MicroRaft, which would swallow an exception and let the replica diverge. */
 final class RaftStateMachine implements StateMachine {
+    /** Enough for a follower that is 100 ms behind a busy leader. */
+    private static final int MAX_RETAINED_COMMAND_BYTES = 256 << 10;
+
+    private record AppliedCommand(long index, LogCommand command, int sizeBytes) {}
+
+    private final RaftLogStore log;
+    private final Queue<AppliedCommand> retainedCommands = new ArrayDeque<>();
     private final Runnable onElected;
     private final Consumer<Throwable> onFailure;
     private MetadataState state = new MetadataState();
     private long snapshotIndex;
     private long bytesSinceSnapshot;
+    private long retainedCommandBytes;
+    private boolean failed;
 
-    RaftStateMachine(Runnable onElected, Consumer<Throwable> onFailure) {
+    RaftStateMachine(RaftLogStore log, Runnable onElected, Consumer<Throwable> onFailure) {
+        this.log = log;
         this.onElected = onElected;
         this.onFailure = onFailure;
     }
@@ -35,9 +47,23 @@ final class RaftStateMachine implements StateMachine {
 
     @Override
     public Object runOperation(long index, Object operation) {
-        ByteString command = (ByteString) operation;
-        bytesSinceSnapshot += command.size();
-        return callOrFail(() -> state.apply(index, MetadataWrite.parseFrom(command)));
+        LogCommand command = (LogCommand) operation;
+        return callOrFail(() -> {
+            ByteString bytes = command.loadBytes();
+            bytesSinceSnapshot += bytes.size();
+            retainCommand(new AppliedCommand(index, command, bytes.size()));
+            return state.apply(index, MetadataWrite.parseFrom(bytes));
+        });
+    }
+
+    private void retainCommand(AppliedCommand applied) {
+        retainedCommands.add(applied);
+        retainedCommandBytes += applied.sizeBytes();
+        while (retainedCommandBytes > MAX_RETAINED_COMMAND_BYTES) {
+            AppliedCommand oldest = retainedCommands.remove();
+            retainedCommandBytes -= oldest.sizeBytes();
+            log.evictWhenDurable(oldest.index(), oldest.command());
+        }
     }
 
     @Override
@@ -59,10 +85,8 @@ final class RaftStateMachine implements StateMachine {
     @Override
     public Object getNewTermOperation() {
         onElected.run();
-        return ByteString.EMPTY;
+        return new LogCommand(ByteString.EMPTY);
     }
-
-    private boolean failed;
 
     /** After a failure the state is undefined, so it must neither answer a later entry nor become a snapshot. */
     private <T> T callOrFail(Callable<T> action) {

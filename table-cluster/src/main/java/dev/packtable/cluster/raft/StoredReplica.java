@@ -4,6 +4,7 @@ import static dev.packtable.cluster.raft.LogCodec.MODELS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import dev.packtable.cluster.metadata.MetadataState;
 import dev.packtable.cluster.proto.LogEntryRecord;
 import dev.packtable.cluster.proto.MetadataWrite;
@@ -11,6 +12,7 @@ import dev.packtable.cluster.proto.ReplicaRecord;
 import dev.packtable.cluster.proto.SnapshotChunkRecord;
 import dev.packtable.cluster.storage.KeyValueStore;
 import dev.packtable.cluster.storage.StorageException;
+import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotEntry;
 import io.microraft.persistence.RestoredRaftState;
 import java.util.ArrayList;
@@ -23,7 +25,7 @@ import java.util.stream.IntStream;
  * The durable state from which a replica starts.
  *
  * @param snapshot the chunks of the newest complete snapshot, or none
- * @param entries the log entries that follow the snapshot
+ * @param entries the log entries that follow the snapshot, without the bytes of their commands
  */
 record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, List<LogEntryRecord> entries) {
     static StoredReplica ofEmptyLog(ReplicaRecord record) {
@@ -45,11 +47,13 @@ record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, L
                 RaftKeys.ofSnapshotChunk(groupId + 1, 0, 0),
                 SnapshotChunkRecord.parser()));
         long snapshotIndex = snapshot.isEmpty() ? 0 : snapshot.getFirst().getIndex();
-        List<LogEntryRecord> entries = readRecords(
-                store,
+        List<LogEntryRecord> entries = new ArrayList<>();
+        store.scan(
                 RaftKeys.ofEntry(groupId, snapshotIndex),
                 RaftKeys.ofEntry(groupId + 1, 0),
-                LogEntryRecord.parser());
+                (_, value) -> entries.add(StorageException.parseOrThrow(LogEntryRecord.parser(), value).toBuilder()
+                        .clearCommand()
+                        .build()));
         if (!entries.isEmpty() && entries.getFirst().getIndex() == snapshotIndex) {
             // A crash can fall between receiving a snapshot and truncating the log that conflicts with it.
             boolean conflicts =
@@ -68,8 +72,7 @@ record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, L
                 .orElse(List.of());
     }
 
-    private static <T> List<T> readRecords(
-            KeyValueStore store, byte[] start, byte[] end, com.google.protobuf.Parser<T> parser) {
+    private static <T> List<T> readRecords(KeyValueStore store, byte[] start, byte[] end, Parser<T> parser) {
         List<T> records = new ArrayList<>();
         store.scan(start, end, (_, value) -> records.add(StorageException.parseOrThrow(parser, value)));
         return records;
@@ -83,7 +86,7 @@ record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, L
         return getSnapshotIndex() + entries.size();
     }
 
-    RestoredRaftState toRaftState() {
+    RestoredRaftState toRaftState(RaftLogStore log) {
         // A crash can fall between storing a snapshot and the promotion in it. MicroRaft cannot restore that state.
         boolean voting = record.getVoting()
                 || (!snapshot.isEmpty()
@@ -99,7 +102,15 @@ record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, L
                         .setVotedFor(record.hasVotedFor() ? Endpoint.of(record.getVotedFor()) : null)
                         .build(),
                 snapshot.isEmpty() ? null : toSnapshotEntry(),
-                entries.stream().map(LogCodec::decodeEntry).toList());
+                entries.stream().map(entry -> restoreEntry(entry, log)).toList());
+    }
+
+    private static LogEntry restoreEntry(LogEntryRecord record, RaftLogStore log) {
+        LogEntry entry = LogCodec.decodeEntry(record);
+        if (entry.getOperation() instanceof LogCommand command) {
+            command.evict(() -> log.readCommand(entry.getIndex()));
+        }
+        return entry;
     }
 
     private SnapshotEntry toSnapshotEntry() {
@@ -112,12 +123,12 @@ record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, L
     }
 
     /** Returns this state, with its whole log taken as committed, as the only member of a new group. */
-    StoredReplica toSoleMember(ReplicaRecord newRecord) throws InvalidProtocolBufferException {
+    StoredReplica toSoleMember(ReplicaRecord newRecord, RaftLogStore log) throws InvalidProtocolBufferException {
         MetadataState state = MetadataState.restore(
                 getSnapshotIndex(),
                 snapshot.stream().map(SnapshotChunkRecord::getState).toList());
         for (LogEntryRecord entry : entries) {
-            state.apply(entry.getIndex(), MetadataWrite.parseFrom(entry.getCommand()));
+            state.apply(entry.getIndex(), MetadataWrite.parseFrom(log.readCommand(entry.getIndex())));
         }
         state.skipLostVersions();
         List<ByteString> states = state.takeSnapshot();
