@@ -29,6 +29,16 @@ record BlockingContentTable(ContentClient client) implements ContentTable {
     }
 
     @Override
+    public List<List<Cell>> readRowsFromAny(List<ByteString> rows) {
+        return TableClient.await(scheduler -> client.readRowsFromAny(scheduler, rows));
+    }
+
+    @Override
+    public List<List<Cell>> writeAndReadRows(List<Cell> cells) {
+        return TableClient.await(scheduler -> client.writeAndReadRows(scheduler, cells));
+    }
+
+    @Override
     public List<CellKey> scanKeys(KeyRange rows, @Nullable CellKey after, int limit) {
         return TableClient.await(scheduler -> client.scanKeys(scheduler, rows, after, limit));
     }

@@ -18,19 +18,23 @@ import dev.packtable.cluster.storage.StorageException;
 import dev.packtable.cluster.storage.ValueFiles;
 import dev.packtable.cluster.storage.Watermark;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,8 +45,9 @@ final class NodeInstance implements AutoCloseable {
     private static final long BUDGET_BYTES_PER_THREAD = 32 << 20;
 
     private final StorageNodeConfig config;
-    private final Deque<java.io.Closeable> closeActions = new ArrayDeque<>();
+    private final Deque<Closeable> closeActions = new ArrayDeque<>();
     private final Set<Path> corruptDirectories = ConcurrentHashMap.newKeySet();
+    private final List<RocksStore> rocksStores = new ArrayList<>();
     private final AtomicBoolean failed = new AtomicBoolean();
     private volatile @Nullable Node node;
     private volatile boolean mustStop;
@@ -109,6 +114,7 @@ final class NodeInstance implements AutoCloseable {
             reportFailure(failure);
         });
         closeActions.push(rocks::close);
+        rocksStores.add(rocks);
         SequencedStore store =
                 new SequencedStore(rocks, watermark, config.self().id());
         if (store.getOrigin() == SequencedStore.Origin.LOST_WRITES) {
@@ -131,9 +137,23 @@ final class NodeInstance implements AutoCloseable {
         }
     }
 
+    void setFreeDiskBytes(long freeDiskBytes) {
+        if (!failed.get()) {
+            rocksStores.forEach(store -> store.setFreeDiskBytes(freeDiskBytes));
+        }
+    }
+
     /** After an I/O error on a full disk the stores still serve reads, and could not be opened again until there is space. */
-    boolean needsRestart(boolean diskFull) {
-        return mustStop || hasFoundCorruption() || (failed.get() && !diskFull);
+    boolean needsRestart(long freeDiskBytes) {
+        return mustStop || hasFoundCorruption() || (failed.get() && canOpenStores(freeDiskBytes));
+    }
+
+    boolean canOpenStores(long freeDiskBytes) {
+        return freeDiskBytes
+                > Stream.of("raft", "content")
+                        .map(config.dataDirectory()::resolve)
+                        .mapToLong(RocksStore::estimateOpeningBytes)
+                        .sum();
     }
 
     boolean hasFoundCorruption() {

@@ -5,6 +5,7 @@ import dev.packtable.cluster.storage.Directories;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -33,22 +34,27 @@ public final class StorageNode implements AutoCloseable {
         this.instance = new NodeInstance(config);
     }
 
-    /** Returns once the node is listening. It does not wait for any other node. */
+    /** Returns once the node is listening, or is waiting for disk space. It does not wait for any other node. */
     public static StorageNode start(StorageNodeConfig config, MeterRegistry meters) throws IOException {
 
         StorageNode node = new StorageNode(config, meters);
         try {
             node.startInstance();
         } catch (IOException | RuntimeException e) {
-            if (!node.instance.hasFoundCorruption()) {
+            if (!node.instance.hasFoundCorruption() && !node.isOutOfSpace()) {
                 node.close();
                 throw e;
             }
+            node.instance.reportFailure(e);
         }
         node.registerGauges();
         long periodMillis = SUPERVISION_PERIOD.toMillis();
         var _ = node.supervisor.scheduleWithFixedDelay(node::supervise, 0, periodMillis, TimeUnit.MILLISECONDS);
         return node;
+    }
+
+    private boolean isOutOfSpace() {
+        return Files.isDirectory(config.dataDirectory()) && !instance.canOpenStores(freeDiskBytes);
     }
 
     private void startInstance() throws IOException {
@@ -76,7 +82,8 @@ public final class StorageNode implements AutoCloseable {
         try {
             measureFreeSpace();
             state.sync();
-            if (instance.needsRestart(freeDiskBytes < config.minFreeDiskBytes())) {
+            instance.setFreeDiskBytes(freeDiskBytes);
+            if (instance.needsRestart(freeDiskBytes)) {
                 instance.close();
                 instance = new NodeInstance(config);
                 startInstance();

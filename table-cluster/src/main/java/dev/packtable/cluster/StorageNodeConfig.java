@@ -28,7 +28,7 @@ public record StorageNodeConfig(
         NetworkConfig network) {
     public static final long MIN_MEMORY_BUDGET_BYTES = 32 << 20;
     public static final Duration DEFAULT_DEAD_NODE_TIMEOUT = Duration.ofMinutes(10);
-    public static final long DEFAULT_MIN_FREE_DISK_BYTES = 256 << 20;
+    public static final long DEFAULT_MIN_FREE_DISK_BYTES = 1 << 30;
     public static final long DEFAULT_TABLET_SPLIT_BYTES = 1 << 30;
 
     public StorageNodeConfig {

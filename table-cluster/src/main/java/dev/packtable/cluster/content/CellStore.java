@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.cluster.placement.ContentKeys;
 import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.proto.CellPage;
 import dev.packtable.cluster.proto.ContentCell;
 import dev.packtable.cluster.proto.KeyList;
 import dev.packtable.cluster.proto.ScanKeys;
@@ -46,6 +47,7 @@ public final class CellStore {
     private static final int CELL_COST_BYTES = 1 << 10;
 
     private static final int PAGE_COST_BYTES = 1 << 20;
+    private static final int MAX_SCANNED_VALUE_BYTES = 128;
     private static final byte INLINE = 0;
     private static final byte IN_FILE = 1;
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
@@ -71,6 +73,7 @@ public final class CellStore {
     /** Counts what was deleted from the store itself, as opposed to value files. */
     final LongAdder deletedRecordBytes = new LongAdder();
 
+    /** Set by each write other than {@link SpaceReclaimer}'s own. */
     final AtomicBoolean written = new AtomicBoolean();
     /** Set when a value file may have gained garbage. A crash leaves some, so it starts out set. */
     final AtomicBoolean mayHaveGarbage = new AtomicBoolean(true);
@@ -93,17 +96,17 @@ public final class CellStore {
     /** Turns {@code write} into a batch, which {@code committer} writes to the store or refuses by throwing. */
     CompletableFuture<Done> write(WriteCells write, Function<Batch, CompletableFuture<Done>> committer) {
         List<ValueFiles.Location> appended = new ArrayList<>();
+        AtomicBoolean deletesFileValue = new AtomicBoolean();
         return Done.asFuture()
                 .thenCompose(_ -> {
                     Batch batch = new Batch();
                     write.getCellsList().forEach(cell -> addPut(batch, cell, appended));
-                    write.getDeletedKeysList().forEach(key -> addDelete(batch, key.toByteArray()));
+                    write.getDeletedKeysList().forEach(key -> addDelete(batch, key.toByteArray(), deletesFileValue));
                     return committer.apply(batch);
                 })
                 .whenComplete((_, failure) -> {
                     appended.forEach(files::release);
-                    written.set(true);
-                    if (failure != null || write.getDeletedKeysCount() > 0) {
+                    if (failure != null || deletesFileValue.get()) {
 
                         mayHaveGarbage.set(true);
                     }
@@ -130,13 +133,17 @@ public final class CellStore {
         return record;
     }
 
-    private void addDelete(Batch batch, byte[] key) {
+    private void addDelete(Batch batch, byte[] key, AtomicBoolean deletesFileValue) {
         batch.delete(key);
         deletedRecordBytes.add((long) key.length + HEADER_BYTES);
-        if (key[0] == ContentKeys.LARGE_VALUE_TABLE_ID) {
-            batch.delete(toLocationKey(key));
-            byte[] record = store.get(key);
-            deletedRecordBytes.add(record == null ? 0 : record.length);
+        if (key[0] != ContentKeys.LARGE_VALUE_TABLE_ID) {
+            return;
+        }
+        batch.delete(toLocationKey(key));
+        byte[] record = store.get(key);
+        if (record != null) {
+            deletedRecordBytes.add(record.length);
+            deletesFileValue.compareAndSet(false, record[0] == IN_FILE);
         }
     }
 
@@ -186,15 +193,35 @@ public final class CellStore {
     }
 
     void readRows(List<ByteString> rowPrefixes, ObjIntConsumer<ContentCell> cellAndRowIndexConsumer) {
-        store.scanPrefixes(rowPrefixes, (rowIndex, key, record) -> {
-            StoredValue stored = decode(record);
-            ContentCell cell = ContentCell.newBuilder()
-                    .setKey(UnsafeByteOperations.unsafeWrap(key))
-                    .setValue(UnsafeByteOperations.unsafeWrap(stored.loadBytes()))
-                    .setChecksum(stored.checksum())
-                    .build();
-            cellAndRowIndexConsumer.accept(cell, rowIndex);
+        store.scanPrefixes(
+                rowPrefixes,
+                (rowIndex, key, record) -> cellAndRowIndexConsumer.accept(decodeCell(key, record), rowIndex));
+    }
+
+    private ContentCell decodeCell(byte[] key, byte[] record) {
+        StoredValue stored = decode(record);
+        return ContentCell.newBuilder()
+                .setKey(UnsafeByteOperations.unsafeWrap(key))
+                .setValue(UnsafeByteOperations.unsafeWrap(stored.loadBytes()))
+                .setChecksum(stored.checksum())
+                .build();
+    }
+
+    CellPage scanCells(ScanKeys scan) {
+        CellPage.Builder page = CellPage.newBuilder();
+        KeyList.Builder otherKeys = page.getOtherKeysBuilder();
+        store.scan(scan.getStartKey().toByteArray(), scan.getEndKey().toByteArray(), (key, record) -> {
+            if (getValueSize(record) <= MAX_SCANNED_VALUE_BYTES) {
+                page.addSmallCells(decodeCell(key, record));
+            } else {
+                otherKeys.addKeys(UnsafeByteOperations.unsafeWrap(key)).addValueSizes(getValueSize(record));
+            }
+            if (page.getSmallCellsCount() + otherKeys.getKeysCount() >= scan.getLimit()) {
+                page.setNextKey(ContentKeys.getSuccessor(ByteString.copyFrom(key)));
+            }
+            return page.getNextKey().isEmpty();
         });
+        return page.build();
     }
 
     public KeyList scanKeys(ScanKeys scan) {

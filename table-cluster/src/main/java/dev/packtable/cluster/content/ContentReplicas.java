@@ -48,7 +48,7 @@ public final class ContentReplicas {
         this.nodeId = nodeId;
         this.store = store;
         this.cells = cells;
-        this.hints = new HintLog(store);
+        this.hints = new HintLog(store, cells.deletedRecordBytes);
         this.diskFull = diskFull;
         ContentStoreRecord record = loadRecord(nodeId, initialMap, store, random);
         this.storeId = record.getStoreId();
@@ -172,6 +172,7 @@ public final class ContentReplicas {
             throw RpcException.ofRefusal("the disk is full");
         }
 
+        cells.written.set(true);
         if (write.getBatchId() == 0) {
             return cells.write(write, batch -> commit(tabletId, tabletEpoch, batch, null));
         }

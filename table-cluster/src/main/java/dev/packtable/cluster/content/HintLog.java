@@ -14,9 +14,11 @@ import dev.packtable.cluster.storage.StorageException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * For each peer, the batches that this node applied and that the peer has not confirmed. A hint is written atomically
@@ -31,13 +33,15 @@ public final class HintLog {
     private static final int MAX_RECENT_BATCHES = 32_768;
 
     private final SequencedStore store;
+    private final LongAdder deletedRecordBytes;
     private final Map<String, Long> lowestSequences = new ConcurrentHashMap<>();
     private final Map<String, Long> highestSequences = new ConcurrentHashMap<>();
-    private final java.util.SequencedSet<Long> recentBatchIds = new LinkedHashSet<>();
+    private final SequencedSet<Long> recentBatchIds = new LinkedHashSet<>();
     private volatile long offeredSequence;
     private long nextOfferedSequence;
 
-    public HintLog(SequencedStore store) {
+    HintLog(SequencedStore store, LongAdder deletedRecordBytes) {
+        this.deletedRecordBytes = deletedRecordBytes;
         this.store = store;
         this.offeredSequence = store.getDurableSequence();
         this.nextOfferedSequence = offeredSequence;
@@ -134,6 +138,8 @@ public final class HintLog {
         for (long sequence : pull.getRequestedSequencesList()) {
             byte[] value = store.get(encodeKey(pull.getNodeId(), sequence));
             if (value != null) {
+                // It is about to be deleted. A hint that no peer asks for is deleted before it reaches a table file.
+                deletedRecordBytes.add(value.length);
                 page.addHints(StorageException.parseOrThrow(Hint.parser(), value));
             }
         }

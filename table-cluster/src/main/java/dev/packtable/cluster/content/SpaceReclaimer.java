@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
-import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,15 +27,28 @@ import org.slf4j.LoggerFactory;
  */
 public final class SpaceReclaimer {
     private static final Logger LOG = LoggerFactory.getLogger(SpaceReclaimer.class);
-    private static final Duration MIN_PASS_INTERVAL = Duration.ofSeconds(3);
+    private static final Duration MIN_PASS_INTERVAL = Duration.ofSeconds(2);
     /** A retried write leaves garbage without any delete, so some passes run unprompted. */
     private static final int MAX_SKIPPED_PASSES = 1000;
 
     private static final long MAX_COPIED_BYTES_PER_PASS = 256 << 20;
 
-    private static final double BUSY_GARBAGE_RATIO = 0.3;
-    private static final double IDLE_GARBAGE_RATIO = 0.03;
+    /** With this share of garbage, a rewrite frees as much as it copies. */
+    private static final double SPARSE_GARBAGE_RATIO = 0.5;
+
+    private static final double BUSY_GARBAGE_RATIO = 0.2;
+    private static final double IDLE_GARBAGE_RATIO = 0.01;
     private static final int PASSES_UNTIL_IDLE = 5;
+
+    private record FileUsage(ValueFiles.FileStatus file, long liveBytes) {
+        long getGarbageBytes() {
+            return Math.max(0, file.sizeBytes() - liveBytes);
+        }
+
+        double getGarbageRatio() {
+            return liveBytes == 0 ? 1 : (double) getGarbageBytes() / (double) (getGarbageBytes() + liveBytes);
+        }
+    }
 
     private final CellStore cells;
     private final Scheduler scheduler;
@@ -55,11 +67,11 @@ public final class SpaceReclaimer {
         this.workers = workers;
     }
 
-    /** Runs passes for as long as the scheduler runs, using at most a fifth of one worker. */
+    /** Runs passes for as long as the scheduler runs, using at most a fifth of one worker unless the node is idle. */
     public void start() {
         long startNanos = scheduler.getNanoTime();
         Runnable scheduleNext = () -> scheduler.schedule(
-                MIN_PASS_INTERVAL.plusNanos(4 * (scheduler.getNanoTime() - startNanos)), this::start);
+                MIN_PASS_INTERVAL.plusNanos(isIdle() ? 0 : 4 * (scheduler.getNanoTime() - startNanos)), this::start);
         scheduler.onCompletion(
                 CompletableFuture.supplyAsync(this::runPass, workers), _ -> scheduleNext.run(), failure -> {
                     LOG.warn("cannot reclaim disk space", failure);
@@ -68,28 +80,31 @@ public final class SpaceReclaimer {
                 });
     }
 
+    private boolean isIdle() {
+        return passesWithoutWrites >= PASSES_UNTIL_IDLE;
+    }
+
     Done runPass() {
         emptiedFileIds.forEach(cells.files::delete);
         emptiedFileIds.clear();
         passesWithoutWrites = cells.written.getAndSet(false) ? 0 : passesWithoutWrites + 1;
+        // A busy store's own compactions drop most of its garbage.
+        cells.store.reclaimSpace(
+                cells.deletedRecordBytes.sumThenReset(), isIdle() ? IDLE_GARBAGE_RATIO : SPARSE_GARBAGE_RATIO);
         if (cells.mayHaveGarbage.getAndSet(false)
                 || passesWithoutWrites == PASSES_UNTIL_IDLE
                 || ++skippedPassCount > MAX_SKIPPED_PASSES) {
             skippedPassCount = 0;
-            double maxGarbageRatio = passesWithoutWrites < PASSES_UNTIL_IDLE ? BUSY_GARBAGE_RATIO : IDLE_GARBAGE_RATIO;
-            // Both steps write a copy before they free anything, and must not fill the disk that the Raft log needs.
-            long spareBytes = freeDiskBytes.getAsLong() / 2;
-            if (cells.store.estimateBytes(new byte[] {0}, new byte[] {Byte.MAX_VALUE}) < spareBytes) {
-                cells.store.reclaimSpace(cells.deletedRecordBytes.sumThenReset(), maxGarbageRatio);
-            }
-            emptyFiles(selectSparseFiles(maxGarbageRatio, Math.min(spareBytes, MAX_COPIED_BYTES_PER_PASS)));
+            // The copy is written before anything is freed, and must not fill the disk that the Raft log needs.
+            emptyFiles(selectFiles(Math.min(freeDiskBytes.getAsLong() / 2, MAX_COPIED_BYTES_PER_PASS)));
         }
         return Done.DONE;
     }
 
-    private Set<Integer> selectSparseFiles(double maxGarbageRatio, long maxCopiedBytes) {
+    /** Returns the files, with the sparsest first. */
+    private List<FileUsage> measureFiles() {
         // Listed before the scan, so that the scan sees every location in a file that counts as settled.
-        List<ValueFiles.FileStatus> files = new ArrayList<>(cells.files.listFiles());
+        List<ValueFiles.FileStatus> files = cells.files.listFiles();
         Map<Integer, Long> liveBytes = new HashMap<>();
         SizeHistogram histogram = new SizeHistogram();
         cells.forEachLocation((key, location) -> {
@@ -97,23 +112,38 @@ public final class SpaceReclaimer {
             histogram.add(key, location.size());
         });
         cells.fileBytes = histogram;
-        ToLongFunction<ValueFiles.FileStatus> getLiveBytes = file -> liveBytes.getOrDefault(file.fileId(), 0L);
-        files.removeIf(
-                file -> getLiveBytes.applyAsLong(file) > (long) ((1 - maxGarbageRatio) * (double) file.sizeBytes()));
-        files.sort(Comparator.comparingLong(getLiveBytes));
+        return files.stream()
+                .map(file -> new FileUsage(file, liveBytes.getOrDefault(file.fileId(), 0L)))
+                .sorted(Comparator.comparingDouble(FileUsage::getGarbageRatio).reversed())
+                .toList();
+    }
+
+    /** Selects every sparse file, and as many others as bring the garbage of all files within the tolerated ratio. */
+    private Set<Integer> selectFiles(long maxCopiedBytes) {
+        List<FileUsage> usages = measureFiles();
+        double totalBytes = usages.stream()
+                .mapToDouble(usage -> (double) usage.file().sizeBytes())
+                .sum();
+        long excessBytes = usages.stream().mapToLong(FileUsage::getGarbageBytes).sum()
+                - (long) (totalBytes * (isIdle() ? IDLE_GARBAGE_RATIO : BUSY_GARBAGE_RATIO));
         Set<Integer> selectedIds = new HashSet<>();
         long copiedBytes = 0;
-        for (ValueFiles.FileStatus file : files) {
-            if (file.settled() && copiedBytes + getLiveBytes.applyAsLong(file) <= maxCopiedBytes) {
-                selectedIds.add(file.fileId());
-                copiedBytes += getLiveBytes.applyAsLong(file);
-            } else {
-                cells.files.seal(file.fileId());
+        for (FileUsage usage : usages) {
+            if (excessBytes <= 0 && usage.getGarbageRatio() < SPARSE_GARBAGE_RATIO) {
+                break;
+            }
+            excessBytes -= usage.getGarbageBytes();
+            int fileId = usage.file().fileId();
+            if (!usage.file().settled() || copiedBytes + usage.liveBytes() > maxCopiedBytes) {
+                cells.files.seal(fileId);
                 cells.mayHaveGarbage.set(true);
+            } else if (usage.liveBytes() == 0) {
+                emptiedFileIds.add(fileId);
+            } else {
+                selectedIds.add(fileId);
+                copiedBytes += usage.liveBytes();
             }
         }
-        // These need no copying, so they are freed even if copying fails on a full disk.
-        selectedIds.stream().filter(fileId -> !liveBytes.containsKey(fileId)).forEach(emptiedFileIds::add);
         return selectedIds;
     }
 

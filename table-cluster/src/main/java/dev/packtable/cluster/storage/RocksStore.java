@@ -2,6 +2,7 @@ package dev.packtable.cluster.storage;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.runtime.Done;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -10,10 +11,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
-import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -35,6 +36,9 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     /** Bloom filters cover this many leading key bytes, so they also answer scans of prefixes at least as long. */
     private static final int FILTER_PREFIX_BYTES = 24;
 
+    /** For a new manifest and options file. */
+    private static final long BOOKKEEPING_BYTES = 2 << 20;
+
     static {
         RocksDB.loadLibrary();
     }
@@ -49,12 +53,11 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     private final GroupCommitter<Batch> committer;
 
     private final Runnable beforeCommit;
-    private final CompactRangeOptions fullCompaction = registerResource(new CompactRangeOptions());
-    private CompletableFuture<?> runningCompaction = Done.asFuture();
-    private long unreclaimedBytes;
+    private final RocksCompactions compactions;
+    private final long writeBufferBytes;
 
     /**
-     * Opens or creates the store.
+     * Opens or creates the store. It does not compact before the first call of {@link #setFreeDiskBytes}.
      *
      * @param beforeCommit makes durable whatever the batches that have been submitted refer to
      * @param failureListener told of each exception before it is thrown, including one from this constructor
@@ -64,13 +67,25 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
         this.beforeCommit = beforeCommit;
         this.directory = directory;
         this.failureListener = failureListener;
+        writeBufferBytes = Math.min(memoryBytes / 4, 64 << 20);
         try {
             database = registerResource(RocksDB.open(createOptions(memoryBytes), directory.toString()));
+            compactions = new RocksCompactions(database, this::reportFailure);
         } catch (RocksDBException e) {
             resources.forEach(RocksObject::close);
             throw reportFailure(e);
         }
         committer = new GroupCommitter<>("table-commit-" + directory.getFileName(), this::commit);
+    }
+
+    /** Returns about how much opening the store in {@code directory} writes, which is a copy of its write-ahead log. */
+    public static long estimateOpeningBytes(Path directory) {
+        File[] logs = directory.toFile().listFiles((_, name) -> name.endsWith(".log"));
+        return BOOKKEEPING_BYTES
+                + Stream.ofNullable(logs)
+                        .flatMap(Arrays::stream)
+                        .mapToLong(File::length)
+                        .sum();
     }
 
     private <T extends RocksObject> T registerResource(T resource) {
@@ -89,7 +104,11 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
                 .setTableFormatConfig(tableConfig)
                 .useCappedPrefixExtractor(FILTER_PREFIX_BYTES)
                 .setMemtablePrefixBloomSizeRatio(0.02)
-                .setWriteBufferSize(Math.min(memoryBytes / 4, 64 << 20))
+                .setWriteBufferSize(writeBufferBytes)
+                .setMaxBytesForLevelBase(4 * writeBufferBytes)
+                .setTargetFileSizeBase(32 << 20)
+                .setMaxCompactionBytes(RocksCompactions.MAX_COMPACTION_BYTES)
+                .setDisableAutoCompactions(true)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setAllowFAllocate(false)
                 .setMaxFileOpeningThreads(1)
@@ -177,31 +196,21 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
         }
     }
 
-    /** RocksDB compacts only as new writes arrive, so an idle store would keep deleted data indefinitely. */
-    @Override
-    public synchronized void reclaimSpace(long deletedBytes, double maxGarbageRatio) {
-        unreclaimedBytes += deletedBytes;
+    /** Pauses compactions while they could fill the disk, and resumes them. Flushes cannot be paused. */
+    public void setFreeDiskBytes(long freeDiskBytes) {
         try {
-            long storedBytes = database.getLongProperty("rocksdb.live-sst-files-size")
-                    + database.getLongProperty("rocksdb.cur-size-all-mem-tables");
-            if (runningCompaction.isDone() && unreclaimedBytes > (long) (maxGarbageRatio * (double) storedBytes)) {
-                unreclaimedBytes = 0;
-                runningCompaction = CompletableFuture.runAsync(
-                        this::compactFully,
-                        Thread.ofPlatform().name("table-compaction").daemon()::start);
-            }
+            compactions.setSpareBytes(freeDiskBytes - 2 * writeBufferBytes);
         } catch (RocksDBException e) {
             throw reportFailure(e);
         }
     }
 
-    private void compactFully() {
+    @Override
+    public void reclaimSpace(long deletedBytes, double maxGarbageRatio) {
         try {
-            database.compactRange(database.getDefaultColumnFamily(), null, null, fullCompaction);
+            compactions.reclaimSpace(deletedBytes, maxGarbageRatio);
         } catch (RocksDBException e) {
-            if (!fullCompaction.canceled()) {
-                throw reportFailure(e);
-            }
+            throw reportFailure(e);
         }
     }
 
@@ -216,9 +225,8 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
-        fullCompaction.setCanceled(true);
-        runningCompaction.handle((_, _) -> Done.DONE).join();
+    public void close() {
+        compactions.close();
         committer.close();
         resources.forEach(RocksObject::close);
     }

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,7 @@ class SpaceReclaimerTest {
     void openStore() throws IOException {
         files = new ValueFiles(directory.resolve("values"), _ -> {});
         store = new RocksStore(directory, 64 << 20, files::sync, _ -> {});
+        store.setFreeDiskBytes(freeDiskBytes);
         cells = new CellStore(store, files);
         reclaimer = new SpaceReclaimer(cells, null, Runnable::run, () -> freeDiskBytes);
     }
@@ -98,8 +100,30 @@ class SpaceReclaimerTest {
     void freesDeletedValuesInRocksDb() {
         List<ContentCell> kept = writeAndKeepTen(1000, 5000);
         runPasses();
-        org.awaitility.Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> sumFileSizes(directory) < 500_000);
+        Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> sumFileSizes(directory) < 500_000);
         assertReadable(kept);
+    }
+
+    @Test
+    void compactsRocksDbAfterRestartOnceThereIsSpace() throws IOException {
+        store.setFreeDiskBytes(0);
+        List<ContentCell> kept = writeAndKeepTen(1000, 5000);
+        runPasses();
+        closeStore();
+        assertThat(sumFileSizes(directory)).isGreaterThan(5_000_000);
+        openStore();
+        runPasses();
+        Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> sumFileSizes(directory) < 100_000);
+        assertReadable(kept);
+    }
+
+    @Test
+    void busyNodeKeepsPartlyDeletedFileWhileTotalGarbageIsSmall() throws IOException {
+        cells.write(createWrite(30, VALUE_BYTES), store::write).join();
+        files.seal(1);
+        writeAndKeepTen(16, VALUE_BYTES);
+        runPasses();
+        assertThat(sumFileSizes(directory.resolve("values")) / VALUE_BYTES).isEqualTo(46);
     }
 
     @Test
