@@ -1,5 +1,7 @@
 package dev.packtable.cluster.content;
 
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.placement.ContentKeys;
 import dev.packtable.cluster.proto.ContentCell;
 import dev.packtable.cluster.proto.FoundCells;
 import dev.packtable.cluster.proto.KeyList;
@@ -43,6 +45,7 @@ public final class ContentService {
     private final Executor workers;
     private final long budgetBytes;
     private final AtomicLong admittedBytes = new AtomicLong();
+    private final PendingCells pendingCells = new PendingCells();
 
     /** {@code budgetBytes} bounds the serialized size of the requests in progress. */
     public ContentService(
@@ -89,10 +92,10 @@ public final class ContentService {
         }
         return switch (request.getBodyCase()) {
             case WRITE_CELLS ->
-                replicas.write(request.getTabletId(), request.getTabletEpoch(), request.getWriteCells())
-                        .thenApply(_ -> Reply.OK);
+                request.getWriteCells().getReadRows() ? writeAndReadRows(request) : writeCells(request, Reply.OK);
             case READ_CELLS -> CompletableFuture.completedFuture(readCells(request));
-            case READ_ROWS -> readFenced(request, response -> response.setRowCells(readRows(request)));
+            case READ_ROWS ->
+                readFenced(request, response -> response.setRowCells(readRows(request, request.getReadRows())));
             case SCAN_KEYS -> replicas.getView().fence().thenComposeAsync(_ -> scanKeys(request), workers);
             case CHECK_CELLS ->
                 readFenced(request, response -> response.setFoundCells(checkCells(request.getCheckCells())));
@@ -107,13 +110,38 @@ public final class ContentService {
         };
     }
 
+    private CompletableFuture<Reply> writeCells(Request request, Reply reply) {
+        return replicas.write(request.getTabletId(), request.getTabletEpoch(), request.getWriteCells())
+                .thenApply(_ -> reply);
+    }
+
+    private CompletableFuture<Reply> writeAndReadRows(Request request) {
+        List<ContentCell> written = request.getWriteCells().getCellsList();
+        List<ByteString> rows = written.stream()
+                .map(cell -> ContentKeys.getRowPrefix(cell.getKey()))
+                .toList();
+        KeyList rowKeys = KeyList.newBuilder().addAllKeys(rows).build();
+        RowCells concurrent = pendingCells.add(rows, written);
+        return Done.asFuture()
+                .thenCompose(_ -> readFenced(
+                        request,
+                        response ->
+                                response.setRowCells(readRows(request, rowKeys).mergeFrom(concurrent))))
+                .thenCompose(reply -> writeCells(request, reply))
+                .whenComplete((_, _) -> pendingCells.remove(rows, written));
+    }
+
     /** Catch-up relies on a scan seeing every write that was accepted under an earlier epoch. */
     private CompletableFuture<Reply> scanKeys(Request request) {
         return readFenced(request, response -> {
             if (!replicas.getView().fence().isDone()) {
                 throw RpcException.ofRefusal("the tablet map is changing");
             }
-            response.setKeys(cells.scanKeys(request.getScanKeys()));
+            if (request.getScanKeys().getIncludeSmallCells()) {
+                response.setCellPage(cells.scanCells(request.getScanKeys()));
+            } else {
+                response.setKeys(cells.scanKeys(request.getScanKeys()));
+            }
         });
     }
 
@@ -150,13 +178,13 @@ public final class ContentService {
                 Response.newBuilder()
                         .setFoundCells(found)
                         .setCurrent(current)
+                        .setComplete(view.isComplete(request.getTabletId()))
                         .setMapEpoch(view.map().getEpoch())
                         .build(),
                 values);
     }
 
-    private RowCells.Builder readRows(Request request) {
-        KeyList rows = request.getReadRows();
+    private RowCells.Builder readRows(Request request, KeyList rows) {
         RowCells.Builder result = RowCells.newBuilder();
         AtomicLong sizeBytes = new AtomicLong();
         cells.readRows(rows.getKeysList(), (cell, rowIndex) -> {

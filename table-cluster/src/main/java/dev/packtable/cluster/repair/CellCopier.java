@@ -8,7 +8,6 @@ import dev.packtable.cluster.proto.ContentCell;
 import dev.packtable.cluster.proto.FoundCells;
 import dev.packtable.cluster.proto.KeyList;
 import dev.packtable.cluster.proto.Request;
-import dev.packtable.cluster.proto.ScanKeys;
 import dev.packtable.cluster.proto.WriteCells;
 import dev.packtable.cluster.rpc.NodeCaller;
 import dev.packtable.cluster.rpc.Reply;
@@ -36,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The steps that all background repair shares: paging through keys, and copying cells from peers at a bounded rate. */
 public final class CellCopier {
-    private static final int PAGE_KEYS = 2048;
+    private static final int MAX_FETCH_KEYS = 2048;
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
     private static final long MAX_BYTES_PER_SECOND = 100 << 20;
 
@@ -66,31 +65,7 @@ public final class CellCopier {
 
     /** Copies every cell of {@code tablet} that the complete replica on {@code sourceId} has and this node lacks. */
     CompletableFuture<Done> copyTablet(Tablet tablet, String sourceId) {
-        return copyPages(tablet, tablet.getStartKey(), sourceId);
-    }
-
-    private CompletableFuture<Done> copyPages(Tablet tablet, ByteString startKey, String sourceId) {
-        ScanKeys.Builder scan = ScanKeys.newBuilder()
-                .setStartKey(startKey)
-                .setEndKey(tablet.getEndKey())
-                .setLimit(PAGE_KEYS);
-        return callPeer(sourceId, tablet.newRequest().setScanKeys(scan))
-                .thenComposeAsync(
-                        reply -> {
-                            if (!reply.getResponseOrThrow().getComplete()) {
-                                throw RpcException.ofRefusal("node " + sourceId + " has not caught up on " + tablet);
-                            }
-                            KeyList page = reply.response().getKeys();
-                            return copyMissing(page, sourceId)
-                                    .thenCompose(_ -> page.getKeysCount() < PAGE_KEYS
-                                            ? Done.asFuture()
-                                            : copyPages(
-                                                    tablet,
-                                                    ContentKeys.getSuccessor(
-                                                            page.getKeysList().getLast()),
-                                                    sourceId));
-                        },
-                        scheduler);
+        return new TabletCopier(this, tablet, sourceId).copyFrom(tablet.getStartKey());
     }
 
     CompletableFuture<Done> copyMissing(KeyList keys, String sourceId) {
@@ -139,20 +114,23 @@ public final class CellCopier {
         List<String> peerIds = tablet.getHostsExcept(nodeId).stream()
                 .sorted(Comparator.comparing(peerId -> !peerId.equals(sourceId)))
                 .toList();
-        return Batches.runSequentially(Batches.split(cells, PAGE_KEYS, NeededCell::valueSize), scheduler, batch -> {
-            long startNanos = scheduler.getNanoTime();
-            Set<ByteString> remainingKeys =
-                    batch.stream().map(NeededCell::key).collect(Collectors.toCollection(LinkedHashSet::new));
-            return Batches.runSequentially(
-                            peerIds, scheduler, peerId -> fetch(tablet, remainingKeys, peerId, peerId.equals(sourceId)))
-                    .thenComposeAsync(
-                            _ -> pause(
-                                    startNanos,
-                                    batch.stream()
-                                            .mapToLong(NeededCell::valueSize)
-                                            .sum()),
-                            scheduler);
-        });
+        return Batches.runSequentially(
+                Batches.split(cells, MAX_FETCH_KEYS, NeededCell::valueSize), scheduler, batch -> {
+                    long startNanos = scheduler.getNanoTime();
+                    Set<ByteString> remainingKeys =
+                            batch.stream().map(NeededCell::key).collect(Collectors.toCollection(LinkedHashSet::new));
+                    return Batches.runSequentially(
+                                    peerIds,
+                                    scheduler,
+                                    peerId -> fetch(tablet, remainingKeys, peerId, peerId.equals(sourceId)))
+                            .thenComposeAsync(
+                                    _ -> pause(
+                                            startNanos,
+                                            batch.stream()
+                                                    .mapToLong(NeededCell::valueSize)
+                                                    .sum()),
+                                    scheduler);
+                });
     }
 
     /** Stores the good copies that {@code peerId} has, and removes them from {@code remainingKeys}. */
@@ -178,10 +156,14 @@ public final class CellCopier {
                                     remainingKeys.remove(cell.getKey());
                                 }
                             }
-                            copiedCells.increment(write.getCellsCount());
-                            return write.getCellsCount() == 0 ? Done.asFuture() : write(tablet, write);
+                            return storeCopies(tablet, write);
                         },
                         workers);
+    }
+
+    CompletableFuture<Done> storeCopies(Tablet tablet, WriteCells.Builder write) {
+        copiedCells.increment(write.getCellsCount());
+        return write.getCellsCount() == 0 ? Done.asFuture() : write(tablet, write);
     }
 
     private CompletableFuture<Done> write(Tablet tablet, WriteCells.Builder write) {
@@ -189,7 +171,7 @@ public final class CellCopier {
     }
 
     /** Waits at least as long as the step took, so repair slows down by itself when either node is busy. */
-    private CompletableFuture<Done> pause(long stepStartNanos, long copiedBytes) {
+    CompletableFuture<Done> pause(long stepStartNanos, long copiedBytes) {
         long rateNanos = TimeUnit.SECONDS.toNanos(copiedBytes) / MAX_BYTES_PER_SECOND;
         return scheduler.sleep(Duration.ofNanos(Math.max(rateNanos, scheduler.getNanoTime() - stepStartNanos)));
     }
