@@ -14,8 +14,10 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
@@ -61,6 +63,42 @@ public abstract class ContentTableContract {
         table.write(cells);
         assertValues(table.read(getKeys(cells), CHECKSUM_ONLY), cells);
         assertRows(table.readRows(getRows(cells)), cells);
+    }
+
+    private List<Cell> createCellsInSameRows(List<Cell> cells) {
+        return getRows(cells).stream()
+                .map(row -> new Cell(new CellKey(row, createBytes(random, 8)), new byte[1]))
+                .toList();
+    }
+
+    @Test
+    protected void writeReturnsTheOtherCellsOfItsRows() {
+        List<Cell> first = createCells(random, createBytes(random, 8), 3000, 1);
+        List<Cell> second = createCellsInSameRows(first);
+        assertThat(table.writeAndReadRows(first)).hasSameSizeAs(first).allMatch(List::isEmpty);
+        assertRows(table.writeAndReadRows(second), first);
+        assertRows(table.writeAndReadRows(first), second);
+    }
+
+    @Test
+    protected void oneOfTwoConcurrentWritersSeesTheOther() {
+        for (int round = 0; round < 30; round++) {
+            List<Cell> first = createCells(random, 1, 1);
+            List<Cell> second = createCellsInSameRows(first);
+            CompletableFuture<List<Cell>> seenByFirst = CompletableFuture.supplyAsync(
+                    () -> table.writeAndReadRows(first).getFirst());
+            List<Cell> seenBySecond = table.writeAndReadRows(second).getFirst();
+            assertThat(seenByFirst.join().size() + seenBySecond.size()).isBetween(1, 2);
+        }
+    }
+
+    @Test
+    protected void anyReplicaHasRepairedRows() {
+        List<Cell> cells = createCells(random, 30, 1);
+        List<Cell> written = cells.subList(0, 20);
+        table.write(written);
+        table.repair(getKeys(written));
+        assertRows(table.readRowsFromAny(getRows(cells)), written);
     }
 
     @Test
@@ -119,7 +157,7 @@ public abstract class ContentTableContract {
     protected void deletesOnlyTheGivenCells() {
         List<Cell> cells = createCells(random, 20, 10);
         table.write(cells);
-        org.awaitility.Awaitility.await().untilAsserted(() -> {
+        Awaitility.await().untilAsserted(() -> {
             table.delete(getKeys(cells.subList(0, 10)));
             assertRows(table.readRows(getRows(cells)), cells.subList(10, 20));
         });

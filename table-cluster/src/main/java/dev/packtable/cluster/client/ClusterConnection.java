@@ -42,7 +42,16 @@ public final class ClusterConnection implements NodeCaller {
 
     private static final int MAP_SEARCH_NODE_COUNT = 3;
 
-    /** {@code firstPingNanos} is absent until the node has been pinged. */
+    /** What is known of a node, in the order in which reads prefer them. */
+    enum Health {
+        GOOD,
+        /** It was late, failed a request, or is catching up. */
+        SLOW,
+        /** It was slow, and has not answered the last ping. */
+        SILENT
+    }
+
+    /** {@code firstPingNanos} is the time of the oldest unanswered ping. */
     private record Suspicion(long lastActionNanos, OptionalLong firstPingNanos) {}
 
     /** By group ID, the node that last answered as leader. */
@@ -58,7 +67,7 @@ public final class ClusterConnection implements NodeCaller {
     private final AtomicLong nextId;
     private final AtomicReference<@Nullable TabletMap> map = new AtomicReference<>();
     private final Map<String, Suspicion> suspicions = new ConcurrentHashMap<>();
-    private final Map<String, Integer> pendingWriteCounts = new ConcurrentHashMap<>();
+
     private final AtomicLong lastMapFetchNanos;
     private final AtomicLong lastMapSearchNanos;
 
@@ -141,7 +150,8 @@ public final class ClusterConnection implements NodeCaller {
                 .call(node, Request.newBuilder().setPing(ping).build(), PING_TIMEOUT)
                 .thenApply(reply -> {
                     if (reply.isOk()) {
-                        suspicions.remove(node.getId());
+                        boolean ready = reply.response().getPong().getReady();
+                        suspicions.computeIfPresent(node.getId(), (_, _) -> ready ? null : createSuspicion());
                         installMap(reply.response().getPong().getMap());
                     } else {
                         lastPingError = node.getId() + ": " + reply.response().getError();
@@ -160,9 +170,7 @@ public final class ClusterConnection implements NodeCaller {
     public CompletableFuture<Reply> call(String nodeId, Request request, Duration timeout) {
         NodeRecord node = requireNonNull(getMap().findNode(nodeId));
         requests.increment();
-        countPendingWrite(nodeId, request, 1);
         return transport.call(node, request, timeout).thenApply(reply -> {
-            countPendingWrite(nodeId, request, -1);
             if (!reply.isFromNode()) {
                 suspect(nodeId);
             } else if (reply.response().getMapEpoch() > getMap().getEpoch()
@@ -173,26 +181,20 @@ public final class ClusterConnection implements NodeCaller {
         });
     }
 
-    private void countPendingWrite(String nodeId, Request request, int delta) {
-        if (request.getWriteCells().getBatchId() != 0) {
-            pendingWriteCounts.merge(nodeId, delta, Integer::sum);
-        }
-    }
-
-    boolean hasPendingWrites(String nodeId) {
-        return pendingWriteCounts.getOrDefault(nodeId, 0) > 0;
-    }
-
-    /** Makes reads prefer other nodes until this one has answered a ping. */
+    /** Makes reads prefer other nodes until this one has answered a ping and is ready. */
     void suspect(String nodeId) {
-        suspicions.computeIfAbsent(nodeId, _ -> new Suspicion(nanoClock.getAsLong(), OptionalLong.empty()));
+        suspicions.computeIfAbsent(nodeId, _ -> createSuspicion());
+    }
+
+    private Suspicion createSuspicion() {
+        return new Suspicion(nanoClock.getAsLong(), OptionalLong.empty());
     }
 
     /** Also pings a suspected node from time to time, so that no user's request has to find out that it is back. */
-    boolean isSuspected(String nodeId) {
+    Health checkHealth(String nodeId) {
         Suspicion suspicion = suspicions.get(nodeId);
         if (suspicion == null) {
-            return false;
+            return Health.GOOD;
         }
         long now = nanoClock.getAsLong();
         if (now - suspicion.lastActionNanos() >= PING_INTERVAL_NANOS
@@ -203,12 +205,12 @@ public final class ClusterConnection implements NodeCaller {
                                 now, OptionalLong.of(suspicion.firstPingNanos().orElse(now))))) {
             pingInBackground(requireNonNull(getMap().findNode(nodeId)));
         }
-        return true;
+        return suspicion.firstPingNanos().isPresent() ? Health.SILENT : Health.SLOW;
     }
 
     /** Returns whether a node is not merely slow, but has left pings unanswered for some time. */
     boolean isUnresponsive(String nodeId) {
-        Suspicion suspicion = isSuspected(nodeId) ? suspicions.get(nodeId) : null;
+        Suspicion suspicion = checkHealth(nodeId) == Health.SILENT ? suspicions.get(nodeId) : null;
         long now = nanoClock.getAsLong();
         return suspicion != null && now - suspicion.firstPingNanos().orElse(now) >= UNRESPONSIVE_NANOS;
     }

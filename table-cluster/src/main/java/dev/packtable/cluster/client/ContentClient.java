@@ -52,6 +52,24 @@ public final class ContentClient {
                                 WriteCall.run(attempt, WriteCells.newBuilder().addAllCells(batch))));
     }
 
+    public CompletableFuture<List<List<Cell>>> writeAndReadRows(Scheduler scheduler, List<Cell> cells) {
+        List<RowReadCall.WrittenCell> written = cells.stream()
+                .map(cell -> new RowReadCall.WrittenCell(
+                        encodeCell(cell), createRowSlot(cell.key().row())))
+                .toList();
+        BatchRunner.Operation<RowReadCall.WrittenCell> operation = new BatchRunner.Operation<>(
+                item -> item.cell().getKey(),
+                item -> item.cell().getSerializedSize(),
+                MAX_ROW_BATCH,
+                RowReadCall::writeAndRead);
+        return BatchRunner.run(cluster, scheduler, written, operation)
+                .thenApply(_ -> written.stream().map(item -> item.slot().cells).toList());
+    }
+
+    private RowReadCall.Slot createRowSlot(ByteString row) {
+        return new RowReadCall.Slot(row, ContentKeys.encodeRow(tableId, row));
+    }
+
     private ContentCell encodeCell(Cell cell) {
         if (cell.value().length > ContentTable.MAX_VALUE_BYTES) {
             throw new IllegalArgumentException(
@@ -85,10 +103,19 @@ public final class ContentClient {
     }
 
     public CompletableFuture<List<List<Cell>>> readRows(Scheduler scheduler, List<ByteString> rows) {
-        List<RowReadCall.Slot> slots = rows.stream()
-                .map(row -> new RowReadCall.Slot(row, ContentKeys.encodeRow(tableId, row)))
-                .toList();
-        return runBatches(scheduler, slots, slot -> slot.prefix, MAX_ROW_BATCH, RowReadCall::run)
+        return runRowReads(scheduler, rows, RowReadCall::readFromQuorum);
+    }
+
+    public CompletableFuture<List<List<Cell>>> readRowsFromAny(Scheduler scheduler, List<ByteString> rows) {
+        return runRowReads(scheduler, rows, RowReadCall::readFromAny);
+    }
+
+    private CompletableFuture<List<List<Cell>>> runRowReads(
+            Scheduler scheduler,
+            List<ByteString> rows,
+            BiFunction<Attempt, List<RowReadCall.Slot>, CompletableFuture<Done>> action) {
+        List<RowReadCall.Slot> slots = rows.stream().map(this::createRowSlot).toList();
+        return runBatches(scheduler, slots, slot -> slot.prefix, MAX_ROW_BATCH, action)
                 .thenApply(_ -> slots.stream().map(slot -> slot.cells).toList());
     }
 

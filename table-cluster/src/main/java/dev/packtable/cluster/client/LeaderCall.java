@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * while the presumed leader is silent, so a paused leader costs an election and not a call timeout.
  */
 final class LeaderCall {
-    private static final Duration SILENCE_DELAY = Duration.ofMillis(200);
+    private static final Duration READ_HEDGE_DELAY = Duration.ofMillis(50);
+    private static final Duration WRITE_HEDGE_DELAY = Duration.ofMillis(200);
 
     private final ClusterConnection cluster;
     private final Deadline deadline;
@@ -41,8 +43,18 @@ final class LeaderCall {
 
     /** Fails with {@link UnavailableException} at the deadline, or {@link IllegalArgumentException} if rejected. */
     CompletableFuture<Response> start() {
-        ask(cluster.leaderIds.get(request.getTabletId()));
+        ask(selectFirstNode());
         return result;
+    }
+
+    /** A leader that has gone silent has probably been replaced, and any other replica knows by whom. */
+    private String selectFirstNode() {
+        List<String> hosts = cluster.getMap().getTablet(request.getTabletId()).getHosts();
+        String leaderId = cluster.leaderIds.getOrDefault(request.getTabletId(), hosts.getFirst());
+        Predicate<String> isAnswering = nodeId -> cluster.checkHealth(nodeId) != ClusterConnection.Health.SILENT;
+        return isAnswering.test(leaderId)
+                ? leaderId
+                : hosts.stream().filter(isAnswering).findFirst().orElse(leaderId);
     }
 
     /** Returns whether a copy of the request, other than one that succeeded, may have had or may still have an effect. */
@@ -57,6 +69,7 @@ final class LeaderCall {
             result.completeExceptionally(deadline.createFailure(group, errors));
             return;
         }
+        outstandingIds.forEach(cluster::suspect);
         selectNode(group.getHosts(), presumedLeaderId).ifPresent(nodeId -> {
             outstandingIds.add(nodeId);
             deadline.getScheduler()
@@ -64,7 +77,7 @@ final class LeaderCall {
                             cluster.call(nodeId, request, deadline.getCallTimeout()),
                             reply -> handleReply(nodeId, reply));
         });
-        scheduleAsk(SILENCE_DELAY, null);
+        scheduleAsk(request.hasMetadataRead() ? READ_HEDGE_DELAY : WRITE_HEDGE_DELAY, null);
     }
 
     private Optional<String> selectNode(List<String> hosts, @Nullable String presumedLeaderId) {

@@ -6,7 +6,9 @@ import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.runtime.Done;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,14 +65,14 @@ abstract class ReplicaCall {
     /** Starts with {@code initialCount} replicas. Equal values of {@code affinity} select the same ones. */
     final CompletableFuture<Done> askWithHedging(int initialCount, int affinity, int keyCount) {
         List<String> replicas = attempt.tablet().getReplicas();
-        for (int index = 0; index < replicas.size(); index++) {
-            String nodeId = replicas.get(Math.floorMod((long) affinity + index, replicas.size()));
-            if (attempt.cluster().isSuspected(nodeId)) {
-                unaskedIds.addLast(nodeId);
-            } else {
-                unaskedIds.addFirst(nodeId);
-            }
+        Map<ClusterConnection.Health, List<String>> idsByHealth = new EnumMap<>(ClusterConnection.Health.class);
+        for (int index = 1; index <= replicas.size(); index++) {
+            String nodeId = replicas.get(Math.floorMod((long) affinity - index, replicas.size()));
+            idsByHealth
+                    .computeIfAbsent(attempt.cluster().checkHealth(nodeId), _ -> new ArrayList<>())
+                    .add(nodeId);
         }
+        idsByHealth.values().forEach(unaskedIds::addAll);
         attempt.tablet().findDestination().ifPresent(unaskedIds::addLast);
         hedgedKeyCount = keyCount;
         for (int count = 0; count < initialCount; count++) {
@@ -106,14 +108,20 @@ abstract class ReplicaCall {
         attempt.getScheduler().onSuccess(attempt.call(nodeId, request), reply -> {
             if (!result.isDone()) {
                 outstandingIds.remove(nodeId);
-                if (reply.isOk() && hedgedKeyCount > 0) {
-                    attempt.cluster()
-                            .hedgeDelays
-                            .recordLatency(attempt.getScheduler().getNanoTime() - startNanos, hedgedKeyCount);
+                if (hedgedKeyCount > 0) {
+                    recordReadReply(nodeId, reply, attempt.getScheduler().getNanoTime() - startNanos);
                 }
                 handleReply(nodeId, request, reply);
             }
         });
+    }
+
+    private void recordReadReply(String nodeId, Reply reply, long latencyNanos) {
+        if (reply.response().getComplete()) {
+            attempt.cluster().hedgeDelays.recordLatency(latencyNanos, hedgedKeyCount);
+        } else if (reply.isOk()) {
+            attempt.cluster().suspect(nodeId);
+        }
     }
 
     private void handleReply(String nodeId, Request request, Reply reply) {

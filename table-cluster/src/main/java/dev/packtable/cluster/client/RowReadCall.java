@@ -6,6 +6,7 @@ import dev.packtable.cluster.proto.ContentCell;
 import dev.packtable.cluster.proto.KeyList;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.RowCells;
+import dev.packtable.cluster.proto.WriteCells;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.table.Cell;
@@ -20,7 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads whole rows from a read quorum, merges them, and repairs the replicas that lack a cell. */
+/** Reads whole rows and merges the replicas' answers. A plain quorum read also repairs the replicas that lack a cell. */
 final class RowReadCall extends QuorumReadCall {
     /** One requested row. */
     static final class Slot {
@@ -40,31 +41,53 @@ final class RowReadCall extends QuorumReadCall {
     /** A row may be requested more than once. */
     private record SlotKey(Slot slot, ByteString key) {}
 
+    /** A cell to write, and the slot for the other cells of its row. */
+    record WrittenCell(ContentCell cell, Slot slot) {}
+
     private final List<Slot> slots;
+    private final boolean needsQuorum;
     private final Map<SlotKey, MergedCell> goodCells = new LinkedHashMap<>();
     private final Set<SlotKey> corruptKeys = new LinkedHashSet<>();
 
-    private RowReadCall(Attempt attempt, List<Slot> slots) {
-        super(
-                attempt,
-                attempt.tablet()
-                        .newRequest()
-                        .setReadRows(KeyList.newBuilder()
-                                .addAllKeys(
-                                        slots.stream().map(slot -> slot.prefix).toList())));
+    private RowReadCall(Attempt attempt, Request.Builder request, List<Slot> slots, boolean needsQuorum) {
+        super(attempt, request);
         this.slots = slots;
+        this.needsQuorum = needsQuorum;
     }
 
-    static CompletableFuture<Done> run(Attempt attempt, List<Slot> slots) {
-        RowReadCall call = new RowReadCall(attempt, slots);
-        // A replica with a write in flight probably lacks a cell only for a moment. If not, anti-entropy supplies it.
-        List<String> repairableIds = attempt.tablet().getReplicas().stream()
-                .filter(nodeId -> !attempt.cluster().hasPendingWrites(nodeId))
-                .toList();
-        return call.askQuorum(slots.getFirst().prefix, slots.size()).thenApply(done -> {
-            call.fillSlots();
-            call.startRepairs(repairableIds);
-            return done;
+    private static RowReadCall createRead(Attempt attempt, List<Slot> slots, boolean needsQuorum) {
+        KeyList.Builder rows = KeyList.newBuilder();
+        slots.forEach(slot -> rows.addKeys(slot.prefix));
+        return new RowReadCall(attempt, attempt.tablet().newRequest().setReadRows(rows), slots, needsQuorum);
+    }
+
+    static CompletableFuture<Done> readFromQuorum(Attempt attempt, List<Slot> slots) {
+        RowReadCall call = createRead(attempt, slots, true);
+        return call.askQuorum(slots.getFirst().prefix, slots.size()).thenApply(_ -> {
+            call.startRepairs();
+            return call.fillSlots();
+        });
+    }
+
+    static CompletableFuture<Done> readFromAny(Attempt attempt, List<Slot> slots) {
+        RowReadCall call = createRead(attempt, slots, false);
+        return call.askWithHedging(1, slots.getFirst().prefix.hashCode(), slots.size())
+                .thenApply(_ -> call.fillSlots());
+    }
+
+    /** Goes to every replica. Each answers once the cells are durable, and a read quorum is also a write quorum. */
+    static CompletableFuture<Done> writeAndRead(Attempt attempt, List<WrittenCell> written) {
+        WriteCells.Builder write =
+                WriteCells.newBuilder().setBatchId(attempt.cluster().createId()).setReadRows(true);
+        written.forEach(item -> write.addCells(item.cell()));
+        List<Slot> slots = written.stream().map(WrittenCell::slot).toList();
+        RowReadCall call =
+                new RowReadCall(attempt, attempt.tablet().newRequest().setWriteCells(write), slots, true);
+        return call.askAll().thenApply(_ -> {
+            // A retry finds its own cells.
+            written.forEach(item ->
+                    call.goodCells.remove(new SlotKey(item.slot(), item.cell().getKey())));
+            return call.fillSlots();
         });
     }
 
@@ -92,6 +115,9 @@ final class RowReadCall extends QuorumReadCall {
 
     @Override
     boolean isSatisfied() {
+        if (!needsQuorum) {
+            return !responses.isEmpty();
+        }
         corruptKeys.removeIf(goodCells::containsKey);
         if (!corruptKeys.isEmpty() && haveAllAnswered()) {
             throw new DataLossException(
@@ -100,7 +126,7 @@ final class RowReadCall extends QuorumReadCall {
         return corruptKeys.isEmpty() && super.isSatisfied();
     }
 
-    private void fillSlots() {
+    private Done fillSlots() {
         for (MergedCell merged : goodCells.values()) {
             Slot slot = merged.slot();
             if (slot.cells.isEmpty()) {
@@ -114,12 +140,13 @@ final class RowReadCall extends QuorumReadCall {
                 slot.cells.sort(Comparator.comparing(Cell::key));
             }
         }
+        return Done.DONE;
     }
 
     /** A replica that is not complete is left to its catch-up. */
-    private void startRepairs(List<String> repairableIds) {
+    private void startRepairs() {
         responses.forEach((nodeId, response) -> {
-            if (response.getComplete() && repairableIds.contains(nodeId)) {
+            if (response.getComplete()) {
                 attempt.repairInBackground(
                         nodeId,
                         goodCells.values().stream()

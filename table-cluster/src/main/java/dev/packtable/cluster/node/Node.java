@@ -195,7 +195,9 @@ public final class Node {
 
     Pong answerPing(Ping ping) {
         TabletMap map = content.getMap();
-        Pong.Builder pong = Pong.newBuilder().setFoundersChecksum(peers.getFoundersChecksum());
+        Pong.Builder pong = Pong.newBuilder()
+                .setFoundersChecksum(peers.getFoundersChecksum())
+                .setReady(lastReport.getReady());
         if (ping.getMapEpoch() < map.getEpoch()) {
             pong.setMap(map.getRecord());
         }

@@ -37,6 +37,7 @@ final class PeerMonitor implements RaftNetwork {
         boolean attempted;
         boolean reachable;
         boolean verified;
+        boolean ready;
     }
 
     private final NodeContext context;
@@ -72,6 +73,11 @@ final class PeerMonitor implements RaftNetwork {
     @Override
     public boolean isVerifiedBy(String nodeId) {
         return getPeer(nodeId).verified;
+    }
+
+    @Override
+    public boolean isReady(String nodeId) {
+        return getPeer(nodeId).ready;
     }
 
     /**
@@ -130,6 +136,7 @@ final class PeerMonitor implements RaftNetwork {
         peer.pinging = false;
         peer.reachable = reply.isOk();
         Pong pong = reply.response().getPong();
+        peer.ready = pong.getReady();
         if (pong.hasLostSequences()) {
             context.disk()
                     .raftStore()

@@ -29,11 +29,13 @@ final class MembershipDriver {
 
     private final RaftReplica replica;
     private final Scheduler scheduler;
+    private final RaftNetwork network;
     private long preferredLeaderUsableSinceNanos;
 
-    MembershipDriver(RaftReplica replica, Scheduler scheduler) {
+    MembershipDriver(RaftReplica replica, RaftContext context) {
         this.replica = replica;
-        this.scheduler = scheduler;
+        this.scheduler = context.scheduler();
+        this.network = context.network();
         this.preferredLeaderUsableSinceNanos = scheduler.getNanoTime();
     }
 
@@ -97,8 +99,9 @@ final class MembershipDriver {
         }
     }
 
+    /** A node that is not ready is busy catching up, and every write would wait for its disk. */
     private void transferWhenStable(RaftNodeReport report, Endpoint preferred) {
-        if (!isFollowing(report, preferred)) {
+        if (!isFollowing(report, preferred) || !network.isReady(preferred.nodeId())) {
             preferredLeaderUsableSinceNanos = scheduler.getNanoTime();
         } else if (scheduler.hasElapsed(preferredLeaderUsableSinceNanos, LEADER_TRANSFER_DELAY)) {
             preferredLeaderUsableSinceNanos = scheduler.getNanoTime();

@@ -69,7 +69,7 @@ public final class RaftHost {
 
     private void startReplica(StoredReplica stored) {
         RaftReplica replica = new RaftReplica(stored, context);
-        groups.put(replica.getGroupId(), new Group(replica, new MembershipDriver(replica, context.scheduler())));
+        groups.put(replica.getGroupId(), new Group(replica, new MembershipDriver(replica, context)));
     }
 
     private void deleteReplica(Group group) {

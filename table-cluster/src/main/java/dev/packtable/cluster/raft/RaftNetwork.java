@@ -8,5 +8,8 @@ public interface RaftNetwork extends NodeCaller {
     /** Returns whether this node may exchange Raft messages with {@code nodeId}, which has found no lost writes. */
     boolean isVerifiedBy(String nodeId);
 
+    /** Returns whether {@code nodeId} had caught up when it last answered a ping. */
+    boolean isReady(String nodeId);
+
     void send(String nodeId, Request request);
 }

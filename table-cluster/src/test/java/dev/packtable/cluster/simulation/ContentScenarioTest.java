@@ -161,6 +161,26 @@ class ContentScenarioTest {
                 .isLessThan(Duration.ofMillis(10));
     }
 
+    @Test
+    void replicaThatIsCatchingUpGetsAtMostOneRead() {
+        List<Cell> cells = writeToAllReplicas(30);
+        AtomicInteger readCount = new AtomicInteger();
+        cluster.network.interceptor = (targetId, request) -> {
+            readCount.addAndGet(targetId.equals(first.id) && (request.hasReadCells() || request.hasReadRows()) ? 1 : 0);
+            return request.getBackground() ? Duration.ofDays(1) : Duration.ZERO;
+        };
+        first.emptyDisk();
+        first.start();
+        simulation.runFor(Duration.ofSeconds(10));
+        client.collectNodeReports();
+        for (Cell cell : cells) {
+            client.assertCellsReadable(List.of(cell));
+            client.assertRowsReadable(List.of(cell));
+            simulation.runFor(Duration.ofMillis(200));
+        }
+        assertThat(readCount).hasValue(1);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void readsRewriteCorruptCopies(boolean wholeRows) {

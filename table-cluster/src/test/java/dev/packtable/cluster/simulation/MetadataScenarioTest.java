@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -201,6 +202,38 @@ class MetadataScenarioTest {
             assertThat(current.raftStore.entries.size()).isLessThan(4000);
         }
         assertThat(client.getValue()).isEqualTo("round 11");
+    }
+
+    @Test
+    void leaderReadsOlderLargeEntriesFromItsStore() {
+        follower.kill();
+        String value = "x".repeat(100_000);
+        IntStream.range(0, 50).forEach(index -> client.putValue(value + index));
+        assertThat(leader.raftStore.readByteCount).isZero();
+        follower.start();
+        cluster.runUntilCaughtUp();
+        assertThat(leader.raftStore.readByteCount).isGreaterThan(47L * value.length());
+        leader.kill();
+        otherFollower.kill();
+        assertThat(follower.raftStore.entries.values())
+                .filteredOn(stored -> stored.length > value.length())
+                .hasSize(50);
+        otherFollower.start();
+        assertThat(client.getValue()).isEqualTo(value + 49);
+    }
+
+    @Test
+    void nodeThatIsCatchingUpGetsNoLeadership() {
+        SimulatedNode preferred = cluster.getNode(
+                cluster.initialMap.getTablet(METADATA_GROUP_ID).getReplicas().getFirst());
+        cluster.network.interceptor = (_, request) -> request.getBackground() ? Duration.ofDays(1) : Duration.ZERO;
+        preferred.emptyDisk();
+        preferred.start();
+        simulation.runFor(Duration.ofSeconds(30));
+        assertThat(cluster.findLeader(METADATA_GROUP_ID)).isNotEqualTo(preferred);
+        cluster.network.interceptor = (_, _) -> Duration.ZERO;
+        simulation.runFor(Duration.ofSeconds(30));
+        assertThat(cluster.findLeader(METADATA_GROUP_ID)).isEqualTo(preferred);
     }
 
     @Test

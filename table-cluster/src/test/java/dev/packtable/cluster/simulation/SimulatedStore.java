@@ -24,6 +24,7 @@ final class SimulatedStore implements KeyValueStore {
 
     NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
     long syncNanos = 2_000_000;
+    long readByteCount;
     private final Simulation simulation;
     private final AtomicLong watermark = new AtomicLong();
     private SimulatedProcess process;
@@ -66,7 +67,9 @@ final class SimulatedStore implements KeyValueStore {
 
     @Override
     public byte[] get(byte[] key) {
-        return entries.get(key);
+        byte[] value = entries.get(key);
+        readByteCount += value == null ? 0 : value.length;
+        return value;
     }
 
     @Override
