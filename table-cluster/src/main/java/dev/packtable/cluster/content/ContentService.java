@@ -5,6 +5,7 @@ import dev.packtable.cluster.placement.ContentKeys;
 import dev.packtable.cluster.proto.ContentCell;
 import dev.packtable.cluster.proto.FoundCells;
 import dev.packtable.cluster.proto.KeyList;
+import dev.packtable.cluster.proto.PullHints;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Response;
 import dev.packtable.cluster.proto.RowCells;
@@ -99,13 +100,7 @@ public final class ContentService {
             case SCAN_KEYS -> replicas.getView().fence().thenComposeAsync(_ -> scanKeys(request), workers);
             case CHECK_CELLS ->
                 readFenced(request, response -> response.setFoundCells(checkCells(request.getCheckCells())));
-            case PULL_HINTS ->
-                replicas.getHints()
-                        .deleteApplied(request.getPullHints())
-                        .thenApplyAsync(
-                                _ -> Reply.of(Response.newBuilder()
-                                        .setHintPage(replicas.getHints().readPage(request.getPullHints()))),
-                                workers);
+            case PULL_HINTS -> pullHints(request.getPullHints());
             default -> throw new IllegalArgumentException("request " + request.getBodyCase() + " is not for content");
         };
     }
@@ -129,6 +124,16 @@ public final class ContentService {
                                 response.setRowCells(readRows(request, rowKeys).mergeFrom(concurrent))))
                 .thenCompose(reply -> writeCells(request, reply))
                 .whenComplete((_, _) -> pendingCells.remove(rows, written));
+    }
+
+    private CompletableFuture<Reply> pullHints(PullHints pull) {
+        // Deleting a hint is a write, which would hide from the next boot that the store has lost writes.
+        if (!replicas.getView().registered()) {
+            throw RpcException.ofRefusal("the node has not joined the cluster yet");
+        }
+        HintLog hints = replicas.getHints();
+        return hints.deleteApplied(pull)
+                .thenApplyAsync(_ -> Reply.of(Response.newBuilder().setHintPage(hints.readPage(pull))), workers);
     }
 
     /** Catch-up relies on a scan seeing every write that was accepted under an earlier epoch. */

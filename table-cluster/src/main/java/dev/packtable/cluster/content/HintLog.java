@@ -109,14 +109,16 @@ public final class HintLog {
     }
 
     HintPage readPage(PullHints pull) {
-        return pull.getRequestedSequencesCount() == 0 ? listHints(pull.getNodeId()) : readHints(pull);
+        return pull.getRequestedSequencesCount() == 0
+                ? listHints(pull.getNodeId(), pull.getIncludeRecent())
+                : readHints(pull);
     }
 
     /** A page is bounded by the full size of its hints, so the peer may ask for all their keys at once. */
-    private HintPage listHints(String peerId) {
+    private HintPage listHints(String peerId, boolean includeRecent) {
         HintPage.Builder page = HintPage.newBuilder();
         AtomicLong sizeBytes = new AtomicLong();
-        long endSequence = offeredSequence + 1;
+        long endSequence = (includeRecent ? store.getDurableSequence() : offeredSequence) + 1;
         store.scan(
                 encodeKey(peerId, lowestSequences.getOrDefault(peerId, 1L)),
                 encodeKey(peerId, endSequence),
@@ -125,7 +127,9 @@ public final class HintLog {
                             .setSequence(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES))
                             .setBatchId(StorageException.parseOrThrow(Hint.parser(), value)
                                     .getBatchId());
-                    return sizeBytes.addAndGet(value.length) < MAX_PAGE_BYTES && page.getHintsCount() < MAX_PAGE_HINTS;
+                    page.setTruncated(sizeBytes.addAndGet(value.length) >= MAX_PAGE_BYTES
+                            || page.getHintsCount() >= MAX_PAGE_HINTS);
+                    return !page.getTruncated();
                 });
         lowestSequences.put(
                 peerId,

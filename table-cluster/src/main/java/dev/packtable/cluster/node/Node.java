@@ -58,7 +58,7 @@ public final class Node {
     private final Set<String> peerIdsWithHints = new TreeSet<>();
     private Scheduler.Timer reconcileTimer = Scheduler.Timer.NONE;
     private boolean admitted;
-    private boolean missedWritesApplied;
+
     private volatile NodeReport lastReport = NodeReport.getDefaultInstance();
 
     public Node(NodeContext context) {
@@ -80,7 +80,7 @@ public final class Node {
         controller = new PlacementController(context, raft, content::getMap, this::installMap);
         CellCopier copier = new CellCopier(content, context.scheduler(), context.workers(), peers, context.meters());
         catchUp = new CatchUp(copier, peers::isReachable);
-        antiEntropy = new AntiEntropy(copier);
+        antiEntropy = new AntiEntropy(copier, peers::isReachable);
         scrubber = new Scrubber(copier, context.random(), context.meters());
     }
 
@@ -175,7 +175,7 @@ public final class Node {
     private void pullHints() {
         peerIdsWithHints.forEach(antiEntropy::pullFrom);
         peerIdsWithHints.clear();
-        missedWritesApplied |= antiEntropy.hasAppliedBacklog();
+        antiEntropy.pullBacklog();
     }
 
     private void handlePingReply(String peerId, Reply reply) {
@@ -232,12 +232,14 @@ public final class Node {
                 .setFreeDiskBytes(context.disk().freeBytes().getAsLong())
                 .setDiskFull(context.isDiskFull())
                 .setAdmitted(admitted);
-        boolean ready = view.registered() && missedWritesApplied;
+        boolean ready = view.registered() && antiEntropy.hasAppliedBacklog();
         for (Tablet tablet : view.map().getHostedTablets(nodeId)) {
             ReplicaReport.Builder replica =
                     report.addReplicasBuilder().setTabletId(tablet.getId()).setTabletEpoch(tablet.getEpoch());
             if (tablet.isContent()) {
-                statistics.describeReplica(tablet, replica.setCaughtUp(view.isComplete(tablet.getId())));
+                boolean complete = view.isComplete(tablet.getId());
+                statistics.describeReplica(
+                        tablet, replica.setVoting(complete).setCaughtUp(complete && antiEntropy.hasAppliedBacklog()));
             } else {
                 raft.describeReplica(tablet.getId(), replica);
             }

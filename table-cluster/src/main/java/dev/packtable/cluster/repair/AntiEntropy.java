@@ -1,7 +1,9 @@
 package dev.packtable.cluster.repair;
 
+import dev.packtable.cluster.content.ReplicaView;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.proto.Hint;
+import dev.packtable.cluster.proto.HintPage;
 import dev.packtable.cluster.proto.PullHints;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.TabletRecord;
@@ -13,8 +15,10 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,19 +30,38 @@ public final class AntiEntropy {
     private static final Logger LOG = LoggerFactory.getLogger(AntiEntropy.class);
 
     private final CellCopier copier;
+    private final Predicate<String> reachability;
     /** The first is being pulled from. Peers take turns, since two at once would both supply each missed cell. */
-    private final java.util.SequencedSet<String> pendingPeerIds = new LinkedHashSet<>();
+    private final SequencedSet<String> pendingPeerIds = new LinkedHashSet<>();
 
+    /** The peers whose hints have all been applied once since this node started. */
     private final Set<String> drainedPeerIds = new HashSet<>();
-    private final Map<String, List<Long>> appliedSequences = new HashMap<>();
 
-    public AntiEntropy(CellCopier copier) {
+    private final Map<String, List<Long>> appliedSequences = new HashMap<>();
+    private boolean backlogApplied;
+
+    public AntiEntropy(CellCopier copier, Predicate<String> reachability) {
         this.copier = copier;
+        this.reachability = reachability;
     }
 
-    /** Returns whether this node has been through the hints that each reachable peer had when it first offered any. */
+    /** Returns whether this node has the writes that it missed before it started, as far as reachable peers know them. */
     public boolean hasAppliedBacklog() {
-        return drainedPeerIds.containsAll(pendingPeerIds);
+        return backlogApplied;
+    }
+
+    /** Called periodically. */
+    public void pullBacklog() {
+        ReplicaView view = copier.replicas.getView();
+        if (backlogApplied || !view.registered()) {
+            return;
+        }
+        List<String> remainingIds = view.getContentTablets().stream()
+                .flatMap(tablet -> tablet.getHostsExcept(copier.nodeId).stream())
+                .filter(peerId -> reachability.test(peerId) && !drainedPeerIds.contains(peerId))
+                .toList();
+        remainingIds.forEach(this::pullFrom);
+        backlogApplied = remainingIds.isEmpty();
     }
 
     public void pullFrom(String peerId) {
@@ -49,26 +72,32 @@ public final class AntiEntropy {
 
     private void pullNextPage() {
         String peerId = pendingPeerIds.getFirst();
-        CompletableFuture<List<Long>> applied = callPeer(
-                        peerId,
-                        PullHints.newBuilder().addAllAppliedSequences(appliedSequences.getOrDefault(peerId, List.of())))
+        PullHints.Builder pull = PullHints.newBuilder()
+                .addAllAppliedSequences(appliedSequences.getOrDefault(peerId, List.of()))
+                .setIncludeRecent(!drainedPeerIds.contains(peerId));
+        CompletableFuture<HintPage> applied = callPeer(peerId, pull)
                 .thenComposeAsync(
-                        hints -> applyMissed(peerId, hints)
-                                .thenApply(_ ->
-                                        hints.stream().map(Hint::getSequence).toList()),
-                        copier.scheduler);
-        copier.scheduler.onCompletion(applied, sequences -> finishPage(peerId, sequences), failure -> {
-            LOG.debug("anti-entropy with {} will be retried", peerId, failure);
-            finishPage(peerId, List.of());
-        });
+                        page -> applyMissed(peerId, page.getHintsList()).thenApply(_ -> page), copier.scheduler);
+        copier.scheduler.onCompletion(
+                applied,
+                page -> {
+                    if (!page.getTruncated()) {
+                        drainedPeerIds.add(peerId);
+                    }
+                    finishPage(
+                            peerId,
+                            page.getHintsList().stream().map(Hint::getSequence).toList());
+                },
+                failure -> {
+                    LOG.debug("anti-entropy with {} will be retried", peerId, failure);
+                    finishPage(peerId, List.of());
+                });
     }
 
     private void finishPage(String peerId, List<Long> sequences) {
         appliedSequences.put(peerId, sequences);
         pendingPeerIds.remove(peerId);
-        if (sequences.isEmpty()) {
-            drainedPeerIds.add(peerId);
-        } else {
+        if (!sequences.isEmpty()) {
             pendingPeerIds.add(peerId);
         }
         if (!pendingPeerIds.isEmpty()) {
@@ -85,9 +114,9 @@ public final class AntiEntropy {
             return Done.asFuture();
         }
         return callPeer(peerId, PullHints.newBuilder().addAllRequestedSequences(missed))
-                .thenCompose(hints -> {
+                .thenCompose(page -> {
                     Hint.Builder combined = Hint.newBuilder();
-                    hints.forEach(combined::mergeFrom);
+                    page.getHintsList().forEach(combined::mergeFrom);
                     return copier.copyMissing(combined.getWritten(), peerId)
                             .thenCompose(_ -> copier.deleteCells(combined.getDeletedKeysList()))
                             .thenCompose(_ -> compareRanges(peerId, combined.getCaughtUpRangesList()));
@@ -105,8 +134,8 @@ public final class AntiEntropy {
         return Batches.runSequentially(tablets, copier.scheduler, tablet -> copier.copyTablet(tablet, peerId));
     }
 
-    private CompletableFuture<List<Hint>> callPeer(String peerId, PullHints.Builder pull) {
+    private CompletableFuture<HintPage> callPeer(String peerId, PullHints.Builder pull) {
         return copier.callPeer(peerId, Request.newBuilder().setPullHints(pull.setNodeId(copier.nodeId)))
-                .thenApply(reply -> reply.getResponseOrThrow().getHintPage().getHintsList());
+                .thenApply(reply -> reply.getResponseOrThrow().getHintPage());
     }
 }

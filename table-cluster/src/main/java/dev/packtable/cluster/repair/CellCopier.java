@@ -18,6 +18,7 @@ import dev.packtable.cluster.runtime.Scheduler;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -143,27 +144,38 @@ public final class CellCopier {
         return callPeer(peerId, tablet.newRequest().setReadCells(keys))
                 .thenComposeAsync(
                         reply -> {
-                            if (mustAnswer && !reply.getResponseOrThrow().getCurrent()) {
+                            List<ContentCell> copies = decodeGoodCopies(keys, reply);
+                            copies.forEach(cell -> remainingKeys.remove(cell.getKey()));
+                            if (mustAnswer
+                                    && !remainingKeys.isEmpty()
+                                    && !reply.getResponseOrThrow().getCurrent()) {
                                 throw RpcException.ofRefusal("node " + peerId + " has another epoch of " + tablet);
                             }
-                            FoundCells found = reply.response().getFoundCells();
-                            WriteCells.Builder write = WriteCells.newBuilder();
-                            for (int index = 0; index < found.getKeyIndexesCount(); index++) {
-                                ContentCell cell = ContentKeys.createCell(
-                                        keys.getKeys(found.getKeyIndexes(index)), reply.getReceivedBytes(index));
-                                if (cell.getChecksum() == found.getChecksums(index)) {
-                                    write.addCells(cell);
-                                    remainingKeys.remove(cell.getKey());
-                                }
-                            }
-                            return storeCopies(tablet, write);
+                            return storeCopies(copies);
                         },
                         workers);
     }
 
-    CompletableFuture<Done> storeCopies(Tablet tablet, WriteCells.Builder write) {
-        copiedCells.increment(write.getCellsCount());
-        return write.getCellsCount() == 0 ? Done.asFuture() : write(tablet, write);
+    private static List<ContentCell> decodeGoodCopies(KeyList keys, Reply reply) {
+        FoundCells found = reply.response().getFoundCells();
+        List<ContentCell> copies = new ArrayList<>();
+        for (int index = 0; index < found.getKeyIndexesCount(); index++) {
+            ContentCell cell =
+                    ContentKeys.createCell(keys.getKeys(found.getKeyIndexes(index)), reply.getReceivedBytes(index));
+            if (cell.getChecksum() == found.getChecksums(index)) {
+                copies.add(cell);
+            }
+        }
+        return copies;
+    }
+
+    /** Uses the current map, so that a split during the fetch does not waste it. */
+    CompletableFuture<Done> storeCopies(List<ContentCell> copies) {
+        copiedCells.increment(copies.size());
+        return Batches.runSequentially(
+                groupByHostedTablet(copies, ContentCell::getKey).entrySet(),
+                workers,
+                entry -> write(entry.getKey(), WriteCells.newBuilder().addAllCells(entry.getValue())));
     }
 
     private CompletableFuture<Done> write(Tablet tablet, WriteCells.Builder write) {

@@ -7,9 +7,9 @@ import dev.packtable.cluster.proto.CellPage;
 import dev.packtable.cluster.proto.ContentCell;
 import dev.packtable.cluster.proto.KeyList;
 import dev.packtable.cluster.proto.ScanKeys;
-import dev.packtable.cluster.proto.WriteCells;
 import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.runtime.Done;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,17 +42,17 @@ record TabletCopier(CellCopier copier, Tablet tablet, String sourceId) {
     }
 
     private CompletableFuture<Done> copyPage(CellPage page, long startNanos) {
-        WriteCells.Builder write = WriteCells.newBuilder();
+        List<ContentCell> copies = new ArrayList<>();
         KeyList.Builder keysToFetch = page.getOtherKeys().toBuilder();
         for (ContentCell cell : selectMissing(page.getSmallCellsList())) {
             if (ContentKeys.computeChecksum(cell.getKey(), cell.getValue().toByteArray()) == cell.getChecksum()) {
-                write.addCells(cell);
+                copies.add(cell);
             } else {
                 keysToFetch.addKeys(cell.getKey()).addValueSizes(cell.getValue().size());
             }
         }
         ByteString nextKey = page.getNextKey();
-        return copier.storeCopies(tablet, write)
+        return copier.storeCopies(copies)
                 .thenComposeAsync(_ -> copier.pause(startNanos, 0), copier.scheduler)
                 .thenCompose(_ -> copier.copyMissing(keysToFetch.build(), sourceId))
                 .thenCompose(_ -> nextKey.isEmpty() ? Done.asFuture() : copyFrom(nextKey));

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.cluster.placement.ContentKeys;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.proto.KeyList;
+import dev.packtable.cluster.proto.PullHints;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.proto.WriteCells;
@@ -75,6 +76,39 @@ class ContentScenarioTest {
         assertThat(second.contentStore.entries.headMap(new byte[] {1}))
                 .as("no hints beside two records")
                 .hasSize(2);
+    }
+
+    @Test
+    void restartedNodeIsNotCaughtUpUntilItHasEveryMissedWrite() {
+        first.kill();
+        List<Cell> missed = client.writeNewCells(10);
+        first.freeDiskBytes = 0;
+        first.start();
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(first.getReport().getReady()).isFalse();
+        assertThat(first.getReport().getReplicasList().getLast().getCaughtUp()).isFalse();
+        List<Cell> recent = client.writeNewCells(10);
+        first.freeDiskBytes = 1 << 30;
+        simulation.runUntil("the node is ready", () -> first.getReport().getReady());
+        assertThat(Stream.concat(missed.stream(), recent.stream())).allMatch(first::hasCell);
+    }
+
+    @Test
+    void rolledBackNodeThatCrashesBeforeItsAdmissionStillCatchesUp() {
+        Runnable rollBack = second.takeImage(false);
+        third.kill();
+        List<Cell> cells = client.writeNewCells(10);
+        first.kill();
+        rollBack.run();
+        second.start();
+        Request.Builder pull = Request.newBuilder()
+                .setPullHints(PullHints.newBuilder().setNodeId(third.id).addAppliedSequences(1));
+        client.await(
+                cluster.network.createTransport(third.id).call(second.record, pull.build(), Duration.ofSeconds(1)));
+        second.kill();
+        second.start();
+        third.start();
+        assertThatThrownBy(() -> client.assertRowsReadable(cells)).isInstanceOf(UnavailableException.class);
     }
 
     @Test
