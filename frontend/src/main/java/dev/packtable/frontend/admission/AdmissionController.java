@@ -28,6 +28,7 @@ public final class AdmissionController {
 
     private static final Duration OVERLOAD_QUEUE_TIMEOUT = Duration.ofMillis(250);
     private static final int MAX_REMEMBERED_POOL_COUNT = 4096;
+    private static final String MEMORY_RESOURCE = "memory";
 
     /** The pool in which each repository was last found. A request is admitted before it reads its repository. */
     private final Cache<String, Long> poolIds = Caffeine.newBuilder()
@@ -48,7 +49,9 @@ public final class AdmissionController {
         requestMemoryBytes = limits.requestMemoryBytes();
         requestMemory = new Semaphore(requestMemoryBytes);
         slowClientSlots = new Semaphore(limits.slowClientSlots());
+        registerRefusalCounter(MEMORY_RESOURCE);
         for (Workload workload : Workload.values()) {
+            registerRefusalCounter(workload.getLabel());
             FairQueue<AdmissionPermit> queue = limits.createQueue(workload);
             queues.put(workload, queue);
             Tags tags = Tags.of("workload", workload.getLabel());
@@ -120,7 +123,7 @@ public final class AdmissionController {
                     "the request exceeds this front end's limit of " + requestMemoryBytes + " bytes of request memory");
         }
         if (!requestMemory.tryAcquire(additionalBytes)) {
-            throw createRefusal("memory", "request memory is exhausted");
+            throw createRefusal(MEMORY_RESOURCE, "request memory is exhausted");
         }
     }
 
@@ -129,7 +132,12 @@ public final class AdmissionController {
     }
 
     UnavailableException createRefusal(String resource, String reason) {
-        registry.counter("packtable.admission.refusals", "resource", resource).increment();
+        registerRefusalCounter(resource).increment();
         return new UnavailableException("the server is overloaded (" + reason + ")");
+    }
+
+    /** Idempotent. A counter that is exported from the start lets a rate query see its first increment. */
+    private Counter registerRefusalCounter(String resource) {
+        return registry.counter("packtable.admission.refusals", "resource", resource);
     }
 }
