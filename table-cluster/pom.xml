@@ -14,6 +14,12 @@
       <groupId>dev.packtable</groupId>
       <artifactId>packtable-table-api</artifactId>
     </dependency>
+    <!-- Netty prefers BoringSSL to the JDK's TLS, whose handshake takes three times the CPU. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
