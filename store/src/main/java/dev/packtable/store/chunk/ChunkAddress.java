@@ -35,14 +35,6 @@ public sealed interface ChunkAddress {
 
     /** A cell of the chunk table. */
     record Stored(CellKey key, int size) implements ChunkAddress, SharedCache.Key<byte[]> {
-        /** Covers locator pages, graph pages and most local indexes, but not the full data chunks that a clone scans. */
-        private static final int MAX_RESERVE_CHUNK_BYTES = 80 << 10;
-
-        @Override
-        public boolean usesReserve() {
-            return size <= MAX_RESERVE_CHUNK_BYTES;
-        }
-
         @Override
         public int getSizeBytes(byte[] value) {
             return value.length;

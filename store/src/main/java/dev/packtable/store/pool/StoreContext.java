@@ -38,8 +38,7 @@ public record StoreContext(
         MeterRegistry metrics) {
     public static StoreContext create(Tables tables, StoreOptions options, MeterRegistry metrics, ObjectHasher hasher) {
         long derivedBytes = Math.min(options.cacheBytes() / 3, (32 << 20) + options.cacheBytes() / 10);
-        long bulkBytes = options.cacheBytes() - derivedBytes;
-        SharedCache bulkCache = new SharedCache(bulkBytes, bulkBytes / 6);
+        SharedCache bulkCache = new SharedCache(options.cacheBytes() - derivedBytes);
         SharedCache derivedCache = new SharedCache(derivedBytes);
         return new StoreContext(
                 tables,

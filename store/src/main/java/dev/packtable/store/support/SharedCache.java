@@ -22,22 +22,10 @@ public final class SharedCache {
     private static final int ENTRY_OVERHEAD_BYTES = 160;
 
     private final Cache<Key<?>, Object> values;
-    private final Cache<Key<?>, Object> reservedValues;
     private final Map<Key<?>, CompletableFuture<@Nullable Object>> loads = new ConcurrentHashMap<>();
 
     public SharedCache(long maxBytes) {
-        values = createCache(maxBytes);
-        reservedValues = values;
-    }
-
-    /** Sets {@code reservedBytes} of {@code maxBytes} aside for the keys for which {@link Key#usesReserve} holds. */
-    public SharedCache(long maxBytes, long reservedBytes) {
-        values = createCache(maxBytes - reservedBytes);
-        reservedValues = createCache(reservedBytes);
-    }
-
-    private static Cache<Key<?>, Object> createCache(long maxBytes) {
-        return Caffeine.newBuilder()
+        values = Caffeine.newBuilder()
                 .maximumWeight(maxBytes)
                 .<Key<?>, Object>weigher(SharedCache::getWeight)
                 .executor(Runnable::run)
@@ -45,17 +33,17 @@ public final class SharedCache {
     }
 
     public <V> @Nullable V getIfPresent(Key<V> key) {
-        Object value = selectCache(key).getIfPresent(key);
+        Object value = values.getIfPresent(key);
         return value == null ? null : castValue(key, value);
     }
 
     /** Does not count as a use of the entry. */
     public boolean contains(Key<?> key) {
-        return selectCache(key).asMap().containsKey(key);
+        return values.asMap().containsKey(key);
     }
 
     public <V> void put(Key<V> key, V value) {
-        selectCache(key).put(key, value);
+        values.put(key, value);
     }
 
     public <V> V get(Key<V> key, Supplier<V> loader) {
@@ -114,10 +102,6 @@ public final class SharedCache {
         }
     }
 
-    private Cache<Key<?>, Object> selectCache(Key<?> key) {
-        return key.usesReserve() ? reservedValues : values;
-    }
-
     private static <V> int getWeight(Key<V> key, Object value) {
         return ENTRY_OVERHEAD_BYTES + key.getSizeBytes(castValue(key, value));
     }
@@ -131,10 +115,5 @@ public final class SharedCache {
     public interface Key<V> {
         /** Returns the approximate heap size of {@code value}. */
         int getSizeBytes(V value);
-
-        /** Returns whether the value belongs in a cache's reserve, from which other values cannot evict it. */
-        default boolean usesReserve() {
-            return false;
-        }
     }
 }
