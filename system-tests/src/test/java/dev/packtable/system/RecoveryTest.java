@@ -96,7 +96,12 @@ class RecoveryTest {
     private String recoverFromSurvivor() {
         cluster.run("cluster", "start-node", SURVIVOR);
         assertThat(cluster.execute("cluster", "recover-tablet").expectFailure()).contains("--accept-data-loss");
-        return cluster.run("cluster", "recover-tablet", "--accept-data-loss");
+        return cluster.run(
+                "cluster",
+                "recover-tablet",
+                "--accept-data-loss",
+                "--output-dir",
+                cluster.getDirectory().resolve("salvaged"));
     }
 
     private void assertServesOnlyBase() throws IOException {

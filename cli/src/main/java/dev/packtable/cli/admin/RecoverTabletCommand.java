@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -24,8 +25,8 @@ final class RecoverTabletCommand implements Callable<Integer> {
     @Parameters(paramLabel = "TABLET_ID", description = "Default: every tablet without a quorum.")
     private List<Long> requestedIds = new ArrayList<>();
 
-    @Option(names = "--accept-data-loss", description = "Recover the tablets. Without this, only list them.")
-    private boolean isDataLossAccepted;
+    @Mixin
+    private SalvageOptions salvage;
 
     @Option(
             names = "--defer-salvage",
@@ -39,11 +40,8 @@ final class RecoverTabletCommand implements Callable<Integer> {
             if (tabletIds.isEmpty()) {
                 throw new CommandException("every tablet has a quorum, so there is nothing to recover");
             }
-            if (!isDataLossAccepted) {
-                throw new CommandException(
-                        "recovering tablets " + tabletIds
-                                + " can lose acknowledged pushes; if their other replicas will never return, pass --accept-data-loss");
-            }
+            salvage.requireConsent("recovering tablets " + tabletIds
+                    + " abandons their other replicas, and can lose acknowledged pushes");
             for (long tabletId : tabletIds) {
                 RecoveryReport report = client.recoverTablet(tabletId);
                 System.out.printf(
@@ -55,7 +53,8 @@ final class RecoverTabletCommand implements Callable<Integer> {
             // Salvage reads every tablet.
             List<Long> remainingIds = listTabletsWithoutQuorum(client.getStatus());
             if (!isSalvageDeferred && tabletIds.containsAll(remainingIds)) {
-                return SalvageCommand.salvagePools(cluster.readSettings(), client, List.of());
+                salvage.salvagePools(cluster.readSettings(), client, List.of());
+                return 0;
             }
             System.out.println(
                     isSalvageDeferred

@@ -20,6 +20,7 @@ final class IntactHistory {
     private final RoaringBitmap verified;
     private final RoaringBitmap intact = new RoaringBitmap();
     private final RoaringBitmap damaged = new RoaringBitmap();
+    private final RoaringBitmap referenced = new RoaringBitmap();
 
     /** {@code verified} must cover the segments of every pool state that is passed to a method. */
     IntactHistory(RoaringBitmap verified) {
@@ -27,7 +28,14 @@ final class IntactHistory {
     }
 
     boolean isIntact(RepositoryState member) {
-        return tryRead(member::getReachable).filter(this::isVerified).isPresent();
+        Optional<RoaringBitmap> reachable = tryRead(member::getReachable).filter(this::isVerified);
+        reachable.ifPresent(objects -> referenced.or(objects));
+        return reachable.isPresent();
+    }
+
+    /** Returns the verified objects that no member reached when it was found intact. */
+    RoaringBitmap listUnreferenced() {
+        return RoaringBitmap.andNot(verified, referenced);
     }
 
     boolean isIntact(Pool pool, NumberedObject object) {

@@ -3,7 +3,7 @@ package dev.packtable.store.maintenance;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
-import dev.packtable.store.SalvagedRepository;
+import dev.packtable.store.SalvageListener;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.Pool;
@@ -111,8 +111,8 @@ public final class Maintenance implements AutoCloseable {
     }
 
     /** Moves back or deletes each ref of {@code pool} whose history cannot be read in full, and removes that history. */
-    public void salvagePool(PoolId pool, ProgressListener progress, Consumer<SalvagedRepository> reporter) {
-        new PoolSalvage(createPoolMaintenance(pool), progress, reporter).salvage();
+    public void salvagePool(PoolId pool, ProgressListener progress, SalvageListener listener) {
+        new PoolSalvage(createPoolMaintenance(pool), progress, listener).salvage();
     }
 
     /** Runs {@code task} under the lease for major work on {@code pool}. */

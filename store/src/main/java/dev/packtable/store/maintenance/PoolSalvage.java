@@ -4,7 +4,7 @@ import static dev.packtable.store.maintenance.LostData.isLost;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.ProgressListener;
-import dev.packtable.store.SalvagedRepository;
+import dev.packtable.store.SalvageListener;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolRead;
@@ -19,10 +19,12 @@ import dev.packtable.store.support.Backoff;
 import dev.packtable.store.support.Nonces;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Makes a pool that has lost cells consistent again, while it serves. Not thread-safe. Each step is a conditional write,
@@ -31,6 +33,7 @@ import java.util.function.Consumer;
  * <ol>
  *   <li>Remove the metadata that points to a lost bitmap or segment header, without which nothing else can be read.
  *   <li>Verify the rest, and move every ref that reaches an unverified object.
+ *   <li>Save the readable objects that this leaves without a ref, since one lost object can cut off a long history.
  *   <li>Run GC. The lost objects and all that reach them die, so a push that brings them again stores them as new.
  *   <li>Repeat until nothing is left to repair, which covers the pushes and forks that ran meanwhile.
  * </ol>
@@ -39,13 +42,13 @@ final class PoolSalvage {
     private final PoolMaintenance maintenance;
     private final StoreContext context;
     private final Verifier verifier;
-    private final Consumer<SalvagedRepository> reporter;
+    private final SalvageListener listener;
     private final Map<StoredValue, Boolean> lostSnapshotValues = new HashMap<>();
     private int repairCount;
 
-    PoolSalvage(PoolMaintenance maintenance, ProgressListener progress, Consumer<SalvagedRepository> reporter) {
+    PoolSalvage(PoolMaintenance maintenance, ProgressListener progress, SalvageListener listener) {
         this.maintenance = maintenance;
-        this.reporter = reporter;
+        this.listener = listener;
         context = maintenance.context().withEmptyCaches();
         verifier = new Verifier(context, maintenance.poolId(), progress);
     }
@@ -54,14 +57,27 @@ final class PoolSalvage {
         int previousRepairCount;
         do {
             previousRepairCount = repairCount;
-            repairManifest();
-            repairMembers();
-            if (repairCount > previousRepairCount || verifier.hasLostChunks()) {
-                maintenance.runOnRequest(true, false, ProgressListener.NONE);
+            // The lease keeps an automatic GC from removing objects before they are saved.
+            try (var _ = Lease.acquire(context, maintenance.poolId(), Lease.Kind.MAJOR)) {
+                repairManifest();
+                IntactHistory history = new IntactHistory(verifier.getVerified());
+                new PoolMembers(context, maintenance.poolId()).forEach(member -> repairMember(member, history));
+                Pool pool =
+                        PoolRead.executeOrThrow(context, maintenance.poolId()).pool();
+                if (repairCount == previousRepairCount && (repairCount > 0 || !hasLostData(pool))) {
+                    return;
+                }
+                saveObjects(pool, history.listUnreferenced());
             }
+            maintenance.runOnRequest(true, false, ProgressListener.NONE);
         } while (repairCount > previousRepairCount);
-        // An interrupted salvage may have left its GC undone.
-        maintenance.collectIfDue();
+    }
+
+    /** Also holds after a salvage that was interrupted before its GC. */
+    private boolean hasLostData(Pool pool) {
+        return verifier.hasLostChunks()
+                || pool.getManifest().getSegments().stream()
+                        .anyMatch(segment -> segment.record().getHeader().getPartsCount() == 0);
     }
 
     /** Also fences the running pushes, which may rely on lost data. They check their objects again. */
@@ -108,9 +124,15 @@ final class PoolSalvage {
                 .put(PoolCell.COMPACTED_SEGMENT.getKey(Nonces.createNonce()), empty.toByteString());
     }
 
-    private void repairMembers() {
-        IntactHistory history = new IntactHistory(verifier.getVerified());
-        new PoolMembers(context, maintenance.poolId()).forEach(member -> repairMember(member, history));
+    private void saveObjects(Pool pool, RoaringBitmap unreferenced) {
+        RoaringBitmap objects = RoaringBitmap.and(unreferenced, pool.listLiveNumbers());
+        try {
+            if (!objects.isEmpty()) {
+                new SalvagedPack(pool, objects).writeTo(listener.createPackFile(objects.getCardinality()));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void repairMember(RepositoryState member, IntactHistory history) {
@@ -130,7 +152,7 @@ final class PoolSalvage {
             }
             if (repair.get().write().tryCommit()) {
                 repairCount++;
-                reporter.accept(repair.get().report());
+                listener.onChange(repair.get().report());
             }
             backoff.awaitRetry();
         }

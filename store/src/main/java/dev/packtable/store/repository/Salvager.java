@@ -3,6 +3,7 @@ package dev.packtable.store.repository;
 import dev.packtable.store.NameTakenException;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.store.SalvageListener;
 import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.chunk.OwnerId;
 import dev.packtable.store.chunk.PoolId;
@@ -17,7 +18,6 @@ import dev.packtable.table.KeyRange;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -57,21 +57,20 @@ public final class Salvager {
 
     /**
      * Returns when every repository of {@code pool} has a name, and the history of each of its refs can be read in full.
-     * Each change goes to {@code reporter} as soon as it is made.
      */
-    public void salvagePool(PoolId pool, ProgressListener progress, Consumer<SalvagedRepository> reporter) {
+    public void salvagePool(PoolId pool, ProgressListener progress, SalvageListener listener) {
         List<RepositoryId> members = names.listMembers(pool);
         boolean isUnfinishedCopy = Detacher.readMarker(context, pool).isPresent()
                 && members.stream()
                         .flatMap(id -> RepositoryState.read(context, id).stream())
                         .noneMatch(names::isNamed);
         if (!members.isEmpty() && !isUnfinishedCopy) {
-            members.forEach(id -> restoreName(id, reporter));
-            maintenance.salvagePool(pool, progress, reporter);
+            members.forEach(id -> restoreName(id, listener));
+            maintenance.salvagePool(pool, progress, listener);
         }
     }
 
-    private void restoreName(RepositoryId id, Consumer<SalvagedRepository> reporter) {
+    private void restoreName(RepositoryId id, SalvageListener listener) {
         for (Backoff backoff = new Backoff("restoring a name"); ; backoff.awaitRetry()) {
             Optional<RepositoryState> unnamed =
                     RepositoryState.read(context, id).filter(state -> !state.hasMoved() && !names.isNamed(state));
@@ -89,7 +88,7 @@ public final class Salvager {
                     .require(reservation.requireUnfenced())
                     .add(state.replaceRecord(record))
                     .tryCommit()) {
-                reporter.accept(
+                listener.onChange(
                         new SalvagedRepository(reservation.name(), Set.of(SalvagedRepository.Loss.NAME), List.of()));
                 return;
             }

@@ -15,7 +15,9 @@ import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.RepositoryVersion;
+import dev.packtable.store.SalvageListener;
 import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.SalvagedRepository.Loss;
 import dev.packtable.store.StoreFixture;
@@ -25,6 +27,7 @@ import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -50,11 +53,13 @@ class SalvagerTest {
     private StoreFixture fixture;
     private TestHistory history;
     private ObjectId base;
+    private Path packFile;
 
     @BeforeEach
     void pushBase(@TempDir Path directory) throws IOException {
         fixture = new StoreFixture(directory);
         history = fixture.history;
+        packFile = directory.resolve("salvaged.pack");
         base = history.createCommit(Map.of("a", "a"));
         fixture.push(UPSTREAM, MAIN, base);
     }
@@ -100,6 +105,25 @@ class SalvagerTest {
                 .containsExactly(
                         new RefCommand(TOPIC, commits.getLast(), commits.get(21)),
                         new RefCommand("refs/tags/blob", lostBlob, ObjectId.zeroId()));
+        Set<ObjectId> unreferenced = history.listReachable(List.of(commits.getLast()));
+        unreferenced.removeAll(history.listReachable(List.of(commits.get(21), lostBlob)));
+        assertThat(history.indexPack(Files.readAllBytes(packFile), List.of()))
+                .containsExactlyInAnyOrderElementsOf(unreferenced);
+    }
+
+    @Test
+    void movesNoRefAfterABackupWasPushedIntoAnEmptiedFork() throws IOException {
+        fixture.chunks.getValues().clear();
+        RepositoryStore store = fixture.createColdStore();
+        store.fork(UPSTREAM, FORK, _ -> new RepositorySettings(FORK, "unused", false, false, List.of(), List.of()));
+        assertThat(StoreFixture.pushPack(store.open(FORK), MAIN, ObjectId.zeroId(), null))
+                .isEqualTo(UPDATED);
+        assertThat(StoreFixture.pushPack(
+                        store.open(FORK), MAIN, base, history.createThinPack(List.of(base), List.of())))
+                .isEqualTo(UPDATED);
+
+        assertThat(salvageAllPools()).isEmpty();
+        fixture.assertCloneIsExact(UPSTREAM);
     }
 
     @Test
@@ -173,6 +197,10 @@ class SalvagerTest {
         List<SalvagedRepository> reports = salvageAllPools();
 
         assertThat(salvageAllPools()).isEmpty();
+        if (Files.exists(packFile)) {
+            assertThat(history.indexPack(Files.readAllBytes(packFile), List.of()))
+                    .isNotEmpty();
+        }
         for (RepositoryName name : List.of(UPSTREAM, FORK)) {
             fixture.assertCloneIsExact(name);
             assertChangesAreReported(name, refsBefore.get(name), reports);
@@ -272,9 +300,22 @@ class SalvagerTest {
         List<SalvagedRepository> reports = new ArrayList<>();
         try (var store = (TableRepositoryStore) fixture.createColdStore()) {
             Salvager salvager = store.createSalvager();
-            salvager.listPools().forEach(pool -> salvager.salvagePool(pool, ProgressListener.NONE, reports::add));
+            var listener = new RecordingListener(reports, packFile);
+            salvager.listPools().forEach(pool -> salvager.salvagePool(pool, ProgressListener.NONE, listener));
         }
         return reports;
+    }
+
+    private record RecordingListener(List<SalvagedRepository> reports, Path packFile) implements SalvageListener {
+        @Override
+        public void onChange(SalvagedRepository repository) {
+            reports.add(repository);
+        }
+
+        @Override
+        public Path createPackFile(int objectCount) throws IOException {
+            return Files.createFile(packFile);
+        }
     }
 
     private interface Operation {

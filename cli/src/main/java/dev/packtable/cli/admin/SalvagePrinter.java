@@ -1,0 +1,48 @@
+package dev.packtable.cli.admin;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.packtable.store.RefCommand;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.SalvageListener;
+import dev.packtable.store.SalvagedRepository;
+import dev.packtable.store.chunk.PoolId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+
+/** Prints what the salvage of one pool changes, and adds the affected repositories to {@code changedNames}. */
+record SalvagePrinter(PoolId pool, Path packDirectory, Set<RepositoryName> changedNames) implements SalvageListener {
+    @Override
+    public void onChange(SalvagedRepository repository) {
+        changedNames.add(repository.name());
+        repository.losses().forEach(loss -> System.out.println(repository.name() + ": " + describeLoss(loss)));
+        for (RefCommand update : repository.refUpdates()) {
+            System.out.printf(
+                    "%s: %s %s (was %s)%n",
+                    repository.name(),
+                    new String(update.name().getBytes(ISO_8859_1), UTF_8),
+                    update.isDelete()
+                            ? "deleted"
+                            : "moved back to " + update.newId().name(),
+                    update.oldId().name());
+        }
+    }
+
+    @Override
+    public Path createPackFile(int objectCount) throws IOException {
+        Path file = Files.createTempFile(packDirectory, "pool-" + pool + "-", ".pack");
+        System.out.printf("Saving %d objects that no ref reaches any more in %s%n", objectCount, file);
+        return file;
+    }
+
+    private static String describeLoss(SalvagedRepository.Loss loss) {
+        return switch (loss) {
+            case NAME -> "had lost its name, or its deletion was lost; restored as a private repository";
+            case REF_SNAPSHOT -> "refs rebuilt from the ref log; those that it inherited as a fork may be gone";
+            case REF_LOG -> "records of the ref log are lost";
+        };
+    }
+}

@@ -1,0 +1,49 @@
+# Salvage after a tablet recovery
+
+`recover-tablet` declares one replica to be the whole tablet, so acknowledged writes can vanish. `verify` named the
+repositories that reached a lost object, and the runbook said to delete and restore them.
+
+## A lost metadata tablet gave wrong answers
+
+The first guess was that a metadata rollback needs no repair, since a pool's partition returns to an earlier consistent
+state. Two things outside the partition remember the later state:
+
+- The counter of object numbers rolls back, but the index cells of the lost pushes stay. The next push reused their
+  numbers, and a lost ID then resolved to another object.
+- A front end only adds to its cached manifest, so it kept the lost segments.
+
+| Option | Outcome |
+| --- | --- |
+| Stop all front ends during a recovery | Rejected. Nothing can enforce it, and it takes down the intact tablets too. |
+| Refuse pushes until salvage has reached the pool | Rejected. Hashing a whole cluster takes hours. |
+| Notice the jump of 2^40 in the partition's versions | Chosen. A front end drops its manifest, and the next reservation scans the pool's index once and skips 2^25 numbers more. |
+
+## Lost chunks
+
+| Option | Outcome |
+| --- | --- |
+| Move the refs only, and let pushes supersede lost objects | Rejected. A compacted segment's header is the only record of its numbers. Without it, every lookup in its range fails, those of the healing push included. |
+| Pin the cut-off history in the pool until it is healed | Rejected for the same reason, and the pool could not be compacted meanwhile. |
+| Copy the intact history into a new pool | Rejected. It costs a detach per fork. |
+| Replace such segments with empty ones, move the refs, run GC | Chosen. It needs no new stored state, and a later push is an ordinary one. |
+
+The first version of that made the loss worse: one blob lost near the root deleted every ref, and GC then destroyed all
+the intact commits above it. Salvage now writes them to a pack file first.
+
+A ref takes a value from its own log or an ancestor, never one from a sibling's log or from a ref layer below a lost one.
+Either could give a fork history that its parent had hidden or force-pushed away. The price is that a fork made after a
+lost push loses that branch.
+
+## Not covered
+
+- A push between the recovery and its pool's salvage can store an object whose index cell was lost under a second number.
+- If the bitmap of dead objects is lost, those that are still stored count as live until salvage's GC.
+- The inputs of a compaction whose output was lost stay in the table for the grace period, but nothing records them.
+
+## An interrupted detach
+
+A front end that died during a detach left its copy for good. A field in the source's record would have changed the
+format of every repository, and an age limit would abort a slow detach. Instead the new pool has a marker and a lease.
+Once the lease expires, the sweep rewrites the marker and the source's record, which fences a paused front end, and then
+completes the move or deletes the copy. The first version took the pool's first member for the copy. A review found that
+a later fork or rename could then cost the repository its name, so the marker now names both IDs.

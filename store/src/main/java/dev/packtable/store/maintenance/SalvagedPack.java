@@ -1,0 +1,69 @@
+package dev.packtable.store.maintenance;
+
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.format.EntryHeader;
+import dev.packtable.store.format.PackHeader;
+import dev.packtable.store.format.Payload;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.segment.ChunkSelection;
+import dev.packtable.store.segment.ObjectInfo;
+import dev.packtable.store.support.Codecs;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.DigestOutputStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Writes any readable objects of a pool as a self-contained pack, without using graph data. Not thread-safe. */
+final class SalvagedPack {
+    private final PoolObjects objects;
+    private final RoaringBitmap numbers;
+
+    SalvagedPack(Pool pool, RoaringBitmap numbers) {
+        objects = new PoolObjects(pool);
+        this.numbers = numbers;
+    }
+
+    /** Returns once the content of {@code file} is durable. */
+    void writeTo(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            var output = new DigestOutputStream(
+                    new BufferedOutputStream(Channels.newOutputStream(channel)), Codecs.createDigest("SHA-1"));
+            output.write(PackHeader.of(numbers.getCardinality()).encode());
+            for (ChunkSelection selection : objects.pool().selectEntries(numbers)) {
+                byte[] localIndex = objects.pool()
+                        .getContext()
+                        .chunks()
+                        .read(selection.chunk().index());
+                for (int entry : selection.entries().stream().toArray()) {
+                    writeEntry(ObjectInfo.parse(localIndex, entry), output);
+                }
+            }
+            output.write(output.getMessageDigest().digest());
+            output.flush();
+            channel.force(true);
+        }
+    }
+
+    private void writeEntry(ObjectInfo object, OutputStream output) throws IOException {
+        DeltaSource.Entry stored = objects.getEntry(object.number());
+        boolean isDelta = numbers.contains(stored.baseKey());
+        Payload payload = isDelta || stored.baseKey() == DeltaSource.NO_BASE
+                ? stored.payload()
+                : Payload.deflate(
+                        objects.readContent(object.number()),
+                        objects.pool().getContext().scratch());
+        EntryHeader header = isDelta
+                ? EntryHeader.ofRefDelta(
+                        payload.inflatedSize(),
+                        objects.readInfo(stored.baseKey()).id())
+                : EntryHeader.ofWholeObject(object.type(), payload.inflatedSize());
+        Channels.newChannel(output).write(header.encode());
+        Channels.newChannel(output).write(payload.deflated().duplicate());
+    }
+}
