@@ -4,10 +4,14 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.segment.ObjectInfo;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Chooses the delta base of each entry of a new segment. Immutable once constructed.
@@ -32,6 +36,7 @@ final class DeltaPlan {
     private final int[] baseKeys;
     private final int[] baseHints;
     private final byte[] depths;
+    private final Int2ObjectMap<ObjectInfo> externalBases;
 
     DeltaPlan(Pool pool, SegmentContent content) {
         this.pool = pool;
@@ -47,7 +52,20 @@ final class DeltaPlan {
         if (!content.tipTree().isEmpty()) {
             content.storedEntries().stream().filter(content::isInTipTree).forEach(this::storeTipEntryWhole);
         }
+        RoaringBitmap externalNumbers = new RoaringBitmap();
+        Arrays.stream(baseKeys)
+                .filter(key -> key < NO_BASE)
+                .map(SpooledPack::toNumber)
+                .forEach(externalNumbers::add);
+        externalBases = new PoolObjects(pool).readInfos(externalNumbers);
         content.storedEntries().stream().forEach(this::computeDepth);
+    }
+
+    ObjectId getBaseId(int entry) {
+        int key = baseKeys[entry];
+        return key >= 0
+                ? pack.getId(key)
+                : externalBases.get(SpooledPack.toNumber(key)).id();
     }
 
     int getBaseKey(int entry) {
@@ -140,7 +158,7 @@ final class DeltaPlan {
             }
             int baseDepth = base >= 0
                     ? depths[base]
-                    : new PoolObjects(pool).readInfo(content.getNumber(base)).deltaDepth();
+                    : externalBases.get(SpooledPack.toNumber(base)).deltaDepth();
             if (baseDepth == VISITING
                     || baseDepth >= ((base >= 0 && isPayloadReusable(next)) ? MAX_DEPTH : MAX_NEW_DELTA_DEPTH)) {
                 storeWhole(next);

@@ -8,7 +8,6 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.proto.StoredValue;
@@ -139,11 +138,7 @@ public final class SegmentBuilder {
                 info,
                 content.isInTipTree(entry),
                 new DeltaSource.Entry(content.getNumber(baseKey), encoded.payload()),
-                () -> baseKey >= 0
-                        ? pack.getId(baseKey)
-                        : new PoolObjects(pool)
-                                .readInfo(content.getNumber(baseKey))
-                                .id());
+                () -> deltas.getBaseId(entry));
     }
 
     private Result finish() {

@@ -32,6 +32,9 @@ public final class Maintenance implements AutoCloseable {
     private static final int MAX_SEGMENT_COUNT = 8192;
     private static final Duration LOG_ARCHIVE_DELAY = Duration.ofSeconds(5);
 
+    /** Limits how often a front end asks for a lease that another one holds. */
+    private static final Duration COMPACTION_DELAY = Duration.ofMillis(250);
+
     private final StoreContext context;
     private final Consumer<PoolId> interruptedWorkResolver;
     private final BackgroundTasks tasks;
@@ -140,7 +143,7 @@ public final class Maintenance implements AutoCloseable {
     private void scheduleCompaction(Pool pool) {
         PoolId id = pool.getId();
         if (!compactingPools.contains(id) && createPoolMaintenance(id).isCompactionDue(pool)) {
-            scheduleAutomatic("compact", id, Duration.ZERO, () -> compactIfDue(id));
+            scheduleAutomatic("compact", id, COMPACTION_DELAY, () -> compactIfDue(id));
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.packtable.store.pool;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ContentReader;
@@ -8,17 +10,26 @@ import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.segment.ObjectLocation;
 import dev.packtable.store.support.SharedCache;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Reads the content and attributes of a pool's objects by number. Thread-safe. */
 public record PoolObjects(Pool pool) implements DeltaSource {
     public static final int MAX_PREFETCH_COUNT = 32;
 
+    private static final int LOCATE_BATCH_SIZE = 256;
     private static final int MAX_CACHED_CONTENT_BYTES = 128 << 10;
     /** Bounds the chunks that a prefetch adds to the cache. The rest of a delta chain is read on demand. */
     private static final int MAX_PREFETCH_ROUND_COUNT = 3;
@@ -28,13 +39,38 @@ public record PoolObjects(Pool pool) implements DeltaSource {
         return ObjectInfo.parse(pool.getContext().chunks().read(location.chunk().index()), location.entry());
     }
 
+    /** Returns the attributes of {@code numbers} by number. Reads each local index once, in batches. */
+    public Int2ObjectMap<ObjectInfo> readInfos(RoaringBitmap numbers) {
+        Map<ChunkAddress, IntList> entriesByIndex = new HashMap<>();
+        numbers.stream()
+                .boxed()
+                .gather(Gatherers.windowFixed(LOCATE_BATCH_SIZE))
+                .flatMap(batch -> locateAll(batch).stream())
+                .forEach(location -> entriesByIndex
+                        .computeIfAbsent(location.chunk().index(), _ -> new IntArrayList())
+                        .add(location.entry()));
+        Int2ObjectMap<ObjectInfo> infos = new Int2ObjectOpenHashMap<>();
+        entriesByIndex.keySet().stream()
+                .gather(Gatherers.windowFixed(MAX_PREFETCH_COUNT))
+                .forEach(addresses -> {
+                    List<byte[]> localIndexes = pool.getContext().chunks().readAll(addresses);
+                    for (int i = 0; i < addresses.size(); i++) {
+                        for (int entry : requireNonNull(entriesByIndex.get(addresses.get(i)))) {
+                            ObjectInfo info = ObjectInfo.parse(localIndexes.get(i), entry);
+                            infos.put(info.number(), info);
+                        }
+                    }
+                });
+        return infos;
+    }
+
     /** Reads one object through the shared cache. For many related objects, use {@link #createReader}. */
     public ByteBuffer readContent(int number) {
         ByteBuffer content = findContent(number);
         if (content == null) {
             content = createReader().read(number);
             if (content.remaining() <= MAX_CACHED_CONTENT_BYTES) {
-                pool.getContext().derivedCache().put(new ContentKey(pool.getId(), number), content);
+                pool.getContext().contentCache().put(new ContentKey(pool.getId(), number), content);
             }
         }
         return content;
@@ -95,7 +131,7 @@ public record PoolObjects(Pool pool) implements DeltaSource {
 
     @Override
     public @Nullable ByteBuffer findContent(int number) {
-        return pool.getContext().derivedCache().getIfPresent(new ContentKey(pool.getId(), number));
+        return pool.getContext().contentCache().getIfPresent(new ContentKey(pool.getId(), number));
     }
 
     private List<ObjectLocation> locateAll(List<Integer> numbers) {
@@ -104,6 +140,7 @@ public record PoolObjects(Pool pool) implements DeltaSource {
         pool.loadSegments(segments);
         List<ChunkAddress> locatorPages = IntStream.range(0, numbers.size())
                 .mapToObj(i -> pool.getSegment(segments.get(i)).getLocatorPage(numbers.get(i)))
+                .distinct()
                 .toList();
         pool.getContext().chunks().readAll(locatorPages);
         return numbers.stream().map(pool::locate).toList();

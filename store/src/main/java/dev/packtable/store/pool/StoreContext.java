@@ -22,6 +22,7 @@ import java.util.List;
  *
  * @param bulkCache holds chunks and re-encoded entries
  * @param derivedCache holds small parsed and computed values, where a large clone cannot evict them
+ * @param contentCache holds resolved objects, where their turnover under pushes evicts nothing else
  * @param hasher computes the IDs of pushed objects
  */
 public record StoreContext(
@@ -29,6 +30,7 @@ public record StoreContext(
         StoreOptions options,
         SharedCache bulkCache,
         SharedCache derivedCache,
+        SharedCache contentCache,
         ChunkStore chunks,
         ObjectIndex index,
         NumberAllocator numbers,
@@ -38,13 +40,15 @@ public record StoreContext(
         MeterRegistry metrics) {
     public static StoreContext create(Tables tables, StoreOptions options, MeterRegistry metrics, ObjectHasher hasher) {
         long derivedBytes = Math.min(options.cacheBytes() / 3, (32 << 20) + options.cacheBytes() / 10);
-        SharedCache bulkCache = new SharedCache(options.cacheBytes() - derivedBytes);
+        long contentBytes = options.cacheBytes() / 16;
+        SharedCache bulkCache = new SharedCache(options.cacheBytes() - derivedBytes - contentBytes);
         SharedCache derivedCache = new SharedCache(derivedBytes);
         return new StoreContext(
                 tables,
                 options,
                 bulkCache,
                 derivedCache,
+                new SharedCache(contentBytes),
                 createChunkStore(tables, bulkCache, metrics),
                 new ObjectIndex(tables.objectIndex(), derivedCache, metrics),
                 new NumberAllocator(tables),
@@ -64,6 +68,7 @@ public record StoreContext(
         return new StoreContext(
                 tables,
                 options,
+                cache,
                 cache,
                 cache,
                 createChunkStore(tables, cache, metrics),
