@@ -15,6 +15,8 @@ import java.util.function.Function;
  * off the event loops. Tasks that arrive after it has completed are dropped.
  */
 public final class CallerScheduler implements Scheduler {
+    private static final boolean COARSE_TIMER = Boolean.getBoolean("experiment.coarseTimer");
+
     private record TimedTask(long dueNanos, Runnable task) {}
 
     private final Thread caller = Thread.currentThread();
@@ -53,7 +55,11 @@ public final class CallerScheduler implements Scheduler {
         } else if (next == null) {
             LockSupport.park(this);
         } else if (next.dueNanos() - getNanoTime() > 0) {
-            LockSupport.parkNanos(this, next.dueNanos() - getNanoTime());
+            if (COARSE_TIMER) {
+                CoarseParker.parkUntil(next.dueNanos());
+            } else {
+                LockSupport.parkNanos(this, next.dueNanos() - getNanoTime());
+            }
         } else {
             timedTasks.remove().task().run();
         }
