@@ -2,7 +2,6 @@ package dev.packtable.cluster;
 
 import dev.packtable.cluster.rpc.Credentials;
 import dev.packtable.cluster.rpc.EventLoops;
-import dev.packtable.cluster.rpc.GrpcTransport;
 import dev.packtable.cluster.rpc.NettyTransport;
 import dev.packtable.cluster.rpc.Transport;
 import java.net.InetSocketAddress;
@@ -41,7 +40,7 @@ public record NetworkConfig(String clusterSecret, @Nullable TlsConfig tls, Map<S
         Map<String, InetSocketAddress> addresses = new HashMap<>();
         dialOverrides.forEach((nodeId, address) ->
                 addresses.put(nodeId, InetSocketAddress.createUnresolved(address.host(), address.port())));
-        return GrpcTransport.ENABLED ? new GrpcTransport(loops) : new NettyTransport(loops, credentials, addresses);
+        return new NettyTransport(loops, credentials, addresses);
     }
 
     /** Omits the secret. */

@@ -36,10 +36,6 @@ public final class RpcServer extends ChannelInitializer<Channel> {
     public static void listen(
             InetSocketAddress address, EventLoops loops, Credentials credentials, RequestHandler handler)
             throws IOException {
-        if (GrpcTransport.ENABLED) {
-            GrpcTransport.listen(address, loops, handler);
-            return;
-        }
         ChannelFuture bound = new ServerBootstrap()
                 .group(loops.selectLoop(TrafficClass.CONTROL))
                 .channel(NioServerSocketChannel.class)
