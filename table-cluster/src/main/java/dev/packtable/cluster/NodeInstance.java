@@ -74,8 +74,7 @@ final class NodeInstance implements AutoCloseable {
                 threadCount + 1,
                 Thread.ofPlatform().name("table-worker-", 1).daemon().factory());
         closeActions.push(workers::close);
-        EventLoops loops =
-                new EventLoops(Integer.getInteger("experiment.nodeThreads", Math.clamp(threadCount / 2, 1, 4)));
+        EventLoops loops = new EventLoops(Math.clamp(threadCount / 2, 1, 4));
         closeActions.push(loops::close);
 
         TabletMap initialMap = InitialMap.create(

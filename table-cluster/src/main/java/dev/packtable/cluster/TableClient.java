@@ -26,8 +26,7 @@ public final class TableClient implements AutoCloseable {
     private TableClient(TableClientConfig config, MeterRegistry meters) {
         Credentials credentials = config.network().loadCredentials();
         SecureRandom random = new SecureRandom();
-        loops = new EventLoops(Integer.getInteger(
-                "experiment.clientThreads", Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4)));
+        loops = new EventLoops(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
         cluster = new ClusterConnection(
                 config.seeds().stream().map(Member::toRecord).toList(),
                 config.network().createTransport(loops, credentials),

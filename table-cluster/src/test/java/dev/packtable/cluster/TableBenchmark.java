@@ -10,7 +10,6 @@ import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.CellVerifier;
 import dev.packtable.table.Condition;
-import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
@@ -22,7 +21,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -42,7 +40,6 @@ public final class TableBenchmark {
 
     private final LocalCluster cluster;
     private final List<TableClient> clients;
-    private final AtomicIntegerArray finishedPushes = new AtomicIntegerArray(RATE);
     private final AtomicLong lastVersion = new AtomicLong();
 
     private TableBenchmark(LocalCluster cluster) {
@@ -64,7 +61,7 @@ public final class TableBenchmark {
 
     private void runCase(String name) throws IOException {
         switch (name) {
-            case "push" -> measurePushes();
+            case "push" -> measurePaced("push", 6 * RATE, RATE, this::runPush);
             case "push-steps" -> measurePushSteps();
             case "chunks" -> measureChunks();
             case "index" -> measureIndex();
@@ -77,45 +74,12 @@ public final class TableBenchmark {
         return clients.get(Math.floorMod(number, clients.size()));
     }
 
-    private void measurePushes() {
-        writeChunk(0, 6 << 10);
-        writeIndexCells(0, PUSH_CELL_COUNT);
-        measurePaced("push", 4 * RATE, RATE, this::runPush);
-    }
-
-    /** Reads the refs twice, looks up 12 objects and reads 3 chunks of earlier pushes, and then writes. */
     private void runPush(int number) {
         readMetadata(number);
-        readMetadata(number);
-        int[] earlier = new SplittableRandom(number)
-                .ints(3, 0, finishedPushes.length())
-                .map(finishedPushes::get)
-                .toArray();
-        List<ByteString> rows =
-                TestCells.getRows(createIndexCells(earlier[0], PUSH_CELL_COUNT)).subList(0, 12);
-        ContentTable index = getClient(number).getContentTable("object_index");
-        assertThat((Boolean.getBoolean("experiment.separateRead") ? index.readRows(rows) : index.readRowsFromAny(rows))
-                        .size())
-                .isEqualTo(12);
-        getClient(number)
-                .getContentTable("chunk")
-                .read(
-                        Arrays.stream(earlier)
-                                .mapToObj(push -> createChunkKey(push, 6 << 10))
-                                .toList(),
-                        CellVerifier.CHECKSUM_ONLY);
         writeChunk(number, 6 << 10);
-        if (Boolean.getBoolean("experiment.separateRead")) {
-            writeIndexCells(number, PUSH_CELL_COUNT);
-            assertThat(countIndexCells(number, PUSH_CELL_COUNT)).isEqualTo(PUSH_CELL_COUNT);
-        } else {
-            List<List<Cell>> others = getClient(number)
-                    .getContentTable("object_index")
-                    .writeAndReadRows(createIndexCells(number, PUSH_CELL_COUNT));
-            assertThat(others.stream().mapToInt(List::size).sum()).isZero();
-        }
+        writeIndexCells(number, PUSH_CELL_COUNT);
+        assertThat(countIndexCells(number, PUSH_CELL_COUNT)).isEqualTo(PUSH_CELL_COUNT);
         writeMetadata(number);
-        finishedPushes.set(number % finishedPushes.length(), number);
     }
 
     private void measurePushSteps() {

@@ -19,7 +19,6 @@ import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.exception.CannotReplicateException;
 import io.microraft.impl.RaftNodeImpl;
-import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
@@ -46,8 +45,6 @@ final class RaftReplica implements Transport {
     private final RaftLogStore log;
     private final RaftStateMachine stateMachine;
     private final LeadershipCheck leadershipCheck;
-    private static final boolean LAZY_COMMIT = Boolean.getBoolean("experiment.lazyCommit");
-    private final AppendFilter appendFilter;
     private final RaftNode node;
     /** The index of the first entry of the last term in which this replica was leader. */
     private long termStartIndex = Long.MAX_VALUE;
@@ -63,7 +60,6 @@ final class RaftReplica implements Transport {
         endpoint = Endpoint.of(stored.record().getEndpoint());
         network = context.network();
         timing = new RaftTiming(context.scheduler());
-        appendFilter = new AppendFilter(context.scheduler());
         limits = LogLimits.forGroup(groupId);
         Consumer<Throwable> onFailure = failure -> {
             stop();
@@ -276,11 +272,6 @@ final class RaftReplica implements Transport {
             return;
         }
         Endpoint target = (Endpoint) raftTarget;
-        if (LAZY_COMMIT
-                && message instanceof AppendEntriesRequest append
-                && !appendFilter.admitAppend(target, append)) {
-            return;
-        }
         RaftEnvelope.Builder envelope =
                 RaftCodec.encode(message).setTargetToken(target.token()).setSenderLastLogIndex(log.getLastIndex());
         Request request =

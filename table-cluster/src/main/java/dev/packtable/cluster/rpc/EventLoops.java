@@ -10,7 +10,6 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.nio.channels.spi.SelectorProvider;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -31,14 +30,12 @@ public final class EventLoops implements Scheduler, AutoCloseable {
     private final EventLoopGroup contentGroup;
 
     public EventLoops(int contentThreadCount) {
-        contentGroup = contentThreadCount == 0 ? controlGroup : createGroup("table-content", contentThreadCount);
+        contentGroup = createGroup("table-content", contentThreadCount);
     }
 
     private static EventLoopGroup createGroup(String name, int threadCount) {
         return new MultiThreadIoEventLoopGroup(
-                threadCount,
-                new DefaultThreadFactory(name, true),
-                NioIoHandler.newFactory(SelectorProvider.provider(), PollingStrategy::new));
+                threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
     }
 
     /** {@code channel} becomes unwritable when more than {@code maxUnsentBytes} wait for the socket. */
@@ -47,10 +44,6 @@ public final class EventLoops implements Scheduler, AutoCloseable {
         channel.config()
                 .setWriteBufferWaterMark(new WriteBufferWaterMark(maxUnsentBytes / 2, maxUnsentBytes))
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10));
-    }
-
-    EventLoopGroup getGroup(TrafficClass trafficClass) {
-        return trafficClass == TrafficClass.CONTROL ? controlGroup : contentGroup;
     }
 
     EventLoop selectLoop(TrafficClass trafficClass) {

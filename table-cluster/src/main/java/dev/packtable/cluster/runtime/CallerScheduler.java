@@ -15,8 +15,6 @@ import java.util.function.Function;
  * off the event loops. Tasks that arrive after it has completed are dropped.
  */
 public final class CallerScheduler implements Scheduler {
-    private static final boolean COARSE_TIMER = Boolean.getBoolean("experiment.coarseTimer");
-
     private record TimedTask(long dueNanos, Runnable task) {}
 
     private final Thread caller = Thread.currentThread();
@@ -55,11 +53,7 @@ public final class CallerScheduler implements Scheduler {
         } else if (next == null) {
             LockSupport.park(this);
         } else if (next.dueNanos() - getNanoTime() > 0) {
-            if (COARSE_TIMER) {
-                CoarseParker.parkUntil(next.dueNanos());
-            } else {
-                LockSupport.parkNanos(this, next.dueNanos() - getNanoTime());
-            }
+            LockSupport.parkNanos(this, next.dueNanos() - getNanoTime());
         } else {
             timedTasks.remove().task().run();
         }
