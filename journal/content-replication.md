@@ -28,3 +28,13 @@ The first planner split at 16 MiB, to spread a large pool's index over many node
 Three replicas of one tablet on N nodes carry at most N/3 times the mean load, so a small cluster gains nothing from such a split. A tablet now splits at 1 GiB, or when its table is busy and it gives its nodes 2.5 times the mean. Combining one node's tablets into one request was the alternative, but that helps only while there are few nodes. A pool that was hot once stays split, because tablets do not merge.
 
 The same run showed 1.3 read repairs per push on a healthy cluster. A push reads its rows right after writing them, while the third replica is still syncing. A row read now does not repair a node to which its client has a write in flight.
+
+That exception was removed again when a push's write and read [became one request](table-cpu-per-push.md).
+
+## Ready too early
+
+The chaos run restarted a node that had missed an import. It was ready after 4 s, and a verify 8 s later still repaired 94 copies. A failed pull of hints had counted as an empty one, and pulls failed because tablets were splitting. Hints of the last 2 s were not listed at all. A starting node now lists all hints of each reachable peer, and is ready only after a final page from each. The price is that a node restarted with a full disk is not ready until it has space.
+
+That change made `antiEntropyComparesOnlyTheMissedKeys` fetch 14 keys for 10: the first pull used a stale map, and good copies were discarded because the peer had another epoch. Only "absent" depends on the epoch, so they are now kept.
+
+Reading that code showed a worse fault. A store that has lost writes forgets so with its first write, which must therefore be the one that changes its store ID. But a node served pulls of hints before its admission, and a pull deletes hints. A rolled-back node that then crashed came back as intact, and could report an acknowledged cell as absent. No seeded schedule had hit this. `rolledBackNodeThatCrashesBeforeItsAdmissionStillCatchesUp` reproduces it, and such pulls are now refused.

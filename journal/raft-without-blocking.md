@@ -28,3 +28,15 @@ Leader leases would save the round, but rest on clocks. The blocking design was 
 ## Do the tests notice?
 
 Fourteen faults were planted one at a time, such as an acknowledgement after one replica, a read without confirmation, no watermark, no deduplication and catch-up from one source. Eleven were caught. The pre-vote test was wrong: its stale voter was still a candidate, whose vote requests spread the term. It now restarts that voter, and fails without the fix. Dropping the joint quorum of a move passed the placement scenarios, so quorum intersection is now checked exhaustively. The third miss is the snapshot spacing above.
+
+## Bounding the log by bytes
+
+MicroRaft keeps a tenth of its snapshot interval on the heap, 819 entries here, and snapshots must be at least that far apart. An entry may be 1 MiB.
+
+| Option | Result |
+| --- | --- |
+| A shorter snapshot interval | Not built. A busy pool would serialize its whole state several times a second. |
+| Truncating the log after a snapshot | Not possible: `RaftLog` truncates only when it is given a newer snapshot. |
+| Entries whose bytes can be evicted | Chosen. The operation of an entry is a `LogCommand`, which reads the store once it is applied, durable and 256 KiB old. A restart loads no command. |
+
+A follower that is further behind costs the leader point reads on the control thread, at most 1 MiB per append.

@@ -10,24 +10,31 @@ import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.CellVerifier;
 import dev.packtable.table.Condition;
+import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.TestCells;
 import dev.packtable.table.WriteResult;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
  * Measures the table's hot paths, with 6 storage nodes and 8 clients in one process, on Linux. Arguments: a directory that
- * does not exist yet, and any of {@code push}, {@code push-steps}, {@code chunks}, {@code index} and {@code catch-up}.
+ * does not exist yet, and any of {@code push}, {@code push-steps}, {@code chunks}, {@code index}, {@code catch-up} and
+ * {@code reclaim}.
  * {@code -Drate} is the pushes per second and scales the other cases. Run it with {@code -XX:-UseDynamicNumberOfCompilerThreads}.
  */
 public final class TableBenchmark {
@@ -40,6 +47,7 @@ public final class TableBenchmark {
 
     private final LocalCluster cluster;
     private final List<TableClient> clients;
+    private final AtomicIntegerArray finishedPushes = new AtomicIntegerArray(RATE);
     private final AtomicLong lastVersion = new AtomicLong();
 
     private TableBenchmark(LocalCluster cluster) {
@@ -61,11 +69,12 @@ public final class TableBenchmark {
 
     private void runCase(String name) throws IOException {
         switch (name) {
-            case "push" -> measurePaced("push", 6 * RATE, RATE, this::runPush);
+            case "push" -> measurePushes();
             case "push-steps" -> measurePushSteps();
             case "chunks" -> measureChunks();
             case "index" -> measureIndex();
             case "catch-up" -> measureCatchUp();
+            case "reclaim" -> measureReclamation();
             default -> throw new IllegalArgumentException("unknown case '" + name + "'");
         }
     }
@@ -74,12 +83,36 @@ public final class TableBenchmark {
         return clients.get(Math.floorMod(number, clients.size()));
     }
 
+    private void measurePushes() {
+        writeChunk(0, 6 << 10);
+        writeIndexCells(0, PUSH_CELL_COUNT);
+        measurePaced("push", 4 * RATE, RATE, this::runPush);
+    }
+
+    /** Reads the refs twice, looks up 12 objects and reads 3 chunks of earlier pushes, and then writes. */
     private void runPush(int number) {
         readMetadata(number);
+        readMetadata(number);
+        int[] earlier = new SplittableRandom(number)
+                .ints(3, 0, finishedPushes.length())
+                .map(finishedPushes::get)
+                .toArray();
+        List<ByteString> rows =
+                TestCells.getRows(createIndexCells(earlier[0], PUSH_CELL_COUNT)).subList(0, 12);
+        ContentTable index = getClient(number).getContentTable("object_index");
+        index.readRowsFromAny(rows);
+        getClient(number)
+                .getContentTable("chunk")
+                .read(
+                        Arrays.stream(earlier)
+                                .mapToObj(push -> createChunkKey(push, 6 << 10))
+                                .toList(),
+                        CellVerifier.CHECKSUM_ONLY);
         writeChunk(number, 6 << 10);
-        writeIndexCells(number, PUSH_CELL_COUNT);
-        assertThat(countIndexCells(number, PUSH_CELL_COUNT)).isEqualTo(PUSH_CELL_COUNT);
+        assertThat(countCells(index.writeAndReadRows(createIndexCells(number, PUSH_CELL_COUNT))))
+                .isZero();
         writeMetadata(number);
+        finishedPushes.set(number % finishedPushes.length(), number);
     }
 
     private void measurePushSteps() {
@@ -137,6 +170,39 @@ public final class TableBenchmark {
                 cluster.meters.counter("packtable.node.repaired.cells").count());
     }
 
+    /** Deletes every tenth of large and small chunks, so that each file is left with a little garbage. */
+    private void measureReclamation() {
+        RandomGenerator random = new SplittableRandom(3);
+        ContentTable chunks = getClient(0).getContentTable("chunk");
+        List<CellKey> deletedKeys = new ArrayList<>();
+        int batchCount = RATE / 20;
+        for (int batch = 0; batch < batchCount; batch++) {
+            int cellsPerChunk = batch % 2 == 0 ? 1 : 32;
+            List<Cell> cells = TestCells.createCells(random, 10 * cellsPerChunk, CHUNK_BYTES / cellsPerChunk);
+            chunks.write(cells);
+            deletedKeys.addAll(TestCells.getKeys(cells.subList(0, cellsPerChunk)));
+        }
+        chunks.delete(deletedKeys);
+        System.out.printf(
+                "reclaim: %d MB of live replicas; MB on disk every 10 s:",
+                3L * 9 * batchCount * CHUNK_BYTES / 1_000_000);
+        for (int sample = 0; sample < 5; sample++) {
+            LockSupport.parkNanos(Duration.ofSeconds(sample == 0 ? 0 : 10).toNanos());
+            System.out.print(
+                    " " + sumFileSizes(cluster.getDataDirectory(0).getParent().toFile()) / 1_000_000);
+        }
+        System.out.println();
+    }
+
+    private static long sumFileSizes(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? file.length()
+                : Arrays.stream(children)
+                        .mapToLong(TableBenchmark::sumFileSizes)
+                        .sum();
+    }
+
     private static CellKey createChunkKey(int number, int sizeBytes) {
         return TestCells.createCells(createRandom(number, sizeBytes), 1, 0)
                 .getFirst()
@@ -163,9 +229,11 @@ public final class TableBenchmark {
 
     private int countIndexCells(int number, int rowCount) {
         List<ByteString> rows = TestCells.getRows(createIndexCells(number, rowCount));
-        return getClient(number).getContentTable("object_index").readRows(rows).stream()
-                .mapToInt(List::size)
-                .sum();
+        return countCells(getClient(number).getContentTable("object_index").readRows(rows));
+    }
+
+    private static int countCells(List<List<Cell>> rows) {
+        return rows.stream().mapToInt(List::size).sum();
     }
 
     private static List<ByteString> createMetadataKeys(int number) {
