@@ -1,0 +1,44 @@
+# Object-index load of large pushes
+
+## Problem
+
+Object-index rows start with the pool ID, so a pool below the split size is in one tablet, on three nodes. A push of
+500,000 duplicates read a million rows from those three. The goal is that no node serves over 3 times the mean load
+during several such pushes at once.
+
+The hot-tablet split was meant to solve this, and does not. It needs 300,000 keys/s on a 30 s average, then three rounds
+of splits and moves, and six concurrent pushes are over in 10 s.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| A lower threshold for the hot split | It still reacts after the burst, and tablets never merge, so every later small push pays as in the next row. |
+| Salt the row key, so that a pool is in 8 tablets | 3 times the mean on 60 nodes needs at least 7 tablets on disjoint nodes. A push of 24 objects would touch 7.7 of 8, which multiplies its index requests by that. Small pushes are the common case. Computed, not built. |
+| Salt only the rows of large pushes | A small push must still prove that its objects are absent from the salted rows, so it reads all 8 tablets. |
+| Look up a sample, then match the local indexes of the chunks that it hits | It finds duplicates cheaply, but only the object index can then say that the other objects are new. |
+| **Scan all local indexes of the pool** | Chosen. It is a hash join instead of an index join. Local indexes are chunks, so they are already spread over all nodes, and a scan proves absence too. No format changes. |
+
+A row of a local index is 38 bytes, read from one replica. The scan is used for a pack of over 2,048 objects in a pool
+of at most 32 times as many. That factor is an estimate; the break-even point was not measured.
+
+## Result
+
+Six concurrent pushes of 505,114 duplicates into a pool of 700,000 objects; 60 storage nodes and 8 front ends on 32
+cores; three alternating runs, each on a new cluster.
+
+| | Lookups (c72ae8b) | Scan (b5f4e09) |
+| --- | --- | --- |
+| Object-index rows read, all nodes | 6.10, 6.09, 6.09 million | 26,800, 32,100, 32,100 |
+| The same, busiest node | 2.09, 2.09, 2.11 million | 13,400, 16,100, 16,100 |
+| The same, busiest node over the mean | 20.5, 20.6, 20.8 | 30, 30, 30 |
+| CPU of the busiest storage node, s | 13.1, 12.6, 14.4 | 0.97, 1.39, 1.21 |
+| The same over the mean | 9.7, 10.5, 11.0 | 1.39, 1.83, 1.74 |
+| Time, s | 10.0, 10.0, 10.2 | 7.6, 8.4, 8.5 |
+
+The rows that remain are thin-pack bases and other objects outside the pack. They are still in one tablet, so the ratio
+of rows is no better. But the busiest node now reads a sixth of what the mean node would read if the old load were
+spread perfectly, and CPU, which includes serving the local indexes, is within 3 times the mean.
+
+The test for a lost local index found an older bug: a tree walk filled its cache from the tip tree's local indexes and
+failed if one was lost, even after a push had replaced its objects. That blocked compaction of the pool for good.
