@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -153,8 +154,12 @@ public final class TableBenchmark {
                 number -> assertThat(countIndexCells(~number, BULK_CELL_COUNT)).isZero());
     }
 
-    /** Empties one zone, which holds one copy of all that the earlier cases wrote. */
+    /** Empties one zone, which holds one copy of a large index and of all that the earlier cases wrote. */
     private void measureCatchUp() throws IOException {
+        List<Cell> cells = new ArrayList<>(createIndexCells(0, 500 * RATE));
+        cells.sort(Comparator.comparing(Cell::key));
+        getClient(0).getContentTable("object_index").write(cells);
+        LockSupport.parkNanos(Duration.ofSeconds(8).toNanos()); // Until the hints of this write are gone.
         BenchmarkRunner.Usage start = BenchmarkRunner.Usage.read();
         for (int index : List.of(0, 3)) {
             cluster.stopNode(index);

@@ -152,17 +152,15 @@ public final class ContentReplicas {
     }
 
     /**
-     * Records that this node has copied every cell from enough complete replicas at the tablet's epoch. Its peers get a hint
-     * to compare keys with it, because the replica that it replaces may have held the last hints of writes that they missed.
+     * Records that this node has copied every cell from enough complete replicas at the tablet's epoch. Its peers get
+     * {@code hint}, because the replica that it replaces may have held the last hints of writes that they missed.
      */
-    public synchronized CompletableFuture<Done> markComplete(Tablet tablet) {
+    public synchronized CompletableFuture<Done> markComplete(Tablet tablet, Hint hint) {
         view.checkCurrent(tablet.getId(), tablet.getEpoch());
         Set<Long> completeTabletIds = new TreeSet<>(view.completeTabletIds());
         completeTabletIds.add(tablet.getId());
         view = new ReplicaView(nodeId, view.map(), true, completeTabletIds, view.fence());
-        byte[] hint =
-                Hint.newBuilder().addCaughtUpRanges(tablet.getRecord()).build().toByteArray();
-        return commit(tablet.getId(), tablet.getEpoch(), addViewRecord(new Batch()), hint);
+        return commit(tablet.getId(), tablet.getEpoch(), addViewRecord(new Batch()), hint.toByteArray());
     }
 
     /** Applies {@code write} if {@code tabletEpoch} is current. May block on the disk. */

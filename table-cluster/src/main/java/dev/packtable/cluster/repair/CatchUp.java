@@ -5,6 +5,7 @@ import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.runtime.Batches;
 import dev.packtable.cluster.runtime.Done;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -44,9 +45,13 @@ public final class CatchUp {
     private CompletableFuture<Done> completeReplica(Tablet tablet) {
         List<String> sourceIds = tablet.getReplicas().stream()
                 .filter(nodeId -> !nodeId.equals(copier.nodeId) && reachability.test(nodeId))
+                .sorted(Comparator.comparing(
+                        nodeId -> !tablet.getTargetReplicas().contains(nodeId)))
                 .toList();
-        return copyFromSources(tablet, sourceIds, tablet.getCatchUpSourceCount())
-                .thenComposeAsync(_ -> copier.replicas.markComplete(tablet), copier.scheduler)
+        TabletCopier tabletCopier = new TabletCopier(copier, tablet);
+        return copyFromSources(tabletCopier, sourceIds, tablet.getCatchUpSourceCount())
+                .thenComposeAsync(
+                        _ -> copier.replicas.markComplete(tablet, tabletCopier.createHint()), copier.scheduler)
                 .handle((_, failure) -> {
                     if (failure == null) {
                         LOG.info("caught up on {}", tablet);
@@ -57,18 +62,20 @@ public final class CatchUp {
                 });
     }
 
-    private CompletableFuture<Done> copyFromSources(Tablet tablet, List<String> sourceIds, int requiredCount) {
+    private CompletableFuture<Done> copyFromSources(
+            TabletCopier tabletCopier, List<String> sourceIds, int requiredCount) {
         if (requiredCount == 0) {
             return Done.asFuture();
         }
         if (sourceIds.size() < requiredCount) {
             return CompletableFuture.failedFuture(RpcException.ofRefusal("too few complete replicas answered"));
         }
-        return copier.copyTablet(tablet, sourceIds.getFirst())
+        return tabletCopier
+                .copyFrom(sourceIds.getFirst())
                 .handle((_, failure) -> failure == null ? requiredCount - 1 : requiredCount)
                 .thenComposeAsync(
                         remainingCount ->
-                                copyFromSources(tablet, sourceIds.subList(1, sourceIds.size()), remainingCount),
+                                copyFromSources(tabletCopier, sourceIds.subList(1, sourceIds.size()), remainingCount),
                         copier.scheduler);
     }
 }

@@ -66,7 +66,7 @@ public final class CellCopier {
 
     /** Copies every cell of {@code tablet} that the complete replica on {@code sourceId} has and this node lacks. */
     CompletableFuture<Done> copyTablet(Tablet tablet, String sourceId) {
-        return new TabletCopier(this, tablet, sourceId).copyFrom(tablet.getStartKey());
+        return new TabletCopier(this, tablet).copyFrom(sourceId);
     }
 
     CompletableFuture<Done> copyMissing(KeyList keys, String sourceId) {
@@ -185,6 +185,7 @@ public final class CellCopier {
     /** Waits at least as long as the step took, so repair slows down by itself when either node is busy. */
     CompletableFuture<Done> pause(long stepStartNanos, long copiedBytes) {
         long rateNanos = TimeUnit.SECONDS.toNanos(copiedBytes) / MAX_BYTES_PER_SECOND;
-        return scheduler.sleep(Duration.ofNanos(Math.max(rateNanos, scheduler.getNanoTime() - stepStartNanos)));
+        long stepNanos = scheduler.getNanoTime() - stepStartNanos;
+        return scheduler.sleep(Duration.ofNanos(Math.max(rateNanos - stepNanos, stepNanos)));
     }
 }

@@ -5,71 +5,132 @@ import dev.packtable.cluster.placement.ContentKeys;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.proto.CellPage;
 import dev.packtable.cluster.proto.ContentCell;
+import dev.packtable.cluster.proto.Hint;
 import dev.packtable.cluster.proto.KeyList;
 import dev.packtable.cluster.proto.ScanKeys;
 import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.runtime.Done;
-import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /**
- * Copies every cell of a tablet that a complete replica has and this node lacks. Small cells arrive with the scan and are
- * compared with a local scan, since looking each up on both nodes would cost several times as much.
+ * Copies every cell of a tablet that complete replicas have and this node lacks, from one source after another. It compares
+ * a scan of the source with a local scan, and small cells arrive with the former, so no key is looked up.
  */
-record TabletCopier(CellCopier copier, Tablet tablet, String sourceId) {
+final class TabletCopier {
     private static final int PAGE_KEYS = 4096;
 
-    CompletableFuture<Done> copyFrom(ByteString startKey) {
+    private final CellCopier copier;
+    private final Tablet tablet;
+    private final Set<String> copiedSourceIds = new HashSet<>();
+
+    /** Value sizes of the keys that some source lacks. With {@link #PAGE_KEYS} entries or more, it is incomplete. */
+    private final Map<ByteString, Integer> differingKeys = new LinkedHashMap<>();
+
+    TabletCopier(CellCopier copier, Tablet tablet) {
+        this.copier = copier;
+        this.tablet = tablet;
+    }
+
+    CompletableFuture<Done> copyFrom(String sourceId) {
+        return copyPages(sourceId, tablet.getStartKey()).thenApply(done -> {
+            copiedSourceIds.add(sourceId);
+            return done;
+        });
+    }
+
+    /** Returns the hint with which the other replicas get whatever this node now has and they lack. */
+    Hint createHint() {
+        boolean hasComparedAll = tablet.getTargetReplicas().stream()
+                .allMatch(nodeId -> nodeId.equals(copier.nodeId) || copiedSourceIds.contains(nodeId));
+        return hasComparedAll && differingKeys.size() < PAGE_KEYS
+                ? Hint.newBuilder().setWritten(toKeyList(differingKeys)).build()
+                : Hint.newBuilder().addCaughtUpRanges(tablet.getRecord()).build();
+    }
+
+    private CompletableFuture<Done> copyPages(String sourceId, ByteString startKey) {
         long startNanos = copier.scheduler.getNanoTime();
-        ScanKeys scan = ScanKeys.newBuilder()
+        ScanKeys.Builder scan = ScanKeys.newBuilder()
                 .setStartKey(startKey)
                 .setEndKey(tablet.getEndKey())
                 .setLimit(PAGE_KEYS)
-                .setIncludeSmallCells(true)
-                .build();
+                .setIncludeSmallCells(true);
         return copier.callPeer(sourceId, tablet.newRequest().setScanKeys(scan))
                 .thenComposeAsync(
                         reply -> {
                             if (!reply.getResponseOrThrow().getComplete()) {
                                 throw RpcException.ofRefusal("node " + sourceId + " has not caught up on " + tablet);
                             }
-                            return copyPage(reply.response().getCellPage(), startNanos);
+                            CellPage page = reply.response().getCellPage();
+                            ByteString nextKey = page.getNextKey();
+                            Map<ByteString, Integer> missingKeys =
+                                    compareKeys(page, startKey, nextKey.isEmpty() ? tablet.getEndKey() : nextKey);
+                            return copyCells(sourceId, page, missingKeys, startNanos)
+                                    .thenCompose(
+                                            _ -> nextKey.isEmpty() ? Done.asFuture() : copyPages(sourceId, nextKey));
                         },
                         copier.workers);
     }
 
-    private CompletableFuture<Done> copyPage(CellPage page, long startNanos) {
-        List<ContentCell> copies = new ArrayList<>();
-        KeyList.Builder keysToFetch = page.getOtherKeys().toBuilder();
-        for (ContentCell cell : selectMissing(page.getSmallCellsList())) {
-            if (ContentKeys.computeChecksum(cell.getKey(), cell.getValue().toByteArray()) == cell.getChecksum()) {
-                copies.add(cell);
-            } else {
-                keysToFetch.addKeys(cell.getKey()).addValueSizes(cell.getValue().size());
-            }
-        }
-        ByteString nextKey = page.getNextKey();
-        return copier.storeCopies(copies)
-                .thenComposeAsync(_ -> copier.pause(startNanos, 0), copier.scheduler)
-                .thenCompose(_ -> copier.copyMissing(keysToFetch.build(), sourceId))
-                .thenCompose(_ -> nextKey.isEmpty() ? Done.asFuture() : copyFrom(nextKey));
-    }
-
-    /** If this node has far more cells in the range than the source, some that it has are written again. */
-    private List<ContentCell> selectMissing(List<ContentCell> cells) {
-        if (cells.isEmpty()) {
-            return cells;
-        }
-        ScanKeys scan = ScanKeys.newBuilder()
-                .setStartKey(cells.getFirst().getKey())
-                .setEndKey(ContentKeys.getSuccessor(cells.getLast().getKey()))
+    /** Returns the keys of {@code page} that this node lacks, with their value sizes. */
+    private Map<ByteString, Integer> compareKeys(CellPage page, ByteString startKey, ByteString endKey) {
+        Map<ByteString, Integer> missingKeys = LinkedHashMap.newLinkedHashMap(page.getSmallCellsCount());
+        page.getSmallCellsList()
+                .forEach(cell -> missingKeys.put(cell.getKey(), cell.getValue().size()));
+        forEachKey(page.getOtherKeys(), missingKeys::put);
+        // A scan that reaches this limit fills differingKeys, and the cells beyond it are copied needlessly.
+        ScanKeys localScan = ScanKeys.newBuilder()
+                .setStartKey(startKey)
+                .setEndKey(endKey)
                 .setLimit(2 * PAGE_KEYS)
                 .build();
-        Set<ByteString> localKeys =
-                new HashSet<>(copier.replicas.getCells().scanKeys(scan).getKeysList());
-        return cells.stream().filter(cell -> !localKeys.contains(cell.getKey())).toList();
+        forEachKey(copier.replicas.getCells().scanKeys(localScan), (key, valueSize) -> {
+            if (missingKeys.remove(key) == null) {
+                recordDifference(key, valueSize);
+            }
+        });
+        if (!copiedSourceIds.isEmpty()) {
+            missingKeys.forEach(this::recordDifference);
+        }
+        return missingKeys;
+    }
+
+    private void recordDifference(ByteString key, int valueSize) {
+        if (differingKeys.size() < PAGE_KEYS) {
+            differingKeys.put(key, valueSize);
+        }
+    }
+
+    private CompletableFuture<Done> copyCells(
+            String sourceId, CellPage page, Map<ByteString, Integer> missingKeys, long startNanos) {
+        List<ContentCell> copies = page.getSmallCellsList().stream()
+                .filter(cell -> missingKeys.containsKey(cell.getKey()))
+                .filter(cell -> ContentKeys.computeChecksum(
+                                cell.getKey(), cell.getValue().toByteArray())
+                        == cell.getChecksum())
+                .toList();
+        copies.forEach(cell -> missingKeys.remove(cell.getKey()));
+        KeyList keysToFetch = toKeyList(missingKeys);
+        return copier.storeCopies(copies)
+                .thenComposeAsync(_ -> copier.pause(startNanos, 0), copier.scheduler)
+                .thenCompose(_ -> copier.copySelected(keysToFetch, _ -> true, sourceId));
+    }
+
+    private static void forEachKey(KeyList keys, BiConsumer<ByteString, Integer> keyAndSizeConsumer) {
+        for (int index = 0; index < keys.getKeysCount(); index++) {
+            keyAndSizeConsumer.accept(keys.getKeys(index), keys.getValueSizes(index));
+        }
+    }
+
+    private static KeyList toKeyList(Map<ByteString, Integer> valueSizes) {
+        return KeyList.newBuilder()
+                .addAllKeys(valueSizes.keySet())
+                .addAllValueSizes(valueSizes.values())
+                .build();
     }
 }

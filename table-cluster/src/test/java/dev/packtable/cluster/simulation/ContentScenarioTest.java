@@ -14,6 +14,7 @@ import dev.packtable.cluster.proto.WriteCells;
 import dev.packtable.cluster.rpc.Transport;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.table.Cell;
+import dev.packtable.table.CellKey;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.RepairReport;
 import dev.packtable.table.TestCells;
@@ -109,6 +110,33 @@ class ContentScenarioTest {
         second.start();
         third.start();
         assertThatThrownBy(() -> client.assertRowsReadable(cells)).isInstanceOf(UnavailableException.class);
+    }
+
+    /** With more differences than a hint lists, the peers compare all keys. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 9000})
+    void catchUpGivesPeersWhatTheyLackWithoutHints(int missingCount) {
+        ByteString row = TestCells.createBytes(simulation.random, 28);
+        List<Cell> oneRow = Stream.generate(() ->
+                        new Cell(new CellKey(row, TestCells.createBytes(simulation.random, 8)), new byte[1]))
+                .limit(missingCount)
+                .toList();
+        client.await(client.content.write(client.process, oneRow));
+        simulation.runFor(Duration.ofSeconds(5));
+        oneRow.forEach(cell -> simulation
+                .pickRandom(List.of(second, third))
+                .contentStore
+                .entries
+                .remove(SimulatedNode.encodeKey(cell)));
+        AtomicInteger scanCount = new AtomicInteger();
+        cluster.network.interceptor = (targetId, request) -> {
+            scanCount.addAndGet(targetId.equals(first.id) && request.hasScanKeys() ? 1 : 0);
+            return Duration.ZERO;
+        };
+        first.emptyDisk();
+        first.start();
+        cluster.assertFullyReplicated(oneRow);
+        assertThat(scanCount.get() > 0).isEqualTo(missingCount > 4096);
     }
 
     @Test
