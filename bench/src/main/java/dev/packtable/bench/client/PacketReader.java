@@ -6,18 +6,24 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** Reads pkt-lines into one reused buffer. JGit's reader copies side-band data once more than a clone can afford. */
+/** Reads pkt-lines into reused buffers. JGit's reader copies side-band data once more than a clone can afford. */
 final class PacketReader {
+    /** The number of most recent results of {@link #readSideBandData} that are valid. */
+    static final int RETAINED_PACKET_COUNT = 48;
+
     private static final int HEADER_BYTES = 4;
     private static final int DATA_BAND = 1;
     private static final int ERROR_BAND = 3;
 
     private final InputStream input;
+    private final Queue<byte[]> retainedBuffers = new ArrayDeque<>();
     private byte[] buffer = new byte[1024];
 
     PacketReader(InputStream input) {
@@ -47,12 +53,17 @@ final class PacketReader {
         return lines;
     }
 
-    /** Returns the next side-band data, valid until the next call, or null for a flush packet. Skips progress. */
+    /** Returns the next side-band data, or null for a flush packet. Skips progress. */
     @Nullable
     ByteBuffer readSideBandData() throws IOException {
         for (int length = readPacket(); length >= 0; length = readPacket()) {
             if (length > 1 && buffer[0] == DATA_BAND) {
-                return ByteBuffer.wrap(buffer, 1, length - 1);
+                ByteBuffer data = ByteBuffer.wrap(buffer, 1, length - 1);
+                retainedBuffers.add(buffer);
+                buffer = retainedBuffers.size() > RETAINED_PACKET_COUNT
+                        ? retainedBuffers.remove()
+                        : new byte[HEADER_BYTES];
+                return data;
             }
             if (length > 0 && buffer[0] >= ERROR_BAND) {
                 throw new RefusedException(200, new String(buffer, 0, length, UTF_8).trim());

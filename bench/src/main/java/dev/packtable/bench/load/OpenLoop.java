@@ -19,7 +19,7 @@ public final class OpenLoop {
     public static final int CLONES_PER_BURST = 12;
 
     /** A quarter of the full clones arrive in bursts, and every run has at least one burst. */
-    private static final int CLONES_PER_BURST_INTERVAL = 4 * CLONES_PER_BURST;
+    public static final int CLONES_PER_BURST_INTERVAL = 4 * CLONES_PER_BURST;
 
     /** A push builds its pack this long before its arrival. */
     private static final Duration PREPARATION_TIME = Duration.ofMillis(20);

@@ -4,7 +4,6 @@ import dev.packtable.bench.host.JGitServer;
 import dev.packtable.bench.host.PacktableHost;
 import dev.packtable.bench.load.ClosedLoop;
 import dev.packtable.bench.load.Measurement;
-import dev.packtable.bench.load.MixResult;
 import dev.packtable.bench.load.OpenLoop;
 import dev.packtable.bench.load.RequestStatistics;
 import dev.packtable.bench.load.Target;
@@ -31,7 +30,7 @@ record CloneScenarios(Testbed testbed) {
         for (RequestKind kind :
                 List.of(RequestKind.CLONE, RequestKind.DEPTH_ONE, RequestKind.SINGLE_BRANCH, RequestKind.BLOBLESS)) {
             Goal goal = kind == RequestKind.CLONE ? null : Goal.atMostTimesPeer(0.25);
-            testbed.runAlternately(testbed.loadReadTargets(), target -> {
+            testbed.runAlternately(testbed.addJGitTarget(testbed.loadTargetPerHost()), target -> {
                 Measurement measurement = ClosedLoop.sendToEach(target, kind, moveTips(target, SINGLE_CLONE_COUNT), 1);
                 RequestStatistics statistics = measurement.getStatistics(kind);
                 report.addValue(
@@ -56,7 +55,7 @@ record CloneScenarios(Testbed testbed) {
 
     void measureConcurrentClones() throws IOException {
         testbed.runAlternately(
-                testbed.loadReadTargets(),
+                testbed.addJGitTarget(testbed.loadTargetPerHost()),
                 target -> cloneConcurrently(
                         "12 concurrent clones",
                         Goal.atMostTimesPeer(0.25),
@@ -65,7 +64,11 @@ record CloneScenarios(Testbed testbed) {
     }
 
     void measureRepeatedClone() throws IOException {
-        testbed.runAlternately(testbed.loadReadTargets(), target -> {
+        // The goal is the peer's cache hit.
+        List<Target> targets = testbed.loadWarmTargets().stream()
+                .filter(target -> !target.getName().equals(Report.PEER))
+                .toList();
+        testbed.runAlternately(targets, target -> {
             HostedRepository upstream = target.population().getBigPool().getUpstream();
             // Each of packtable's front ends has a cache of its own, and the other systems have one in all.
             int primingCount = target.server() instanceof PacktableHost
@@ -88,23 +91,16 @@ record CloneScenarios(Testbed testbed) {
 
     /** Only packtable's front ends are made cold. The peer keeps its page cache, as the storage nodes do. */
     void measureColdClones() throws IOException {
-        testbed.runAlternately(testbed.loadTargets(), target -> {
+        List<Target> targets = testbed.loadTargets();
+        ColdFrontends coldFrontends = ColdFrontends.prepareRestarts(testbed);
+        testbed.runAlternately(targets, target -> {
             List<HostedRepository> forks = moveTips(target, OpenLoop.CLONES_PER_BURST);
             Parallel.Task clones = () -> cloneConcurrently("12 cold clones", Goal.atMostTimesPeer(0.5), target, forks);
             if (!(target.server() instanceof PacktableHost packtable)) {
                 clones.run();
                 return;
             }
-            packtable.restartFrontends();
-            // Requests for other pools compile the code without caching anything of the big pool.
-            ClosedLoop.sendForDuration(
-                    target,
-                    MixResult.KINDS.stream()
-                            .filter(kind -> kind != RequestKind.PUSH)
-                            .toList(),
-                    ClosedLoop.pickUniformly(target.population().listUnforkedRepositories()),
-                    forks.size(),
-                    testbed.getSettings().getWarmUpDuration().dividedBy(8));
+            coldFrontends.restartFrontends();
             double keysBefore = readIndexKeyCount(testbed);
             clones.run();
             reportIndexKeys(
@@ -153,9 +149,7 @@ record CloneScenarios(Testbed testbed) {
                         members.get((i - 1 + (int) Math.pow(members.size(), (i + 0.5) / count)) % members.size()))
                 .toList();
         if (!(target.server() instanceof JGitServer)) {
-            Parallel.forEach(
-                    picked,
-                    member -> member.prepareSmallPushes(target.server(), 0, 1).execute());
+            target.moveDefaultBranches(picked);
         }
         return picked;
     }

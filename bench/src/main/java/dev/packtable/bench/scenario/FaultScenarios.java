@@ -27,35 +27,27 @@ record FaultScenarios(Testbed testbed) {
     private static final int OVERLOAD_FACTOR = 3;
     private static final int MAX_RUNS_UNTIL_SUSTAINED = 4;
 
+    private record FaultRun(String faultName, MixResult result) {}
+
     void measureFaults() throws IOException {
         double rate = new MixScenarios(testbed).findPeakRate();
-        LocalCluster cluster = testbed.getPacktable().cluster();
+        List<MixResult> healthyRuns = new ArrayList<>(List.of(measureHealthyRun(rate)));
+        List<FaultRun> faultRuns = new ArrayList<>();
         for (int repeat = 0; repeat < testbed.getSettings().faultRepeatCount; repeat++) {
-            MixResult healthy = measureHealthyRun(rate);
-            // The busiest node is the worst to lose. It usually leads the big pool's Raft group.
-            Map<Long, Double> cpuSeconds = healthy.measurement().getCpuSecondsByPid();
-            LocalCluster.Node node = Collections.max(
-                    cluster.getStorageNodes(), Comparator.comparing(each -> cpuSeconds.getOrDefault(each.pid(), 0.0)));
-            String id = node.id();
-            try {
-                measureFault("paused", healthy, () -> cluster.pauseNode(id));
-            } finally {
-                cluster.resumeNode(id);
-            }
-            cluster.waitUntilReady(id);
-            measureFault("killed", healthy, () -> cluster.killNode(id));
-            measureFault("stale", healthy, () -> cluster.startNode(id));
-            cluster.waitUntilReady(id);
-            long emptiedNanos = System.nanoTime();
-            measureFault("emptied", healthy, () -> {
-                cluster.killNode(id);
-                Directories.deleteRecursively(node.dataDirectory());
-                cluster.startNode(id);
-            });
-            cluster.waitUntilReady(id);
-            testbed.getReport()
-                    .addValue(
-                            "one node emptied: ready within, s", Report.SUBJECT, Timing.getSecondsSince(emptiedNanos));
+            faultRuns.addAll(failBusiestNode(healthyRuns.getLast()));
+            healthyRuns.add(measureHealthyRun(rate));
+        }
+        Report report = testbed.getReport();
+        String metric = ": p99 over the median healthy p99, worst request kind";
+        for (MixResult run : healthyRuns) {
+            report.addValue("all nodes up" + metric, Report.SUBJECT, computeWorstRatio(run, healthyRuns));
+        }
+        for (FaultRun run : faultRuns) {
+            report.addValue(
+                    "one node " + run.faultName() + metric,
+                    Goal.atMost(2),
+                    Report.SUBJECT,
+                    computeWorstRatio(run.result(), healthyRuns));
         }
     }
 
@@ -87,6 +79,45 @@ record FaultScenarios(Testbed testbed) {
         }
     }
 
+    private List<FaultRun> failBusiestNode(MixResult healthy) throws IOException {
+        LocalCluster cluster = testbed.getPacktable().cluster();
+        Map<Long, Double> cpuSeconds = healthy.measurement().getCpuSecondsByPid();
+        LocalCluster.Node node = Collections.max(
+                cluster.getStorageNodes(), Comparator.comparing(each -> cpuSeconds.getOrDefault(each.pid(), 0.0)));
+        String id = node.id();
+        double rate = healthy.unitsPerSecond();
+        List<FaultRun> runs = new ArrayList<>();
+        try {
+            runs.add(measureFault("paused", id, rate, () -> cluster.pauseNode(id)));
+        } finally {
+            cluster.resumeNode(id);
+        }
+        cluster.waitUntilReady(id);
+        runs.add(measureFault("killed", id, rate, () -> cluster.killNode(id)));
+        runs.add(measureFault("stale", id, rate, () -> cluster.startNode(id)));
+        cluster.waitUntilReady(id);
+        long emptiedNanos = System.nanoTime();
+        runs.add(measureFault("emptied", id, rate, () -> {
+            cluster.killNode(id);
+            Directories.deleteRecursively(node.dataDirectory());
+            cluster.startNode(id);
+        }));
+        cluster.waitUntilReady(id);
+        testbed.getReport()
+                .addValue("one node emptied: ready within, s", Report.SUBJECT, Timing.getSecondsSince(emptiedNanos));
+        return runs;
+    }
+
+    private static double computeWorstRatio(MixResult run, List<MixResult> healthyRuns) {
+        return MixResult.KINDS.stream()
+                .mapToDouble(kind -> run.getLatencyMillis(kind, 99)
+                        / Report.computeMedian(healthyRuns.stream()
+                                .map(healthy -> healthy.getLatencyMillis(kind, 99))
+                                .toList()))
+                .max()
+                .orElseThrow();
+    }
+
     /** A reference run that exceeded the limits would make every fault look harmless. */
     private MixResult measureHealthyRun(double rate) throws IOException {
         testbed.waitUntilIdle();
@@ -107,34 +138,31 @@ record FaultScenarios(Testbed testbed) {
     }
 
     /** Injects the fault under load. Arrivals within the election allowance count for failures, but not for p99. */
-    private void measureFault(String name, MixResult healthy, Parallel.Task fault) throws IOException {
+    private FaultRun measureFault(String name, String nodeId, double rate, Parallel.Task fault) throws IOException {
         Target target = testbed.loadPacktableTarget();
         Duration leadTime = Duration.ofSeconds(1);
         MixResult[] results = new MixResult[2];
         Parallel.runAll(
-                () -> results[0] =
-                        OpenLoop.offerMix(target, healthy.unitsPerSecond(), leadTime.plus(ELECTION_ALLOWANCE)),
+                () -> results[0] = OpenLoop.offerMix(target, rate, leadTime.plus(ELECTION_ALLOWANCE)),
                 () -> {
                     Timing.sleep(leadTime);
                     fault.run();
                 },
                 () -> {
                     Timing.sleep(leadTime.plus(ELECTION_ALLOWANCE));
-                    results[1] = offerMix("one node " + name, healthy.unitsPerSecond());
+                    results[1] = offerMix("one node " + name, rate);
                 });
         MixResult during = results[0];
         MixResult after = results[1];
         Report report = testbed.getReport();
         String prefix = "one node " + name + ": ";
         report.addNote(prefix + "first 3 s: " + during.formatSummary(testbed.getSettings().limits));
+        long pid = testbed.getPacktable().cluster().getNode(nodeId).pid();
         report.addValue(
-                prefix + "p99 over healthy p99, worst request kind",
-                Goal.atMost(2),
+                prefix + "cores that it used",
                 Report.SUBJECT,
-                MixResult.KINDS.stream()
-                        .mapToDouble(kind -> after.getLatencyMillis(kind, 99) / healthy.getLatencyMillis(kind, 99))
-                        .max()
-                        .orElseThrow());
+                after.measurement().getCpuSecondsByPid().getOrDefault(pid, 0.0)
+                        / after.measurement().getSeconds());
         report.addValue(
                 prefix + "slowest poll of the first 3 s, ms",
                 Goal.atMost(3000),
@@ -142,6 +170,7 @@ record FaultScenarios(Testbed testbed) {
                 during.getLatencyMillis(RequestKind.POLL, 100));
         report.addValue(prefix + "failed requests", Goal.atMost(0), Report.SUBJECT, (double)
                 (during.measurement().getFailureCount() + after.measurement().getFailureCount()));
+        return new FaultRun(name, after);
     }
 
     private MixResult offerMix(String condition, double rate) throws IOException {

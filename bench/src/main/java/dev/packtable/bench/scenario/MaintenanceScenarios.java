@@ -36,9 +36,6 @@ record MaintenanceScenarios(Testbed testbed) {
     private static final Map<RequestKind, Integer> REQUEST_COUNTS =
             new EnumMap<>(Map.of(RequestKind.CLONE, 24, RequestKind.DEPTH_ONE, 100, RequestKind.FETCH, 1000));
 
-    /** How long the cluster may take to free disk space after the grace period. */
-    private static final Duration RECLAMATION_ALLOWANCE = Duration.ofSeconds(30);
-
     void compareAgedWithFresh() throws IOException {
         Target target = testbed.loadPacktableTarget();
         Pool aged = target.population().getBigPool();
@@ -84,7 +81,7 @@ record MaintenanceScenarios(Testbed testbed) {
         String survivorName = survivors.getFirst().getName();
         // What the set-up's compactions replaced must be gone, or it would count as freed by GC.
         testbed.waitUntilIdle();
-        Timing.sleep(settings.getGracePeriod().plus(RECLAMATION_ALLOWANCE));
+        Timing.sleep(settings.getGracePeriod().plusSeconds(settings.reclamationSeconds));
         long poolBytesBefore = host.getRestClient().getStoredBytes(survivorName);
         long diskBytesBefore = host.measureDiskBytes();
         report.addValue("GC: pool before, MB", host.getName(), poolBytesBefore / 1e6);
@@ -104,9 +101,9 @@ record MaintenanceScenarios(Testbed testbed) {
         report.addValue("GC: pool after, MB", host.getName(), collectedBytes / 1e6);
         report.addValue("GC: disk of all nodes after, MB", host.getName(), host.measureDiskBytes() / 1e6);
         Parallel.runAll(() -> verifySurvivors(target, survivors), () -> {
-            Timing.sleep(settings.getGracePeriod().plus(RECLAMATION_ALLOWANCE));
+            Timing.sleep(settings.getGracePeriod().plusSeconds(settings.reclamationSeconds));
             long diskBytes = host.measureDiskBytes();
-            report.addValue("GC: disk of all nodes 30 s after the grace period, MB", host.getName(), diskBytes / 1e6);
+            report.addValue("GC: disk of all nodes after the grace period, MB", host.getName(), diskBytes / 1e6);
             report.addValue(
                     "GC: disk bytes freed per replica, over the bytes that the pool shrank by",
                     Goal.atLeast(0.9),
@@ -218,8 +215,11 @@ record MaintenanceScenarios(Testbed testbed) {
 
     private Measurement measureWarmRequests(String label, Target target, RequestKind kind, Pool pool, int requestCount)
             throws IOException {
-        RequestScenarios.sampleRequests(target, kind, pool, requestCount);
-        Measurement measurement = RequestScenarios.sampleRequests(target, kind, pool, requestCount);
+        List<HostedRepository> members = RequestScenarios.pickByPopularity(pool, requestCount);
+        ClosedLoop.sendToEach(target, kind, members, RequestScenarios.CLIENT_COUNT);
+        target.moveDefaultBranches(members);
+        testbed.waitUntilIdle();
+        Measurement measurement = ClosedLoop.sendToEach(target, kind, members, RequestScenarios.CLIENT_COUNT);
         testbed.getReport()
                 .addValue(
                         label + " pool, " + kind.getLabel() + ": CPU, ms",

@@ -16,6 +16,7 @@ import dev.packtable.bench.testbed.Settings;
 import dev.packtable.bench.testbed.Testbed;
 import dev.packtable.bench.workload.RequestKind;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +27,12 @@ import java.util.stream.Stream;
 /** The hosting mix, with one of packtable's storage nodes down. */
 record MixScenarios(Testbed testbed) {
     private static final String SUSTAINED_RATE_METRIC = "hosting mix: sustained units per second";
+    private static final String LONG_RUN_RATE_METRIC = "long mix: sustained units per second";
+    private static final int LONG_RUN_UNIT_COUNT = 1000;
     private static final double SEARCH_STEP_FACTOR = 1.08;
+
+    /** In a shorter run, the one burst would be a larger share of a slow system's load than of a fast one's. */
+    private static final int MIN_SEARCH_UNIT_COUNT = OpenLoop.CLONES_PER_BURST_INTERVAL;
 
     /** Enough to lower the first rate to a fifth. */
     private static final int MAX_DOWNWARD_STEPS = 20;
@@ -67,15 +73,31 @@ record MixScenarios(Testbed testbed) {
         });
     }
 
-    /** Returns the last of {@code --rates}, or else the rate that packtable sustains, searching for it if necessary. */
+    /** Lowers packtable's peak rate until it holds for a run in which every p99 has 1,000 samples. */
+    void confirmSustainedRate() throws IOException {
+        Target target = testbed.loadPacktableTarget();
+        double rate = findPeakRate();
+        runDegraded(() -> {
+            MixResult result = lowerUntilSustained(
+                            target, offerMix(target, rate, LONG_RUN_UNIT_COUNT), LONG_RUN_UNIT_COUNT)
+                    .orElseThrow(() -> new IOException("packtable sustains no rate for a long run"));
+            testbed.getReport().addValue(LONG_RUN_RATE_METRIC, target.getName(), result.unitsPerSecond());
+            reportRun("long mix: ", result);
+        });
+    }
+
+    /** Returns the last of {@code --rates}, or else packtable's lowest sustained rate, searching for it if necessary. */
     double findPeakRate() throws IOException {
         List<Double> rates = testbed.getSettings().rates;
         if (!rates.isEmpty()) {
             return rates.getLast();
         }
-        double measuredRate = Report.computeMedian(testbed.getReport().getSubjectValues(SUSTAINED_RATE_METRIC));
-        if (measuredRate > 0) {
-            return measuredRate;
+        Optional<Double> measuredRate = Stream.of(SUSTAINED_RATE_METRIC, LONG_RUN_RATE_METRIC)
+                .flatMap(metric -> testbed.getReport().getSubjectValues(metric).stream())
+                .filter(rate -> rate > 0)
+                .min(Double::compare);
+        if (measuredRate.isPresent()) {
+            return measuredRate.get();
         }
         Target target = testbed.loadPacktableTarget();
         return searchRate(target, measureClosedLoopRate(target))
@@ -101,7 +123,7 @@ record MixScenarios(Testbed testbed) {
     }
 
     void measureFixedRate(Target target, double rate) throws IOException {
-        MixResult result = offerMix(target, rate);
+        MixResult result = offerMix(target, rate, 0);
         String prefix = "mix at " + Report.formatNumber(rate) + "/s: ";
         reportRun(prefix, result);
         if (target.server() instanceof PacktableHost(LocalCluster cluster)) {
@@ -148,16 +170,22 @@ record MixScenarios(Testbed testbed) {
 
     /** Steps up or down from {@code startRate}, and returns a sustained run that is one step below a failed run. */
     private Optional<MixResult> searchRate(Target target, double startRate) throws IOException {
-        MixResult result = offerMix(target, startRate);
+        MixResult result = offerMix(target, startRate, MIN_SEARCH_UNIT_COUNT);
         while (isSustained(result)) {
-            MixResult higher = offerMix(target, result.unitsPerSecond() * SEARCH_STEP_FACTOR);
+            MixResult higher = offerMix(target, result.unitsPerSecond() * SEARCH_STEP_FACTOR, MIN_SEARCH_UNIT_COUNT);
             if (!isSustained(higher)) {
                 return Optional.of(result);
             }
             result = higher;
         }
+        return lowerUntilSustained(target, result, MIN_SEARCH_UNIT_COUNT);
+    }
+
+    private Optional<MixResult> lowerUntilSustained(Target target, MixResult firstRun, int minUnitCount)
+            throws IOException {
+        MixResult result = firstRun;
         for (int step = 0; step < MAX_DOWNWARD_STEPS && !isSustained(result); step++) {
-            result = offerMix(target, result.unitsPerSecond() / SEARCH_STEP_FACTOR);
+            result = offerMix(target, result.unitsPerSecond() / SEARCH_STEP_FACTOR, minUnitCount);
         }
         return Optional.of(result).filter(this::isSustained);
     }
@@ -166,9 +194,10 @@ record MixScenarios(Testbed testbed) {
         return result.listViolations(testbed.getSettings().limits).isEmpty();
     }
 
-    private MixResult offerMix(Target target, double rate) throws IOException {
+    private MixResult offerMix(Target target, double rate, int minUnitCount) throws IOException {
         Settings settings = testbed.getSettings();
-        MixResult result = OpenLoop.offerMix(target, rate, settings.getRunDuration());
+        long millis = Math.max(settings.getRunDuration().toMillis(), (long) (minUnitCount * 1e3 / rate));
+        MixResult result = OpenLoop.offerMix(target, rate, Duration.ofMillis(millis));
         testbed.getReport().addNote(result.formatSummary(settings.limits));
         for (LoadPoint point : result.toLoadPoints(settings.limits)) {
             testbed.getReport().addLoadPoint(point);

@@ -24,7 +24,7 @@ record RequestScenarios(Testbed testbed) {
     private static final int SAMPLE_COUNT = 1000;
 
     /** Half of the 16 server cores, so that no request waits for one. */
-    private static final int CLIENT_COUNT = 8;
+    static final int CLIENT_COUNT = 8;
 
     private static final int PUSH_RATE_CLIENT_COUNT = 128;
 
@@ -33,9 +33,13 @@ record RequestScenarios(Testbed testbed) {
         for (RequestKind kind : List.of(RequestKind.POLL, RequestKind.FETCH, RequestKind.PUSH)) {
             Goal goal = Goal.atMostTimesPeer(kind == RequestKind.FETCH ? 0.25 : 0.5);
             testbed.runAlternately(
-                    kind == RequestKind.FETCH ? testbed.loadReadTargets() : testbed.loadTargetPerHost(), target -> {
-                        Measurement measurement =
-                                sampleRequests(target, kind, target.population().getBigPool(), SAMPLE_COUNT);
+                    kind.fetchesPack() ? testbed.addJGitTarget(testbed.loadWarmTargets()) : testbed.loadTargetPerHost(),
+                    target -> {
+                        Measurement measurement = ClosedLoop.sendToEach(
+                                target,
+                                kind,
+                                pickByPopularity(target.population().getBigPool(), SAMPLE_COUNT),
+                                CLIENT_COUNT);
                         RequestStatistics statistics = measurement.getStatistics(kind);
                         report.addValue(
                                 kind.getLabel() + ": p50, ms", goal, target.getName(), statistics.getLatencyMillis(50));
@@ -60,18 +64,20 @@ record RequestScenarios(Testbed testbed) {
     void measureSmallRepositories() throws IOException {
         Report report = testbed.getReport();
         for (RequestKind kind : MixResult.KINDS) {
-            testbed.runAlternately(testbed.loadWarmTargets(), target -> {
-                List<HostedRepository> repositories = pickRepositories(
-                        ClosedLoop.pickUniformly(target.population().listUnforkedRepositories()), SAMPLE_COUNT / 5);
-                double millis = ClosedLoop.sendToEach(target, kind, repositories, CLIENT_COUNT)
-                        .getStatistics(kind)
-                        .getLatencyMillis(50);
-                report.addValue(
-                        "small repository, " + kind.getLabel() + ": p50, ms",
-                        Goal.atMostTimesPeer(1),
-                        target.getName(),
-                        millis);
-            });
+            testbed.runAlternately(
+                    kind.fetchesPack() ? testbed.loadWarmTargets() : testbed.loadTargetPerHost(), target -> {
+                        List<HostedRepository> repositories = pickRepositories(
+                                ClosedLoop.pickUniformly(target.population().listUnforkedRepositories()),
+                                SAMPLE_COUNT / 5);
+                        double millis = ClosedLoop.sendToEach(target, kind, repositories, CLIENT_COUNT)
+                                .getStatistics(kind)
+                                .getLatencyMillis(50);
+                        report.addValue(
+                                "small repository, " + kind.getLabel() + ": p50, ms",
+                                Goal.atMostTimesPeer(1),
+                                target.getName(),
+                                millis);
+                    });
         }
     }
 
@@ -103,13 +109,9 @@ record RequestScenarios(Testbed testbed) {
         measurement.getErrorExamples().forEach(report::addNote);
     }
 
-    /** Sends requests to the members of {@code pool} by popularity. Every call picks the same members. */
-    static Measurement sampleRequests(Target target, RequestKind kind, Pool pool, int requestCount) throws IOException {
-        return ClosedLoop.sendToEach(
-                target,
-                kind,
-                pickRepositories(new Population(List.of(pool))::pickRepository, requestCount),
-                CLIENT_COUNT);
+    /** Every call with the same {@code count} picks the same ranks. */
+    static List<HostedRepository> pickByPopularity(Pool pool, int count) {
+        return pickRepositories(new Population(List.of(pool))::pickRepository, count);
     }
 
     private static List<HostedRepository> pickRepositories(

@@ -21,6 +21,7 @@ public enum Scenario {
     GIT_CLONE,
     AGEING,
     MIX,
+    LONG_MIX,
     FAULTS,
     PUSH_RATE,
     SAMPLE_PACKS,
@@ -52,6 +53,7 @@ public enum Scenario {
             case GIT_CLONE -> new StockClientScenarios(testbed).measureGitClone();
             case AGEING -> new MaintenanceScenarios(testbed).compareAgedWithFresh();
             case MIX -> new MixScenarios(testbed).measureSustainedRates();
+            case LONG_MIX -> new MixScenarios(testbed).confirmSustainedRate();
             case FAULTS -> new FaultScenarios(testbed).measureFaults();
             case PUSH_RATE -> new RequestScenarios(testbed).measurePushRate();
             case SAMPLE_PACKS -> new StockClientScenarios(testbed).verifySamplePacks();

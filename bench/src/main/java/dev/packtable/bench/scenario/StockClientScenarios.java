@@ -76,7 +76,7 @@ record StockClientScenarios(Testbed testbed) {
     void measureGitClone() throws IOException {
         testbed.runAlternately(testbed.loadTargetPerHost(), target -> {
             HostedRepository fork = pickFork(target);
-            fork.prepareSmallPushes(target.server(), 0, 1).execute();
+            target.moveDefaultBranches(List.of(fork));
             long startNanos = System.nanoTime();
             Path clone = cloneRepository(target.server().pickEndpoint().getGitUrl(fork.getName()));
             testbed.getReport()

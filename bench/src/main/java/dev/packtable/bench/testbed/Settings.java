@@ -188,6 +188,12 @@ public final class Settings {
             description = "packtable's grace_period. It is short, so that a run frees the space of what it replaced.")
     int graceSeconds = 60;
 
+    @Option(
+            names = "--reclamation-seconds",
+            paramLabel = "N",
+            description = "How long after the grace period the gc scenario measures the disk.")
+    public int reclamationSeconds = 30;
+
     @Mixin
     public final ServiceLimits limits = new ServiceLimits();
 

@@ -154,9 +154,9 @@ public final class Testbed implements Closeable {
         return new Target(getPacktable(), loadWarmTargets().getFirst().population());
     }
 
-    /** Returns {@link #loadWarmTargets} and JGit, which serves the peer's repositories and accepts no pushes. */
-    public List<Target> loadReadTargets() throws IOException {
-        List<Target> readTargets = new ArrayList<>(loadWarmTargets());
+    /** Returns {@code warmTargets} and, if selected, JGit, which serves the peer's repositories and accepts no pushes. */
+    public List<Target> addJGitTarget(List<Target> warmTargets) throws IOException {
+        List<Target> readTargets = new ArrayList<>(warmTargets);
         if (jgitTarget == null
                 && settings.systems.contains(SystemName.JGIT)
                 && hosts.getLast() instanceof StockGitHost peer) {
@@ -264,8 +264,8 @@ public final class Testbed implements Closeable {
                 // A killed node must stay a missing replica for the whole measurement.
                 "--storage-setting=dead_node_timeout=24h"));
         options.addAll(settings.clusterOptions);
-        cluster.startCluster(options.toArray());
         resources.push(cluster);
+        cluster.startCluster(options.toArray());
         return new PacktableHost(cluster);
     }
 

@@ -33,8 +33,12 @@ public enum RequestKind {
         return countPerUnit;
     }
 
+    public boolean fetchesPack() {
+        return this != PUSH && this != POLL;
+    }
+
     public boolean isClone() {
-        return this != PUSH && this != FETCH && this != POLL;
+        return fetchesPack() && this != FETCH;
     }
 
     public String getLabel() {

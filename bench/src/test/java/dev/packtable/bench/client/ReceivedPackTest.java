@@ -42,7 +42,7 @@ class ReceivedPackTest {
         for (int offset = 0; offset < createPack().length; offset++) {
             byte[] pack = createPack();
             pack[offset] ^= 1;
-            PacketReader reader = createReader(frameData(pack, 50, offset));
+            PacketReader reader = createReader(frameData(pack, 1 + offset % 7, offset));
 
             assertThatThrownBy(() -> ReceivedPack.drainPack(reader, null)).isInstanceOf(WrongAnswerException.class);
         }
