@@ -1,5 +1,8 @@
 package dev.packtable.store.segment;
 
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+
 import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
@@ -14,10 +17,11 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
-/** The parsed header of a segment, through which its pages are read on demand. Immutable and thread-safe. */
+/** The parsed header of a segment, through which its pages are read on demand. Thread-safe. */
 public final class Segment {
     private static final int PAGE_BATCH_SIZE = 32;
 
@@ -29,6 +33,9 @@ public final class Segment {
     private final List<ChunkAddress> tipTreeIndexes;
     private final PageDirectory locator;
     private final PageDirectory graph;
+
+    /** Saves each partial clone after the first a pass over the locator. */
+    private volatile @Nullable TypeScan lastTypeScan;
 
     public Segment(ChunkStore chunks, StoredValue pointer, SegmentHeader header) {
         ByteString owner = pointer.getOwner();
@@ -67,6 +74,7 @@ public final class Segment {
                 2 * dataChunks.size() + locator.pages().size() + graph.pages().size();
         return 600
                 + 130 * addressCount
+                + numbers.getCardinality() / Byte.SIZE
                 + headerParts.stream().mapToInt(ChunkAddress::size).sum();
     }
 
@@ -149,6 +157,22 @@ public final class Segment {
 
     /** Returns the objects of {@code subset} whose type passes {@code isSelected}. */
     public RoaringBitmap filterByType(RoaringBitmap subset, IntPredicate isSelected) {
+        if (subset.getCardinality() <= numbers.getCardinality() / 2) {
+            return scanTypes(subset, isSelected);
+        }
+        int typeMask = IntStream.rangeClosed(OBJ_COMMIT, OBJ_TAG)
+                .filter(isSelected)
+                .map(type -> 1 << type)
+                .sum();
+        TypeScan scan = lastTypeScan;
+        if (scan == null || scan.typeMask() != typeMask) {
+            scan = new TypeScan(typeMask, scanTypes(numbers, isSelected));
+            lastTypeScan = scan;
+        }
+        return RoaringBitmap.and(subset, scan.numbers());
+    }
+
+    private RoaringBitmap scanTypes(RoaringBitmap subset, IntPredicate isSelected) {
         var selected =
                 RoaringBitmapWriter.writer().constantMemory().runCompress(false).get();
         visitLocations(subset, (number, location) -> {
@@ -189,6 +213,9 @@ public final class Segment {
             visitor.visit(numbers[i], page.getLocation(row));
         }
     }
+
+    /** All objects of the types whose bits are set in {@code typeMask}. */
+    private record TypeScan(int typeMask, RoaringBitmap numbers) {}
 
     private interface LocationVisitor {
         void visit(int number, int location);
