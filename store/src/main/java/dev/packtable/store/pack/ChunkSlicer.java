@@ -118,16 +118,15 @@ final class ChunkSlicer {
     }
 
     private void appendWholeObject(int entry) {
-        int number = chunk.getNumber(entry);
 
         if (reencodedBytes < MAX_EAGER_REENCODED_BYTES) {
-            for (ByteBuffer bytes : encoder.encode(number)) {
+            for (ByteBuffer bytes : encoder.encode(selection.chunk(), chunk, entry)) {
                 reencodedBytes += Math.min(bytes.remaining(), MAX_EAGER_REENCODED_BYTES);
                 appendBytes(bytes);
             }
         } else {
             flushRun();
-            parts.add(new PackPart.Deferred(() -> encoder.encode(number)));
+            parts.add(new PackPart.Deferred(() -> encoder.encode(selection.chunk(), chunk, entry)));
             firstMeasuredEntry = entry + 1;
         }
     }

@@ -8,6 +8,9 @@ import dev.packtable.store.format.Payload;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.segment.DataChunk;
+import dev.packtable.store.segment.DataChunkAddress;
+import dev.packtable.store.segment.ObjectLocation;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
 import java.nio.ByteBuffer;
@@ -18,20 +21,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encodes objects that are stored as deltas as whole pack entries, and caches the entries. Thread-safe. A delta chain
  * ends at the first cached entry, so the next version of a file costs only its new deltas.
- *
- * @param maxUncompressedBytes objects up to this size are encoded as zlib's stored blocks
  */
-record WholeObjectEncoder(Pool pool, long maxUncompressedBytes) implements DeltaSource {
+final class WholeObjectEncoder {
+    private final Pool pool;
+    private final long maxUncompressedBytes;
+
+    /** Objects of up to {@code maxUncompressedBytes} are encoded as zlib's stored blocks. */
+    WholeObjectEncoder(Pool pool, long maxUncompressedBytes) {
+        this.pool = pool;
+        this.maxUncompressedBytes = maxUncompressedBytes;
+    }
+
     /** Returns the parts of the entry, which the caller must not modify. They do not depend on what is cached. */
-    List<ByteBuffer> encode(int number) {
+    List<ByteBuffer> encode(DataChunkAddress address, DataChunk chunk, int chunkEntry) {
+        int number = chunk.getNumber(chunkEntry);
         StoreContext context = pool.getContext();
         CachedEntry entry = findCachedEntry(number);
         if (entry == null || entry.level() != selectLevel(entry.inflatedSize())) {
             context.metrics().counter("packtable.reencoded.objects").increment();
-            ByteBuffer content = new ContentReader(this, context.scratch()).read(number);
+            DeltaChain chain = new DeltaChain(address, chunk, chunkEntry);
+            ByteBuffer content = new ContentReader(chain, context.scratch()).read(number);
             int level = selectLevel(content.remaining());
             Payload payload = Payload.deflate(content, level, context.scratch());
-            ByteBuffer header = EntryHeader.ofWholeObject(pool.locate(number).type(), payload.inflatedSize())
+            ByteBuffer header = EntryHeader.ofWholeObject(chain.objectType, payload.inflatedSize())
                     .encode();
             if (payload.deflated().remaining() > ScratchSpace.MAX_HEAP_BUFFER_BYTES) {
                 return List.of(header, payload.deflated());
@@ -42,23 +54,68 @@ record WholeObjectEncoder(Pool pool, long maxUncompressedBytes) implements Delta
         return List.of(ByteBuffer.wrap(entry.bytes()));
     }
 
-    @Override
-    public Entry getEntry(int number) {
-        CachedEntry entry = findCachedEntry(number);
-        return entry == null ? new PoolObjects(pool).getEntry(number) : new Entry(NO_BASE, entry.getPayload());
-    }
-
-    @Override
-    public @Nullable ByteBuffer findContent(int number) {
-        return new PoolObjects(pool).findContent(number);
-    }
-
     private int selectLevel(int objectSize) {
         return objectSize <= maxUncompressedBytes ? Deflater.NO_COMPRESSION : Deflater.BEST_SPEED;
     }
 
     private @Nullable CachedEntry findCachedEntry(int number) {
         return pool.getContext().bulkCache().getIfPresent(new EntryKey(pool.getId(), number));
+    }
+
+    /**
+     * The entries of one delta chain. Not thread-safe. It keeps its current chunk, so a base in the same chunk needs no
+     * locator page, and no second read if the cache did not admit that chunk.
+     */
+    private final class DeltaChain implements DeltaSource {
+        private DataChunkAddress address;
+        private DataChunk chunk;
+
+        /** The index of the next entry in {@link #chunk}, or a negative value if another chunk has it. */
+        private int nextEntry;
+
+        /** Known once the end of the chain has been read. */
+        private int objectType;
+
+        DeltaChain(DataChunkAddress address, DataChunk chunk, int firstEntry) {
+            this.address = address;
+            this.chunk = chunk;
+            nextEntry = firstEntry;
+        }
+
+        @Override
+        public Entry getEntry(int number) {
+            CachedEntry cached = findCachedEntry(number);
+            if (cached != null) {
+                objectType =
+                        EntryHeader.parse(ByteBuffer.wrap(cached.bytes())::get).typeCode();
+                return new Entry(NO_BASE, cached.getPayload());
+            }
+            int entry = nextEntry >= 0 && chunk.getNumber(nextEntry) == number ? nextEntry : seekObject(number);
+            nextEntry = chunk.getLocalBase(entry);
+            if (chunk.getBaseNumber(entry) == NO_BASE) {
+                objectType = chunk.getTypeCode(entry);
+            }
+            StoreContext context = pool.getContext();
+            return new Entry(
+                    chunk.getBaseNumber(entry), address.readPayload(chunk, entry, context.chunks(), context.scratch()));
+        }
+
+        @Override
+        public @Nullable ByteBuffer findContent(int number) {
+            ByteBuffer content = new PoolObjects(pool).findContent(number);
+            if (content != null) {
+                objectType = pool.locate(number).type();
+            }
+            return content;
+        }
+
+        /** Moves to the chunk of {@code number}, and returns the index of its entry. */
+        private int seekObject(int number) {
+            ObjectLocation location = pool.locate(number);
+            address = location.chunk();
+            chunk = new DataChunk(pool.getContext().chunks().read(address.data()));
+            return location.entry();
+        }
     }
 
     private record CachedEntry(byte[] bytes, int headerLength, int inflatedSize, int level) {

@@ -62,6 +62,12 @@ public final class DataChunk {
         return getBaseNumber(lastEntry);
     }
 
+    /** Returns the object type of a whole entry, or the kind of a delta. */
+    public int getTypeCode(int entry) {
+        return EntryHeader.parse(ByteBuffer.wrap(getBytes()).position(getOffset(entry))::get)
+                .typeCode();
+    }
+
     /** Returns the payload. It is empty if continuation chunks hold it. */
     public Payload getPayload(int entry) {
         ByteBuffer input = ByteBuffer.wrap(getBytes(), getOffset(entry), getOffset(entry + 1) - getOffset(entry));
