@@ -58,6 +58,11 @@ public final class ChunkStore {
         return resolveAll(addresses, stored -> cache.getAll(stored, this::readCells));
     }
 
+    /** Like {@link #readAll}, but adds nothing to the cache. */
+    public List<byte[]> readAllWithoutCaching(List<ChunkAddress> addresses) {
+        return resolveAll(addresses, stored -> cache.getAllWithoutCaching(stored, this::readCells));
+    }
+
     public boolean isCached(ChunkAddress address) {
         return !(address instanceof ChunkAddress.Stored stored) || cache.contains(stored);
     }

@@ -39,7 +39,7 @@ public record StoreContext(
         ObjectHasher hasher,
         MeterRegistry metrics) {
     public static StoreContext create(Tables tables, StoreOptions options, MeterRegistry metrics, ObjectHasher hasher) {
-        long derivedBytes = Math.min(options.cacheBytes() / 3, (32 << 20) + options.cacheBytes() / 10);
+        long derivedBytes = Math.min(options.cacheBytes() / 3, (16 << 20) + options.cacheBytes() / 10);
         long contentBytes = options.cacheBytes() / 16;
         SharedCache bulkCache = new SharedCache(options.cacheBytes() - derivedBytes - contentBytes);
         SharedCache derivedCache = new SharedCache(derivedBytes);

@@ -56,6 +56,17 @@ public final class SharedCache {
 
     /** Returns the values of {@code keys} in order. {@code loader} maps missing keys to their values in order. */
     public <K extends Key<V>, V> List<V> getAll(List<K> keys, Function<List<K>, List<V>> loader) {
+        return getAllWithoutCaching(keys, missingKeys -> {
+            List<V> loaded = loader.apply(missingKeys);
+            for (int i = 0; i < missingKeys.size(); i++) {
+                put(missingKeys.get(i), loaded.get(i));
+            }
+            return loaded;
+        });
+    }
+
+    /** Like {@link #getAll}, but shares a loaded value only with the requests that are waiting for it. */
+    public <K extends Key<V>, V> List<V> getAllWithoutCaching(List<K> keys, Function<List<K>, List<V>> loader) {
         Map<K, V> found = HashMap.newHashMap(keys.size());
         Map<K, CompletableFuture<@Nullable Object>> sharedLoads = new HashMap<>();
         List<K> claimedKeys = new ArrayList<>();
@@ -97,7 +108,6 @@ public final class SharedCache {
         }
         List<V> loaded = loader.apply(keys);
         for (int i = 0; i < keys.size(); i++) {
-            put(keys.get(i), loaded.get(i));
             found.put(keys.get(i), loaded.get(i));
         }
     }
