@@ -10,11 +10,14 @@ import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.CellKey;
+import dev.packtable.table.DataLossException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -128,7 +131,11 @@ public final class Segment {
      * its complement, whichever is smaller, so selecting everything reads no page.
      */
     public List<ChunkSelection> selectEntries(RoaringBitmap subset) {
-        boolean isComplement = subset.getCardinality() > numbers.getCardinality() / 2;
+        return tryForMajority(subset, () -> selectEntries(subset, /* isComplement= */ true))
+                .orElseGet(() -> selectEntries(subset, /* isComplement= */ false));
+    }
+
+    private List<ChunkSelection> selectEntries(RoaringBitmap subset, boolean isComplement) {
         long[][] words = new long[dataChunks.size()][];
         visitLocations(isComplement ? RoaringBitmap.andNot(numbers, subset) : subset, (_, location) -> {
             int chunkIndex = LocatorPage.getChunkIndex(location);
@@ -157,9 +164,25 @@ public final class Segment {
 
     /** Returns the objects of {@code subset} whose type passes {@code isSelected}. */
     public RoaringBitmap filterByType(RoaringBitmap subset, IntPredicate isSelected) {
-        if (subset.getCardinality() <= numbers.getCardinality() / 2) {
-            return scanTypes(subset, isSelected);
+        return tryForMajority(subset, () -> RoaringBitmap.and(subset, findAllByType(isSelected)))
+                .orElseGet(() -> scanTypes(subset, isSelected));
+    }
+
+    /**
+     * Runs {@code fastPath} if {@code subset} has most of the objects. It reads locator pages of the other objects, so the
+     * loss of a page is not yet a failure.
+     */
+    private <T> Optional<T> tryForMajority(RoaringBitmap subset, Supplier<T> fastPath) {
+        try {
+            return subset.getCardinality() > numbers.getCardinality() / 2
+                    ? Optional.of(fastPath.get())
+                    : Optional.empty();
+        } catch (DataLossException _) {
+            return Optional.empty();
         }
+    }
+
+    private RoaringBitmap findAllByType(IntPredicate isSelected) {
         int typeMask = IntStream.rangeClosed(OBJ_COMMIT, OBJ_TAG)
                 .filter(isSelected)
                 .map(type -> 1 << type)
@@ -169,7 +192,7 @@ public final class Segment {
             scan = new TypeScan(typeMask, scanTypes(numbers, isSelected));
             lastTypeScan = scan;
         }
-        return RoaringBitmap.and(subset, scan.numbers());
+        return scan.numbers();
     }
 
     private RoaringBitmap scanTypes(RoaringBitmap subset, IntPredicate isSelected) {
