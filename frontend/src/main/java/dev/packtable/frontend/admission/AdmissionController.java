@@ -24,7 +24,7 @@ public final class AdmissionController {
     private static final Duration EVICTION_STALL = Duration.ofSeconds(5);
 
     /** A queue that lasts longer than a leader election and its backlog is overload, and waiting in it gains nothing. */
-    private static final Duration MAX_BURST = Duration.ofSeconds(5);
+    private static final Duration MAX_BURST = Duration.ofSeconds(10);
 
     private static final Duration OVERLOAD_QUEUE_TIMEOUT = Duration.ofMillis(250);
     private static final int MAX_REMEMBERED_POOL_COUNT = 4096;

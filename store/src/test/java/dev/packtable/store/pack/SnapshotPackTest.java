@@ -10,8 +10,12 @@ import dev.packtable.store.FetchRequest;
 import dev.packtable.store.ObjectFilter;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
+import dev.packtable.store.StoreOptions;
+import dev.packtable.store.repository.TableRepositoryStore;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,12 +58,18 @@ class SnapshotPackTest {
                     .as("the edited file is not compressed")
                     .isTrue();
             assertThat(fetchSnapshot(fixture.store, tip)).isEqualTo(pack);
-            assertThat(fetchSnapshot(fixture.createColdStore(), tip)).isEqualTo(pack);
+            assertThat(fetchSnapshot(createStoreWithTinyCache(fixture, directory), tip))
+                    .isEqualTo(pack);
             assertThat(fixture.metrics
                             .counter("packtable.trailer.lookups", "result", "hit")
                             .count())
                     .isEqualTo(push);
         }
+    }
+
+    private static RepositoryStore createStoreWithTinyCache(StoreFixture fixture, Path directory) {
+        var options = new StoreOptions(directory, 1 << 20, 1L << 30, false, Duration.ofHours(1), Duration.ofHours(6));
+        return new TableRepositoryStore(fixture.tables, options, new SimpleMeterRegistry());
     }
 
     private static String formatPath(int fileIndex) {
