@@ -32,13 +32,16 @@ power loss drops unsynced writes, and that is a separate scenario.
 | A push was told that an existing repository was not found. | A detach had removed the old record that the push was following. | 6 of 6 seeds |
 | A node never became ready again, and one Raft group stayed on two replicas. | The node was removed while down, and added again under the same endpoint. It then replayed its own removal and terminated. | 1 of 8 seeds |
 | `verify` failed with "data loss", and no other request did. | From reading: a replaced cell was deleted between the check and the copy of its repair. | 4 of 20 seeds |
-| A REST read of a reachable blob got HTTP 500 as its repository was detached. | Likely, from the timing in the logs: the sweep judged index cells when it deleted them, so they had no grace period. A unit test reproduces that; the seeds were not repeated after the fix. | 1 of 477,815 operations |
+| A REST read of a reachable blob got HTTP 500 as its repository was detached. | Likely, from the timing in the logs: the sweep judged index cells when it deleted them, so they had no grace period. A unit test reproduces that, and the 20 seeds passed after the fix. | 1 of 477,815 operations |
+| A returning node was reported ready, with 3 healthy replicas everywhere, and `verify` then repaired 94 copies. | From reading: a failed pull of hints counted as an empty one, and a replica's status ignored the hints altogether. Tablets were splitting, which fails pulls. | The first `stale_replica` run on a saturated machine |
 | `refs/pull/3/head` moved backward without `allow_force_push`. | The store had just exempted refs other than branches and tags. | The next short run |
 
 The last one was first answered by relaxing the checker to match the changed documentation. That was wrong, since the
 public interface has no such exemption. A review reverted both.
 
 Reading the code for the workload found one more: a fork with settings was two writes, so a 503 could leave the fork in place.
+So did reading `d47acde`: the sweep resolved an interrupted detach for whichever member of the new pool came first. For a
+fork of the copy, it deleted the pointer through which the copy's name still led. `6d761c1` fixed that.
 
 ## Planted bugs
 
@@ -73,3 +76,36 @@ violations in a run of this length.
 - The first power loss emptied the configuration files, which the test had edited without an fsync.
 - Stock git reported "Authentication failed" once, just as its front end was killed. A mock server that closes after its
   401 challenge gives the same message. The test now sends the token with the first request, and still rejects that error.
+
+## Review of those changes
+
+A second model, which wrote neither the servers nor the test, compared the last three changes with what they replaced.
+
+| Change | Verdict | Action |
+| --- | --- | --- |
+| `verify` is not retried | Stricter | Kept |
+| `verify` moved to the front end with the default cache | **Looser.** The test had failed because the product was slow, and the change removed that demand. | The audit now also runs `verify` on a 1 MiB cache, with the old limits. It passes: 100,000 objects took 5.5 s there and 4.6 s with the default cache, on a saturated machine. `verify` has a cache of its own of at least 8 MiB. |
+| Configuration edits are synced | As strict. The files are the test's own writes. | Kept |
+| git sends its token at once | **Slightly looser.** The diagnosis holds, but nothing exercised the 401 challenge or Basic authentication under faults any more, and the challenge reads the repository's record. | Each stock git clone is preceded by a recorded request without a token. The header is Basic again. |
+
+## Gaps between the promises and the checks
+
+| Promise | Gap | Added |
+| --- | --- | --- |
+| One faulty replica fails no request | Any refusal or dropped connection was excused at any time. | `ONE_REPLICA_FAILS_NO_REQUEST`. Most faults are shorter than the request timeout, so `LOSE_ZONE` lasts longer than that, as `DEAD_NODE` does. |
+| P5 under overload | The benchmark checks answers, but not that a refused push stays invisible. | `OVERLOAD` |
+| Moves survive a crash | `REPLACE_NODE` kills once, 3 to 7 s after the node joins, and never during the removal. | `KILLS_DURING_MOVES` |
+| A zone can fail; a restart needs no downtime | No zone fault, and no SIGTERM | `LOSE_ZONE`, `ROLLING_RESTART` |
+| A dead node's tablets are copied | `DEAD_NODE` restarts the node without checking that. | `LOSE_NODE` |
+| No stale ref read | Caught by chance | `StaleReadProbe` |
+
+The new faults form a scenario of their own, because adding them to the default round would have changed the schedule of
+every seed.
+
+A 20 ms cache shows only if the cache is filled, the write commits, its reply arrives and the next read is served, all
+within 20 ms. The workload's pushes and the load around them made that rare. `StaleReadProbe` runs a fixed number of
+trials after the clients have stopped, with updates that carry no objects. They do not count toward a seed's minimum of
+pushes.
+
+Not made a check: about 1% of the maintenance calls outlast the client's 60 s timeout, nearly all of them GC, compaction
+or detach on a 1 MiB cache. No document promises a duration.

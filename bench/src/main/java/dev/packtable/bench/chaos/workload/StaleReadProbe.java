@@ -16,6 +16,7 @@ record StaleReadProbe(List<RecordingClient> clients, String name, RandomGenerato
     static final int TRIAL_COUNT = 150;
 
     private static final String BRANCH = "refs/heads/probe";
+    private static final List<RecordingClient.Listing> LISTINGS = List.of(RecordingClient.Listing.values());
 
     /** Advances a new branch along the ancestry of {@code tip}, one commit per trial. */
     void runTrials(GeneratedCommit tip) throws IOException {
@@ -26,8 +27,7 @@ record StaleReadProbe(List<RecordingClient> clients, String name, RandomGenerato
 
     private void runTrial(GeneratedCommit commit) throws IOException {
         RecordingClient reader = selectClient();
-        RecordingClient.Listing listing =
-                RecordingClient.Listing.values()[random.nextInt(RecordingClient.Listing.values().length)];
+        RecordingClient.Listing listing = LISTINGS.get(random.nextInt(LISTINGS.size()));
         String oldId = reader.listRefs(name, listing).refs().getOrDefault(BRANCH, RefChange.ZERO_ID);
         AtomicBoolean isAnswered = new AtomicBoolean();
         Parallel.runAll(
