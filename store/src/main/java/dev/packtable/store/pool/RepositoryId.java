@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 public record RepositoryId(PoolId pool, long member) {
     private static final int RANDOM_BITS = 20;
 
+    /** Two calls in one millisecond can return the same ID, so the write that adds a member must require it absent. */
     public static RepositoryId createRandom(PoolId pool) {
         return new RepositoryId(
                 pool,

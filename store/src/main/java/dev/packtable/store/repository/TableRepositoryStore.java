@@ -80,7 +80,10 @@ public final class TableRepositoryStore implements RepositoryStore {
         RepositoryId id = null;
         for (Backoff backoff = new Backoff("creating " + name); ; backoff.awaitRetry()) {
             RepositoryState parent = names.getState(parentName);
-            if (id == null || !id.pool().equals(parent.getId().pool())) {
+            // A concurrent fork may have drawn the same member ID.
+            if (id == null
+                    || !id.pool().equals(parent.getId().pool())
+                    || RepositoryState.read(context, id).isPresent()) {
                 id = RepositoryId.createRandom(parent.getId().pool());
             }
             RepositorySettings settings = change.apply(new RepositorySettings(
@@ -91,6 +94,7 @@ public final class TableRepositoryStore implements RepositoryStore {
             Condition reserved = names.reserve(settings.name(), id).requireUnfenced();
             PoolWrite write = parent.startWrite()
                     .require(reserved)
+                    .require(Condition.requireAbsent(PoolCell.REPOSITORY.getKey(id.member())))
                     .rescue(parent::getReachable)
                     .put(PoolCell.REPOSITORY.getKey(id.member()), record.toByteString());
             for (RefEntry ref : refs.overlay()) {
