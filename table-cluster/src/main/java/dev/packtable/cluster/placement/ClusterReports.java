@@ -46,6 +46,11 @@ public final class ClusterReports {
                 streamReplicaReports(tablet).filter(ReplicaReport::getCaughtUp).count();
     }
 
+    int countVoting(Tablet tablet) {
+        return (int)
+                streamReplicaReports(tablet).filter(ReplicaReport::getVoting).count();
+    }
+
     /** Returns whether the tablet is not moving and all its replicas are caught up. */
     boolean isSteady(Tablet tablet) {
         return !tablet.isMoving()

@@ -96,7 +96,7 @@ final class MovePlanner {
                     .min(Comparator.comparing(reports::isReachable))
                     .orElse(null);
             boolean needsReplica = sourceId != null || tablet.getReplicas().size() < TabletMap.REPLICATION_FACTOR;
-            if (needsReplica && !tablet.isMoving() && reports.countCaughtUp(tablet) >= tablet.getCatchUpSourceCount()) {
+            if (needsReplica && !tablet.isMoving() && reports.countVoting(tablet) >= tablet.getCatchUpSourceCount()) {
                 loads.selectNode(tablet, getPeers(tablet, sourceId), usableNodes)
                         .ifPresent(destination -> startMove(tablet, sourceId, destination.getId()));
             }
