@@ -47,6 +47,9 @@ record JvmSizing(Jvm storageNode, Jvm frontend, Jvm largeFrontend) {
                 options.addAll(List.of(
                         "-Xms" + Math.min(expectedHeapBytes / 2 / MIB, 256) + "m",
                         "-XX:+UseSerialGC",
+                        // Unless the young generation fits beside a full cache in the old one, every collection is
+                        // full.
+                        "-XX:MaxNewSize=" + maxHeapBytes / 5 / MIB + "m",
                         "-XX:TrimNativeHeapInterval=10000"));
             }
             return options;

@@ -2,6 +2,7 @@ package dev.packtable.cli.node;
 
 import dev.packtable.cli.config.ConfigReader;
 import dev.packtable.cli.config.FrontendSettings;
+import dev.packtable.cli.support.ClusterTables;
 import dev.packtable.cluster.TableClient;
 import dev.packtable.frontend.FrontendConfig;
 import dev.packtable.frontend.FrontendServer;
@@ -34,8 +35,7 @@ public final class FrontendCommand implements Callable<Integer> {
 
         PrometheusMeterRegistry registry = NodeProcess.createRegistry();
         TableClient client = TableClient.connect(settings.cluster().toClientConfig(), registry);
-        Tables tables = new Tables(
-                client.getContentTable("chunk"), client.getContentTable("object_index"), client.getMetadataTable());
+        Tables tables = ClusterTables.getTables(client);
         RepositoryStore store = new TableRepositoryStore(tables, storeOptions, registry);
         FrontendServer server = FrontendServer.start(
                 serverConfig,
