@@ -33,7 +33,9 @@ import java.util.stream.IntStream;
  * forks, spread evenly among the others, so the requests and their answers are alike.
  */
 record RequestCostScenario(Testbed testbed) {
-    private static final int CLIENT_COUNT = 8;
+    /** Enough to keep the servers busy, so that their idle work is a small part of the CPU time. */
+    private static final int CLIENT_COUNT = 32;
+
     private static final Goal FLAT_COST = Goal.atMost(1.25);
     private static final String STORAGE_REQUESTS_METRIC = "packtable_storage_requests_total";
     private static final String READ_BYTES_METRIC = "packtable_chunk_read_bytes_total";
@@ -105,8 +107,7 @@ record RequestCostScenario(Testbed testbed) {
                 .mapToObj(index -> pool.members().get(forkCount / activeCount * index))
                 .toList();
         ScaleScenarios.pushActiveCommits(importHost, activeForks);
-        return new SampledPool(
-                forkCount, new Target(testbed.getPacktable(), new Population(List.of(pool))), activeForks);
+        return new SampledPool(forkCount, new Target(importHost, new Population(List.of(pool))), activeForks);
     }
 
     private void measureCost(SampledPool pool, RequestKind kind) throws IOException {

@@ -4,6 +4,7 @@ import dev.packtable.bench.client.Retry;
 import dev.packtable.bench.cluster.LocalCluster;
 import dev.packtable.bench.host.GitHost;
 import dev.packtable.bench.host.PacktableHost;
+import dev.packtable.bench.load.ClosedLoop;
 import dev.packtable.bench.load.OpenLoop;
 import dev.packtable.bench.load.Target;
 import dev.packtable.bench.process.Parallel;
@@ -13,6 +14,7 @@ import dev.packtable.bench.report.Report;
 import dev.packtable.bench.testbed.Settings;
 import dev.packtable.bench.testbed.Testbed;
 import dev.packtable.bench.workload.HostedRepository;
+import dev.packtable.bench.workload.RequestKind;
 import java.io.IOException;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -25,6 +27,11 @@ record ScaleScenarios(Testbed testbed) {
     /** Of 40,000 repositories, these get two thirds of the requests. The others keep only {@code --fork-commits}. */
     private static final int ACTIVE_REPOSITORY_COUNT = 1000;
 
+    /** Gives 1,000 samples of depth-1 clones, and more of fetches and polls. */
+    private static final int MIN_UNIT_COUNT = 100;
+
+    private static final int WARM_UP_CLIENT_COUNT = 32;
+
     void measureAtScale() throws IOException {
         PacktableHost packtable = testbed.getPacktable();
         addValue("set-up, s", Timing.measureSeconds(this::setUpRepositories));
@@ -33,7 +40,10 @@ record ScaleScenarios(Testbed testbed) {
         packtable.runWithNodeDown(() -> {
             Timing.sleep(FaultScenarios.ELECTION_ALLOWANCE);
             for (double rate : mix.getFixedRates()) {
-                mix.measureFixedRate(target, rate);
+                mix.measureFixedRate("mix", target, rate, MIN_UNIT_COUNT);
+            }
+            if (packtable.cluster().getLargeFrontendCount() > 0) {
+                measureLargeFrontends(new Target(packtable.getImportHost(), target.population()));
             }
         });
         LocalCluster cluster = packtable.cluster();
@@ -62,6 +72,19 @@ record ScaleScenarios(Testbed testbed) {
                             .formatSummary(settings.limits));
             testbed.getReport().writeMarkdown();
         }
+    }
+
+    /** Shows what the same storage nodes and repositories sustain through front ends whose caches hold a history. */
+    private void measureLargeFrontends(Target target) throws IOException {
+        ClosedLoop.sendForDuration(
+                target,
+                RequestKind.listUnitRequests(),
+                target.population()::pickRepository,
+                WARM_UP_CLIENT_COUNT,
+                testbed.getSettings().getWarmUpDuration().dividedBy(4));
+        MixScenarios mix = new MixScenarios(testbed);
+        mix.measureFixedRate(
+                "mix on the large front ends", target, mix.getFixedRates().getLast(), 4 * MIN_UNIT_COUNT);
     }
 
     private void setUpRepositories() throws IOException {
