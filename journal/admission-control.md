@@ -36,6 +36,18 @@ An earlier run, with a 512 MiB heap, fell from 7.4 to 4.2 clones a second in one
 15 to 21, and had a poll of 3.3 s. Separate slots were not enough, because the clones kept the carrier threads: see
 [response-streaming.md](response-streaming.md).
 
+## Overload of the whole mix
+
+At three times the sustained rate on 16 cores, accepted polls took 13 s. Each of 8 front ends ran up to 768 small requests
+and 96 streaming threads, so the waiting happened in the kernel's run queues, where no timeout applies. c1d706b changed
+three things.
+
+| Change | Why | Rejected without building it |
+| --- | --- | --- |
+| Streams need one of cores/2 CPU permits, and release it while the client is behind | Slots bound memory and must be many, for slow clients. | A lower thread priority: threads inherit it, and a preempted one delays every safepoint. |
+| 16 small slots per core, and a 250 ms timeout once a pool's queue has stood for 10 s | Waiting in a standing queue gains nothing. The first version used 5 s, which an election's backlog might exceed at peak load. | Shedding clones, which git does not retry. |
+| Round-robin over pools, then over a pool's repositories | A burst over many forks got many shares, and a stalled Raft group could hold every slot. | |
+
 ## Fuzzing
 
 Jazzer 0.30 ran `ProtocolFuzzTest` for 241 s and 2.0 million inputs, against an empty repository, and found nothing. It

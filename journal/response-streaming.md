@@ -33,7 +33,7 @@ non-blocking socket itself, and the event loop gets only what the socket did not
 With direct writes, 128, 256 and 512 KiB were within the noise of each other.
 
 TLS still goes through the event loop: 1,010 to 1,560 with the JDK's engine, and 1,060 to 1,240 with BoringSSL, so the
-native library was not added. SSH with AES costs 2,490 to 2,720.
+native library was not added at first; [read-rooflines.md](read-rooflines.md) has why it was later. SSH with AES costs 2,490 to 2,720.
 
 ## Busy virtual threads starve new requests
 

@@ -96,7 +96,7 @@ predicted a gain of about 5%. Change: `TrailerCache.MIN_SHARED_PACK_BYTES = Long
 
 The prediction was a wrong guess: total CPU is the same, and the first byte is 2.5 ms later. The hit rate was not
 recorded. Sharing stays for now only because the headline figures are measured with it, at 8 front ends and 2 million
-objects, where it has not been compared.
+objects. [depth-1-clones.md](depth-1-clones.md) later found a gain at that size.
 
 ## Re-encoded entries (B)
 
