@@ -108,7 +108,7 @@ record MaintenanceScenarios(Testbed testbed) {
                     "GC: disk bytes freed per replica, over the bytes that the pool shrank by",
                     Goal.atLeast(0.9),
                     host.getName(),
-                    (double) (diskBytesBefore - diskBytes)
+                    collectedBytes >= poolBytesBefore ? Double.NaN : (double) (diskBytesBefore - diskBytes)
                             / PacktableHost.REPLICA_COUNT
                             / (poolBytesBefore - collectedBytes));
         });
