@@ -29,3 +29,16 @@ share of a long history. The committed parameters give 237.
 - `taskset --all-tasks` fails if a thread of the JVM exits while it runs, so pinning the clients is retried.
 - With its default maximum heap, the clients' ZGC grew until the machine had almost no memory left. It now has a soft
   maximum of 4 GiB.
+
+## What made measurements wrong or slow
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| A full clone took about 660 ms from packtable and from git's cache alike, whatever the server's CPU was | The client's one thread was saturated: 54% in SHA-1 (1.6 GB/s) and 38% in `read`. Buffers of 1, 16 and 128 KiB all cost 705 to 800 ms of CPU per 477 MB. | A second thread hashes. That cost about 20% more client CPU, so it is used only while the clients have idle cores. |
+| Three repeats of the mix gave the same rate | Only the first searched, and the others could only lower its result | Each repeat brackets its own rate |
+| The ratio of rates (6.1) was well above the ratio of CPU (4.5) | A 15 s run of git had 18 clones, 12 of them in one burst | A search run has at least 48 units |
+| p99 with a node killed was 0.41 times the healthy p99 | The healthy run came first, while the caches were refilling after the previous scenario | The reference is the median of healthy runs on both sides of the faults |
+| An aged pool's full clone cost 0.31 times a fresh pool's | Probably that only the aged pool's trailers were cached by earlier scenarios | Both pools' tips move before the timed clones |
+| Ageing ran at 263 pushes per second with half of the cores idle, and uniform pushes at 884 | A fifteenth of the pushes go to one branch, one after another | None: spreading them would shorten the hottest branch, which is the hard case |
+| JGit took 14 s to start a clone of a rails/rails fork | `WindowCursor.getBitmapIndex` looks only at the repository's own packs, not at its alternates | JGit is also measured without forks |
+| Servers could not bind their ports | The machine's ephemeral ports began at 16384 | `--base-port` below that range |

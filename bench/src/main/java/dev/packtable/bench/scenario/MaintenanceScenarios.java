@@ -108,9 +108,11 @@ record MaintenanceScenarios(Testbed testbed) {
                     "GC: disk bytes freed per replica, over the bytes that the pool shrank by",
                     Goal.atLeast(0.9),
                     host.getName(),
-                    collectedBytes >= poolBytesBefore ? Double.NaN : (double) (diskBytesBefore - diskBytes)
-                            / PacktableHost.REPLICA_COUNT
-                            / (poolBytesBefore - collectedBytes));
+                    collectedBytes >= poolBytesBefore
+                            ? Double.NaN
+                            : (double) (diskBytesBefore - diskBytes)
+                                    / PacktableHost.REPLICA_COUNT
+                                    / (poolBytesBefore - collectedBytes));
         });
 
         Pool fresh = importFreshCopy(survivors);
