@@ -14,15 +14,27 @@ public final class ContentReader {
     private static final long MAX_CACHED_BYTES =
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8 / Parallel.CPU_WORKER_COUNT);
     private static final int ENTRY_OVERHEAD_BYTES = 100;
+    private static final int DEPTH_FIRST_CACHED_COUNT = 512;
 
     private final DeltaSource source;
     private final ScratchSpace scratch;
+    private final int maxCachedCount;
     private final Int2ObjectLinkedOpenHashMap<ByteBuffer> recentContents = new Int2ObjectLinkedOpenHashMap<>();
     private long cachedBytes;
 
     public ContentReader(DeltaSource source, ScratchSpace scratch) {
+        this(source, scratch, Integer.MAX_VALUE);
+    }
+
+    private ContentReader(DeltaSource source, ScratchSpace scratch, int maxCachedCount) {
         this.source = source;
         this.scratch = scratch;
+        this.maxCachedCount = maxCachedCount;
+    }
+
+    /** Returns a reader for keys in depth-first order of their chains. It keeps few results, so they die young. */
+    public static ContentReader createDepthFirst(DeltaSource source, ScratchSpace scratch) {
+        return new ContentReader(source, scratch, DEPTH_FIRST_CACHED_COUNT);
     }
 
     public ByteBuffer read(int key) {
@@ -62,7 +74,7 @@ public final class ContentReader {
     private void cacheContent(int key, ByteBuffer content) {
         recentContents.put(key, content);
         cachedBytes += content.limit() + ENTRY_OVERHEAD_BYTES;
-        while (cachedBytes > MAX_CACHED_BYTES && recentContents.size() > 2) {
+        while (recentContents.size() > (cachedBytes > MAX_CACHED_BYTES ? 2 : maxCachedCount)) {
             cachedBytes -= recentContents.removeFirst().limit() + ENTRY_OVERHEAD_BYTES;
         }
     }

@@ -64,7 +64,7 @@ final class DeltaResolver {
     private void resolveFromRoots(int rootCount, ObjIntConsumer<IntArrayList> pushRoot) {
         int batchSize = pack.getEntryCount() < MIN_PARALLEL_ENTRY_COUNT ? MIN_PARALLEL_ENTRY_COUNT : ROOT_BATCH_SIZE;
         Parallel.forEachIndex(rootCount, batchSize, () -> {
-            ContentReader reader = pack.createReader();
+            ContentReader reader = pack.createDepthFirstReader();
             ObjectRules rules = new ObjectRules();
             IntArrayList pending = new IntArrayList();
             return i -> {

@@ -143,13 +143,18 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
         return new ContentReader(this, poolObjects.pool().getContext().scratch());
     }
 
+    public ContentReader createDepthFirstReader() {
+        return ContentReader.createDepthFirst(
+                this, poolObjects.pool().getContext().scratch());
+    }
+
     /** Passes the content of each selected entry to {@code visitor}, in parallel and along the delta chains. */
     public void forEachContent(IntPredicate isSelected, ObjIntConsumer<ByteBuffer> visitor) {
         int[] order = Arrays.stream(DeltaForest.computePreorder(getEntryCount(), this::getBaseKey))
                 .filter(isSelected)
                 .toArray();
         Parallel.forEachIndex(order.length, CONTENT_BATCH_SIZE, () -> {
-            ContentReader reader = createReader();
+            ContentReader reader = createDepthFirstReader();
             return i -> visitor.accept(reader.read(order[i]), order[i]);
         });
     }
