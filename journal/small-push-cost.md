@@ -1,0 +1,55 @@
+# The cost of a small push
+
+The goal is 2,000 pushes per second into one pool, on 32 cores that also run the 128 clients. That leaves about 13 ms of
+CPU per push for 8 front ends and 6 storage nodes. At 6dfc5f9 two runs gave 732 and 884 per second, at 27.5 and 24 ms.
+
+## What the profile showed
+
+Front ends used two thirds of the CPU, and 43% of the machine was idle in a sample.
+
+| Finding at 6dfc5f9 | Change |
+| --- | --- |
+| 21 storage requests per push. Event loops, wake-ups and the table client took about 30% of a front end. | f2756bc: one call writes the index cells and returns competing ones; a hit needs one replica; the old tip needs no lookup. Nine index requests became four. |
+| 6 compactions for 7,700 pushes, so over a thousand segments waited, and each front end read them one by one | 347015c: compaction reads the local indexes of external bases in batches |
+| Sorting that manifest on nearly every read took 11% of a front end | 223020d: new segments are inserted |
+| Resolving a repository's name took 3%, although it is cached | 347015c: resolved objects, which evicted the names, have their own cache |
+| Every push into a pool with a backlog asked for the compaction lease | 347015c: at most 4 times per second per front end |
+
+Those changes, and the table's own, were timed only together: 1,150 per second (903 to 1,170), the first column below.
+That was another machine and a smaller history.
+
+## Should a small compaction hash every object again?
+
+It used to. Most entries of a small compaction are deltas against older segments, so hashing rebuilds the chains that the
+push rebuilt, once per level.
+
+Both sides ran alternately on 32 cores, with 500,000 objects (seed 6) and 1,000 forks. Each figure is the fourth of four
+18 s periods. The first column is 72ca2b7 with `Compactor` always calling `verifyIds`, as it did before 4d6ca66; the second
+is ae58b5d.
+
+| Pair | Always hash | Hash in large compactions only |
+| --- | --- | --- |
+| 1, with a busy host | 903/s, 24.5 ms | 905/s, 24.4 ms |
+| 2 | 1,170/s, 17.9 ms | 1,340/s, 16.6 ms |
+| 3 | 1,150/s, 18.7 ms | 1,300/s, 17.1 ms |
+
+The second stays, for 13%. The hash was of the spooled input, so it could catch only a wrong stored object or a damaged
+spool. Now:
+
+- A copied entry comes from a chunk that passed its SHA-256, and keeps its payload and its base's number.
+- A CRC-32C covers the spool, and is checked after the last entry is written. Pushes had no such check before.
+- A re-encoded object is hashed.
+- A compaction of at least 1/32 of the pool hashes everything, so in a small pool every compaction does.
+
+## What is left
+
+The goal is missed, and the profile is flat. With 2 front ends on 2 cores, and the JIT compiler left out, a front end
+spends 16% resolving deltas, 11% on SHA-1 collision detection, 8% in the table client, 8% in its caches, 6% on maintenance
+threads and 4% on garbage collection. A storage node spends a third in group commits and a tenth reading index rows.
+
+The estimate was 9 ms per push from that profile; 32 cores need 17. Part of the difference is inherent: with 8 front ends
+picked at random, each rebuilds the same delta chains, and a request that wakes an idle core costs more than one that
+joins a queue. Routing a repository's pushes to one front end would remove the first, but the workload forbids it.
+
+Not built: keeping a small push's resolved objects for the tree diff and the collision check (4% of a front end), and
+shorter delta chains, which would enlarge every clone.
