@@ -47,8 +47,8 @@ record JvmSizing(Jvm storageNode, Jvm frontend, Jvm largeFrontend) {
                 options.addAll(List.of(
                         "-Xms" + Math.min(expectedHeapBytes / 2 / MIB, 256) + "m",
                         "-XX:+UseSerialGC",
-                        // Unless the young generation fits beside a full cache in the old one, every collection is
-                        // full.
+                        // Prefetched chunks must fit in a survivor space, or they cause full collections.
+                        "-XX:SurvivorRatio=2",
                         "-XX:MaxNewSize=" + maxHeapBytes / 5 / MIB + "m",
                         "-XX:TrimNativeHeapInterval=10000"));
             }
