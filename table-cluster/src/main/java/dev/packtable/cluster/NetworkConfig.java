@@ -3,7 +3,6 @@ package dev.packtable.cluster;
 import dev.packtable.cluster.rpc.Credentials;
 import dev.packtable.cluster.rpc.EventLoops;
 import dev.packtable.cluster.rpc.NettyTransport;
-import dev.packtable.cluster.rpc.Transport;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
@@ -36,7 +35,7 @@ public record NetworkConfig(String clusterSecret, @Nullable TlsConfig tls, Map<S
         }
     }
 
-    Transport createTransport(EventLoops loops, Credentials credentials) {
+    NettyTransport createTransport(EventLoops loops, Credentials credentials) {
         Map<String, InetSocketAddress> addresses = new HashMap<>();
         dialOverrides.forEach((nodeId, address) ->
                 addresses.put(nodeId, InetSocketAddress.createUnresolved(address.host(), address.port())));

@@ -4,6 +4,7 @@ import dev.packtable.cluster.client.AdminClient;
 import dev.packtable.cluster.client.ClusterConnection;
 import dev.packtable.cluster.client.ContentClient;
 import dev.packtable.cluster.client.MetadataClient;
+import dev.packtable.cluster.rpc.ClientTransport;
 import dev.packtable.cluster.rpc.Credentials;
 import dev.packtable.cluster.rpc.EventLoops;
 import dev.packtable.cluster.runtime.CallerScheduler;
@@ -29,7 +30,7 @@ public final class TableClient implements AutoCloseable {
         loops = new EventLoops(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
         cluster = new ClusterConnection(
                 config.seeds().stream().map(Member::toRecord).toList(),
-                config.network().createTransport(loops, credentials),
+                new ClientTransport(config.network().createTransport(loops, credentials)),
                 System::nanoTime,
                 config.deadline(),
                 random.nextLong(),

@@ -2,11 +2,13 @@ package dev.packtable.cluster.rpc;
 
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.Request;
+import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** A {@link Transport} over TCP, with one lazily opened connection for each node and traffic class. */
 public final class NettyTransport implements Transport {
@@ -14,15 +16,27 @@ public final class NettyTransport implements Transport {
 
     private record Route(String nodeId, String host, int port, TrafficClass trafficClass) {}
 
-    private final EventLoops loops;
+    private final Function<TrafficClass, EventLoop> loopSelector;
     private final Credentials credentials;
     private final Map<String, InetSocketAddress> dialOverrides;
     private final Map<Route, Connection> connections = new ConcurrentHashMap<>();
 
     public NettyTransport(EventLoops loops, Credentials credentials, Map<String, InetSocketAddress> dialOverrides) {
-        this.loops = loops;
+        this(loops::selectLoop, credentials, dialOverrides);
+    }
+
+    private NettyTransport(
+            Function<TrafficClass, EventLoop> loopSelector,
+            Credentials credentials,
+            Map<String, InetSocketAddress> dialOverrides) {
+        this.loopSelector = loopSelector;
         this.credentials = credentials;
         this.dialOverrides = dialOverrides;
+    }
+
+    /** Returns a transport with connections of its own, all of which use the control thread. */
+    NettyTransport copyOntoControlThread() {
+        return new NettyTransport(_ -> loopSelector.apply(TrafficClass.CONTROL), credentials, dialOverrides);
     }
 
     @Override
@@ -45,6 +59,6 @@ public final class NettyTransport implements Transport {
     private Connection createConnection(Route route) {
         InetSocketAddress address = dialOverrides.getOrDefault(
                 route.nodeId(), InetSocketAddress.createUnresolved(route.host(), route.port()));
-        return new Connection(address, route.trafficClass(), loops.selectLoop(route.trafficClass()), credentials);
+        return new Connection(address, route.trafficClass(), loopSelector.apply(route.trafficClass()), credentials);
     }
 }

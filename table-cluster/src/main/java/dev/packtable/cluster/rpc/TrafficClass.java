@@ -2,7 +2,7 @@ package dev.packtable.cluster.rpc;
 
 import dev.packtable.cluster.proto.Request;
 
-/** Each traffic class has its own connections and threads, so that bulk bytes delay neither Raft nor metadata reads. */
+/** Each traffic class has its own connections, and on a node its own threads, so that bulk bytes delay neither Raft nor metadata reads. */
 public enum TrafficClass {
     CONTROL,
     CONTENT;

@@ -53,7 +53,7 @@ public final class CallerScheduler implements Scheduler {
         } else if (next == null) {
             LockSupport.park(this);
         } else if (next.dueNanos() - getNanoTime() > 0) {
-            LockSupport.parkNanos(this, next.dueNanos() - getNanoTime());
+            CoarseParker.parkUntil(next.dueNanos());
         } else {
             timedTasks.remove().task().run();
         }
