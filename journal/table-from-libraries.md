@@ -18,7 +18,21 @@ The price is that quorums, repair and placement are our code. `table-api` stays 
 
 ## Netty framing against gRPC
 
-gRPC was not built, so there is no number for it. Two needs decided it. A chunk must go from the page cache to the socket by sendfile, and gRPC's marshallers take streams. And the handler must run on the thread that owns the Raft state, or on the one that read the request. The framing is a size, a Protocol Buffers header and raw attachments. We had to write the timeouts, keepalives and reconnection that gRPC would have supplied, and [the first timeout policy was wrong](table-overload.md).
+Commit dd46c97 adds a gRPC transport, and 597093e removes it. It makes unary calls on the same event loops, with direct executors, a 16 MiB window and a marshaller that adds no Protocol Buffers copy of a chunk that is read. It has no authentication.
+
+`TableBenchmark push chunks` with and without `-Dexperiment.grpc=true`, on 32 cores; median and range of 3 alternating runs. CPU is that of the clients and all nodes.
+
+| | Plain framing | gRPC |
+| --- | --- | --- |
+| A small push of about 14 requests, CPU ms | 5.37 (5.23 to 5.52) | 6.54 (6.53 to 6.81) |
+| The same, p50 ms | 9.6 (8.9 to 10.5) | 15.0 (12.8 to 18.9) |
+| Read of 256 KiB, CPU µs | 507 (495 to 534) | 889 (872 to 970) |
+| The same from 12 callers, GB/s | 4.5 (4.2 to 4.6) | 2.5 (2.4 to 2.6) |
+| Write of 256 KiB to 3 replicas, CPU µs | 3,230 (2,660 to 6,370) | 3,950 (3,500 to 4,940) |
+
+Plain framing stays. gRPC cannot use sendfile, and answers Raft's one-way messages. A long-lived stream per connection might close the gap for small requests, and was not tried. The warm-up of 4 s also counts against gRPC's larger code.
+
+The framing is a size, a Protocol Buffers header and raw attachments. We had to write the timeouts, keepalives and reconnection that gRPC would have supplied, and [the first timeout policy was wrong](table-overload.md).
 
 ## One thread of control, and a caller that runs its own operation
 
