@@ -16,7 +16,8 @@ A pack has no table of contents: only inflating an entry shows where the next on
 
 What a worker finds is a function of the bytes at an offset, so a false or missed stream costs only time. The price is
 that a corrupt pack of over 10,000 objects, from a client that keeps its stream open, is refused at the client timeout
-instead of at once.
+instead of at once. Review found that 16 MB of empty streams could hold 250 MB of results, so a search now stops at 8,192
+streams, and only two pushes of a process read ahead at once.
 
 | Import of 2 million objects (seed 5), 32 cores, 3 alternating runs | 6dfc5f9 | 3b48acd |
 | --- | --- | --- |

@@ -32,7 +32,7 @@ public final class ContentReader {
         this.maxCachedCount = maxCachedCount;
     }
 
-    /** Returns a reader for keys in depth-first order of their chains. It keeps few results, so they die young. */
+    /** Returns a reader for keys in depth-first order of their chains. It keeps few results, so few are promoted. */
     public static ContentReader createDepthFirst(DeltaSource source, ScratchSpace scratch) {
         return new ContentReader(source, scratch, DEPTH_FIRST_CACHED_COUNT);
     }

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.zip.DataFormatException;
 
 /**
@@ -26,6 +27,9 @@ final class PackReader implements AutoCloseable {
     private static final int READ_AHEAD_BLOCK_BYTES = 500 << 10;
     private static final int BLOCK_BYTES = 16 << 10;
 
+    /** Bounds the memory of the blocks. One reader already uses every core. */
+    private static final Semaphore READ_AHEAD_PERMITS = new Semaphore(2);
+
     private final PackReceiver receiver;
     private final boolean isReadingAhead;
     private final ZlibScanner zlib = new ZlibScanner();
@@ -35,7 +39,7 @@ final class PackReader implements AutoCloseable {
 
     PackReader(PackReceiver receiver, long objectCount) {
         this.receiver = receiver;
-        isReadingAhead = objectCount >= MIN_READ_AHEAD_OBJECT_COUNT;
+        isReadingAhead = objectCount >= MIN_READ_AHEAD_OBJECT_COUNT && READ_AHEAD_PERMITS.tryAcquire();
     }
 
     /** Returns the offset of the next byte in the spool. */
@@ -76,6 +80,9 @@ final class PackReader implements AutoCloseable {
     @Override
     public void close() {
         zlib.close();
+        if (isReadingAhead) {
+            READ_AHEAD_PERMITS.release();
+        }
     }
 
     private ByteBuffer fillIfEmpty() {

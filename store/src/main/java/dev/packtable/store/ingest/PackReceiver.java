@@ -70,10 +70,6 @@ final class PackReceiver {
         int tailOffset = Math.max(0, unhashed.size() - OBJECT_ID_LENGTH);
         unhashed.substring(0, tailOffset).asReadOnlyByteBufferList().forEach(digest::update);
         tail = unhashed.substring(tailOffset).toByteArray();
-        try {
-            hasValidTrailer = Arrays.equals(tail, ((MessageDigest) digest.clone()).digest());
-        } catch (CloneNotSupportedException e) {
-            throw new IllegalStateException("the JDK cannot copy a SHA-1 state", e);
-        }
+        hasValidTrailer = Arrays.equals(tail, Codecs.peekDigest(digest));
     }
 }

@@ -25,10 +25,9 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * The stored but unpublished segment of a push. Not thread-safe.
  *
- * <p>It keeps the invariant that an object has one live number in a pool. Each push reads the index rows that
- * it writes, so of two pushes with a common new object at least one sees the other. That one
- * publishes only if the other has not, and fences the other in the same write. The loser starts over, and then finds the
- * object as a duplicate.
+ * <p>It keeps the invariant that an object has one live number in a pool. Each push reads the index rows that it writes,
+ * so of two pushes with a common new object at least one sees the other. That one publishes only if the other has not,
+ * and fences the other in the same write. The loser starts over, and then finds the object as a duplicate.
  */
 final class PendingSegment {
 

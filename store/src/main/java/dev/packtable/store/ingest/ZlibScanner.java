@@ -21,6 +21,8 @@ final class ZlibScanner implements AutoCloseable {
     /** Bounds the bytes that a search reads and inflates, per byte of its block. */
     private static final int MAX_SEARCH_COST_RATIO = 32;
 
+    private static final int MAX_FOUND_STREAM_COUNT = 8192;
+
     private final Inflater inflater = new Inflater();
     private final byte[] output = new byte[OUTPUT_BYTES];
 
@@ -32,7 +34,9 @@ final class ZlibScanner implements AutoCloseable {
         Int2ObjectMap<ZlibStream> streams = new Int2ObjectOpenHashMap<>();
         try (ZlibScanner scanner = new ZlibScanner()) {
             long budget = (long) MAX_SEARCH_COST_RATIO * block.limit();
-            for (int offset = 0; offset < block.limit() - 1 && budget > 0; offset++) {
+            for (int offset = 0;
+                    offset < block.limit() - 1 && budget > 0 && streams.size() < MAX_FOUND_STREAM_COUNT;
+                    offset++) {
                 if (block.get(offset) == DEFLATE_METHOD && block.getShort(offset) % HEADER_CHECK_DIVISOR == 0) {
                     ByteBuffer candidate = block.duplicate().position(offset);
                     try {

@@ -159,7 +159,7 @@ public final class Pool {
     }
 
     /** Splits {@code numbers} by the segment that serves them, the oldest segment first. */
-    public Map<SegmentEntry, RoaringBitmap> partition(RoaringBitmap numbers) {
+    private Map<SegmentEntry, RoaringBitmap> partition(RoaringBitmap numbers) {
         Map<SegmentEntry, RoaringBitmap> parts = new TreeMap<>(SegmentEntry.OLDEST_FIRST);
         RoaringBitmap remaining = numbers.clone();
         Predicate<SegmentEntry> mayOverlap = entry -> remaining.intersects(

@@ -21,7 +21,7 @@ import java.util.Optional;
  */
 public record PoolRead(Pool pool, List<List<VersionedCell>> cells) {
     /** Covers pushed and compacted segments, whose prefixes are adjacent. */
-    public static final KeyRange ALL_SEGMENTS = new KeyRange(
+    private static final KeyRange ALL_SEGMENTS = new KeyRange(
             PoolCell.PUSHED_SEGMENT.getKey(),
             PoolCell.COMPACTED_SEGMENT.getRange().end());
 
