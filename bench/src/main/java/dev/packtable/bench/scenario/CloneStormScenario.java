@@ -3,7 +3,6 @@ package dev.packtable.bench.scenario;
 import dev.packtable.bench.host.PacktableHost;
 import dev.packtable.bench.load.ClosedLoop;
 import dev.packtable.bench.load.Measurement;
-import dev.packtable.bench.load.MixResult;
 import dev.packtable.bench.load.OpenLoop;
 import dev.packtable.bench.load.RequestStatistics;
 import dev.packtable.bench.load.Target;
@@ -33,16 +32,11 @@ record CloneStormScenario(Testbed testbed) {
             .toList();
 
     void measureCloneStorm() throws IOException {
-        testbed.runAlternately(testbed.loadTargets(), target -> {
-            if (target.server() instanceof PacktableHost packtable) {
-                packtable.restartFrontends();
-                // Requests for other pools compile the code without caching anything of the big pool.
-                ClosedLoop.sendForDuration(
-                        target,
-                        MixResult.KINDS,
-                        ClosedLoop.pickUniformly(target.population().listUnforkedRepositories()),
-                        OpenLoop.CLONES_PER_BURST,
-                        testbed.getSettings().getWarmUpDuration().dividedBy(4));
+        List<Target> targets = testbed.loadTargets();
+        ColdFrontends coldFrontends = ColdFrontends.prepareRestarts(testbed);
+        testbed.runAlternately(targets, target -> {
+            if (target.server() instanceof PacktableHost) {
+                coldFrontends.restartFrontends();
             }
             CompletableFuture<Boolean> clonesEnded = new CompletableFuture<>();
             Parallel.runAll(() -> offerSmallRequests(target, clonesEnded::isDone), () -> {
