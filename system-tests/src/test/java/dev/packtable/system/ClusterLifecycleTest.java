@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.bench.history.HistoryGenerator;
 import dev.packtable.cli.launcher.LocalCluster;
+import dev.packtable.cli.launcher.LocalNode;
 import dev.packtable.cli.support.Json;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.RepositoryName;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import org.eclipse.jgit.util.FileUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -102,6 +104,22 @@ class ClusterLifecycleTest {
         assertThat(cluster.run("cluster", "status")).contains("frontend-1", "storage-1", "tablets");
         assertThat(cluster.execute("cluster", "start", "--detach").expectFailure())
                 .contains("already running");
+    }
+
+    @Test
+    void exportsEveryMetricOfTheAlertRulesAndTheRunbook() throws Exception {
+        StringBuilder metrics = new StringBuilder();
+        for (LocalNode node : cluster.readManifest().nodes()) {
+            metrics.append(writer.send(HttpRequest.newBuilder(node.url().resolve("/metrics")), BodyHandlers.ofString())
+                    .body());
+        }
+
+        // A counter that first appears with its first event never shows that event to increase().
+        for (String file : List.of("../deploy/alerts.yaml", "../docs/runbook.md")) {
+            assertThat(listMetricNames(Files.readString(Path.of(file))))
+                    .isNotEmpty()
+                    .isSubsetOf(listMetricNames(metrics));
+        }
     }
 
     @Test
@@ -212,6 +230,15 @@ class ClusterLifecycleTest {
                         .containsExactlyInAnyOrder("storage-1", "storage-2", "storage-3"));
         cluster.killNode("storage-1");
         assertServesPushAndClone();
+    }
+
+    private static List<String> listMetricNames(CharSequence text) {
+        return Pattern.compile("packtable_\\w+")
+                .matcher(text)
+                .results()
+                .map(match -> match.group())
+                .distinct()
+                .toList();
     }
 
     private void assertServesPushAndClone() throws IOException {
