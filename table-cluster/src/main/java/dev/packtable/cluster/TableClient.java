@@ -14,6 +14,7 @@ import dev.packtable.table.MetadataTable;
 import dev.packtable.table.UnavailableException;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -62,6 +63,11 @@ public final class TableClient implements AutoCloseable {
 
     public ClusterStatus getStatus() {
         return ClusterStatus.fromSnapshot(await(admin::collectNodeReports));
+    }
+
+    /** Returns the IDs of the tablets that {@link #recoverTablet} accepts, in the order in which to recover them. */
+    public List<Long> listTabletsWithoutQuorum() {
+        return await(admin::collectNodeReports).listTabletsWithoutQuorum();
     }
 
     /**

@@ -95,6 +95,7 @@ class ClusterContractTest {
 
     @Test
     void refusesOperatorActionsThatDoNotApply() {
+        assertThat(client.listTabletsWithoutQuorum()).isEmpty();
         assertThatThrownBy(() -> client.removeNode("node-9"))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessage("there is no node 'node-9'");

@@ -25,7 +25,15 @@ public final class AdminClient {
     private static final Duration POLL_PERIOD = Duration.ofMillis(500);
 
     /** A tablet map, and the reports of its nodes. */
-    public record ClusterSnapshot(TabletMap map, ClusterReports reports) {}
+    public record ClusterSnapshot(TabletMap map, ClusterReports reports) {
+        public List<Long> listTabletsWithoutQuorum() {
+            return map.getTablets().stream()
+                    .filter(tablet -> !hasQuorum(tablet, reports))
+                    .map(Tablet::getId)
+                    .sorted()
+                    .toList();
+        }
+    }
 
     /** {@code tablet} is as it was before the recovery. */
     public record Recovery(Tablet tablet, String survivorId, ReplicaReport survivorReport) {}

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
@@ -28,7 +29,7 @@ public final class MetadataState {
     private static final Partition EMPTY_PARTITION = new Partition();
 
     private final Map<ByteString, Partition> partitions = new LinkedHashMap<>();
-    private final java.util.SequencedMap<ByteString, WriteOutcome> outcomes = new LinkedHashMap<>();
+    private final SequencedMap<ByteString, WriteOutcome> outcomes = new LinkedHashMap<>();
     /** The version of the newest outcome that was dropped although its client might still retry. */
     private long expiredVersion;
 

@@ -131,7 +131,8 @@ public final class AntiEntropy {
                         .anyMatch(range ->
                                 new KeyRange(range.getStartKey(), range.getEndKey()).contains(tablet.getStartKey())))
                 .toList();
-        return Batches.runSequentially(tablets, copier.scheduler, tablet -> copier.copyTablet(tablet, peerId));
+        return Batches.runSequentially(
+                tablets, copier.scheduler, tablet -> new TabletCopier(copier, tablet).copyFrom(peerId));
     }
 
     private CompletableFuture<HintPage> callPeer(String peerId, PullHints.Builder pull) {

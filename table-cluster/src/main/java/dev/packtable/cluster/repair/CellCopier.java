@@ -34,7 +34,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The steps that all background repair shares: paging through keys, and copying cells from peers at a bounded rate. */
+/** Copies cells from peers at a bounded rate, for all background repair. */
 public final class CellCopier {
     private static final int MAX_FETCH_KEYS = 2048;
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
@@ -62,11 +62,6 @@ public final class CellCopier {
 
     CompletableFuture<Reply> callPeer(String peerId, Request.Builder request) {
         return caller.call(peerId, request.setBackground(true).build(), CALL_TIMEOUT);
-    }
-
-    /** Copies every cell of {@code tablet} that the complete replica on {@code sourceId} has and this node lacks. */
-    CompletableFuture<Done> copyTablet(Tablet tablet, String sourceId) {
-        return new TabletCopier(this, tablet).copyFrom(sourceId);
     }
 
     CompletableFuture<Done> copyMissing(KeyList keys, String sourceId) {

@@ -75,7 +75,7 @@ public final class Scrubber {
         List<String> comparedPeerIds = compare ? tablet.getHostsExcept(copier.nodeId) : List.of();
         return scrubRange(tablet.getStartKey(), tablet.getEndKey())
                 .thenCompose(_ -> Batches.runSequentially(
-                        comparedPeerIds, scheduler, peerId -> copier.copyTablet(tablet, peerId)))
+                        comparedPeerIds, scheduler, peerId -> new TabletCopier(copier, tablet).copyFrom(peerId)))
                 .exceptionally(failure -> {
                     LOG.info(
                             "the scrub of {} ended early: {}",

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +102,7 @@ public final class SequencedStore implements KeyValueStore {
     }
 
     /** Writes the batch that {@code batchFactory} returns for the write's sequence number. */
-    public synchronized CompletableFuture<Done> writeNumbered(java.util.function.LongFunction<Batch> batchFactory) {
+    public synchronized CompletableFuture<Done> writeNumbered(LongFunction<Batch> batchFactory) {
         long sequence = ++lastSequence;
         byte[] value = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + nodeId.length)
                 .putInt(FORMAT_VERSION)
