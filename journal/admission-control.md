@@ -48,6 +48,12 @@ three things.
 | 16 small slots per core, and a 250 ms timeout once a pool's queue has stood for 10 s | Waiting in a standing queue gains nothing. The first version used 5 s, which an election's backlog might exceed at peak load. | Shedding clones, which git does not retry. |
 | Round-robin over pools, then over a pool's repositories | A burst over many forks got many shares, and a stalled Raft group could hold every slot. | |
 
+One run of 72ca2b7, which still had the 5 s threshold, offered 21 units per second for 10 s on 16 cores, to the pool of
+[depth-1-clones.md](depth-1-clones.md). Each kind's goodput was 1.07 to 1.52 times that of 7 units per second, and a third
+of the requests failed. Accepted polls took 0.54 s at p50 and 5.2 s at p99, which is the threshold; pushes took 10 s at
+p99. The next 10 s at 7 units per second kept every limit, with a poll p99 of 46 ms. The three changes were not measured
+apart, nor against the old code on this pool.
+
 ## Fuzzing
 
 Jazzer 0.30 ran `ProtocolFuzzTest` for 241 s and 2.0 million inputs, against an empty repository, and found nothing. It

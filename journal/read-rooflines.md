@@ -44,7 +44,7 @@ of the front ends' CPU in the mix.
 | Off-heap chunk cache | I expected it to save the copy, 4% of the profile. It is within noise without SHA-1 and no better with it: the copy reads bytes that the hash has just loaded, and the JDK copies a direct buffer to hash it. |
 | Local-disk cache with `sendfile` | 43% more CPU than the heap for a hashed pack, with two system calls per 64 KiB packet. As a second tier it must verify what it reads back, so it saves only the hop, about 0.6 s per GB, where the same memory on the heap saves 1.4 s. Beyond memory, the test machine's disk (226 MB/s) feeds two clones. A fast disk behind a slow network was not measured. |
 | No chunk cache | Adds 1.4 s per GB: over half of the mix's CPU, before any re-encoding. |
-| Verified ranged reads | With 1 GiB caches, reading and verifying chunks is 0.9% of the front ends' CPU. Chunks of 64 KiB did not speed up cold fetches ([store-trade-offs.md](store-trade-offs.md)). With 128 MiB, at least 77% of the chunk-read samples are a pack's prefetch, mostly of chunks that it sends whole. |
+| Verified ranged reads | With 1 GiB caches, reading and verifying chunks is 0.9% of the front ends' CPU. Chunks of 64 KiB did not speed up cold fetches ([store-trade-offs.md](store-trade-offs.md)). With 128 MiB, three quarters of the chunk-read samples are a pack's prefetch, mostly of chunks that it sends whole. |
 | One response for identical concurrent requests | Each client still needs its own socket writes, so only SHA-1 is shared, which the trailer cache does once one request has ended. From the mix's rates we estimate that 3% of depth-1 clones overlap an identical one on their front end. |
 | Resuming SHA-1 after a prefix that forks share | The pack header holds the object count, so full clones of two forks, or of two tips, differ in the first block. Depth-1 packs of consecutive tips have equal numbers of added and deleted files in 94% (rails/rails) and 91% (git/git) of the last 1,000 first-parent commits. With the changed files at random positions, the common prefix then averages 26% and 32%, and only on a front end that served the previous tip, since the JDK cannot export a digest's state. |
 | A keyed MAC instead of SHA-256 for a chunk that was verified before | Poly1305 takes 55 ms per GB with this CPU's intrinsic and GMAC 329. Either helps only when a pack exceeds the cache, by at most 9% of the front ends' CPU at 128 MiB, and adds a second way to trust a chunk. |
