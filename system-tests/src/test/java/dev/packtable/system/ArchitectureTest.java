@@ -1,8 +1,8 @@
 package dev.packtable.system;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.simpleName;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -11,6 +11,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.packtable.cli.support.Subprocess;
+import dev.packtable.store.support.Tasks;
 import org.junit.jupiter.api.Test;
 
 /** The dependency rules between modules. */
@@ -73,11 +74,12 @@ class ArchitectureTest {
 
     @Test
     void frontendUsesOnlyInterfaceOfStore() {
+        // Tasks only starts threads, and exposes nothing of the store.
         noClasses()
                 .that()
                 .resideInAPackage(FRONTEND)
                 .should()
-                .dependOnClassesThat(resideInAPackage("dev.packtable.store.*..").and(not(simpleName("Tasks"))))
+                .dependOnClassesThat(resideInAPackage("dev.packtable.store.*..").and(not(equivalentTo(Tasks.class))))
                 .check(CLASSES);
     }
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Loses two of three replicas for good, and recovers from one that lacks acknowledged writes. Front ends stay up. */
+/** Loses two of three replicas permanently, and recovers from one that lacks acknowledged writes. Front ends stay up. */
 class RecoveryTest {
     private static final String SURVIVOR = "storage-2";
 

@@ -1,7 +1,6 @@
 package dev.packtable.cli.admin;
 
 import dev.packtable.cli.support.CommandException;
-import dev.packtable.cluster.ClusterStatus;
 import dev.packtable.cluster.RecoveryReport;
 import dev.packtable.cluster.TableClient;
 import java.io.IOException;
@@ -17,7 +16,7 @@ import picocli.CommandLine.Parameters;
 /** {@code packtable cluster recover-tablet}. Nothing else ever abandons a tablet's quorum. */
 @Command(
         name = "recover-tablet",
-        description = "Rebuild tablets from their last replica, when the other two are lost for good.")
+        description = "Rebuild tablets from their last replica, when the other two are lost permanently.")
 final class RecoverTabletCommand implements Callable<Integer> {
     @ArgGroup(multiplicity = "1")
     private ClusterOptions cluster;
@@ -36,40 +35,38 @@ final class RecoverTabletCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (TableClient client = cluster.connectClient()) {
-            List<Long> tabletIds = requestedIds.isEmpty() ? listTabletsWithoutQuorum(client.getStatus()) : requestedIds;
+            List<Long> tabletIds = requestedIds.isEmpty() ? client.listTabletsWithoutQuorum() : requestedIds;
             if (tabletIds.isEmpty()) {
                 throw new CommandException("every tablet has a quorum, so there is nothing to recover");
             }
             salvage.requireConsent("recovering tablets " + tabletIds
                     + " abandons their other replicas, and can lose acknowledged pushes");
-            for (long tabletId : tabletIds) {
-                RecoveryReport report = client.recoverTablet(tabletId);
-                System.out.printf(
-                        "Recovered tablet %d (%s) from %s. %s%n",
-                        tabletId, report.table(), report.survivor(), report.possibleLoss());
+            boolean isSalvaged = false;
+            try {
+                tabletIds.forEach(tabletId -> recoverTablet(client, tabletId));
+                System.out.println(
+                        "Recovered tablets have one replica until you add storage nodes and remove the lost ones.");
+                List<Long> remainingIds = client.listTabletsWithoutQuorum();
+                if (!tabletIds.containsAll(remainingIds)) {
+                    System.out.println("Salvage reads every tablet, and " + remainingIds + " still have no quorum.");
+                } else if (!isSalvageDeferred) {
+                    salvage.salvagePools(cluster.readSettings(), client, List.of());
+                    isSalvaged = true;
+                }
+            } finally {
+                if (!isSalvaged) {
+                    System.out.println(
+                            "After a recovery, refs may have unreadable history until you run 'packtable cluster salvage'.");
+                }
             }
-            System.out.println(
-                    "Recovered tablets have one replica until you add storage nodes and remove the lost ones.");
-            // Salvage reads every tablet.
-            List<Long> remainingIds = listTabletsWithoutQuorum(client.getStatus());
-            if (!isSalvageDeferred && tabletIds.containsAll(remainingIds)) {
-                salvage.salvagePools(cluster.readSettings(), client, List.of());
-                return 0;
-            }
-            System.out.println(
-                    isSalvageDeferred
-                            ? "Refs may have unreadable history until you run 'packtable cluster salvage'."
-                            : "Refs may have unreadable history until you also recover tablets " + remainingIds + ".");
-            return 0;
         }
+        return 0;
     }
 
-    private static List<Long> listTabletsWithoutQuorum(ClusterStatus status) {
-        return status.tablets().stream()
-                .filter(tablet ->
-                        tablet.healthyReplicaCount() <= tablet.replicas().size() / 2)
-                .map(ClusterStatus.TabletStatus::id)
-                .sorted()
-                .toList();
+    private static void recoverTablet(TableClient client, long tabletId) {
+        RecoveryReport report = client.recoverTablet(tabletId);
+        System.out.printf(
+                "Recovered tablet %d (%s) from %s. %s%n",
+                tabletId, report.table(), report.survivor(), report.possibleLoss());
     }
 }

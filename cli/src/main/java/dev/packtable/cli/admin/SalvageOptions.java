@@ -32,7 +32,7 @@ final class SalvageOptions {
 
     void requireConsent(String warning) {
         if (!isDataLossAccepted) {
-            throw new CommandException(warning + "; to go on, pass --accept-data-loss");
+            throw new CommandException(warning + "; to continue, pass --accept-data-loss");
         }
     }
 

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells data that is lost for good from every other failure, which a retry may cure. */
+/** Distinguishes permanent data loss from retryable failures, such as a chunk that compaction has replaced. */
 final class LostData {
     private static final Logger LOG = LoggerFactory.getLogger(LostData.class);
 
