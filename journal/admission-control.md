@@ -54,6 +54,9 @@ of the requests failed. Accepted polls took 0.54 s at p50 and 5.2 s at p99, whic
 p99. The next 10 s at 7 units per second kept every limit, with a poll p99 of 46 ms. The three changes were not measured
 apart, nor against the old code on this pool.
 
+That run also had a 1 s timeout for a CPU permit. A review pointed out that a stream to a fast client never releases its
+permit, so the next pack's first byte could miss its 1 s limit. The timeout is now 400 ms.
+
 ## Fuzzing
 
 Jazzer 0.30 ran `ProtocolFuzzTest` for 241 s and 2.0 million inputs, against an empty repository, and found nothing. It

@@ -11,7 +11,8 @@ import java.util.concurrent.TimeUnit;
  * a permit to its end.
  */
 final class CpuPermit {
-    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    /** Bounds the delay of a pack's first byte. */
+    private static final Duration TIMEOUT = Duration.ofMillis(400);
 
     private final Semaphore permits;
     private boolean isHeld;

@@ -58,7 +58,7 @@ public final class ChunkStore {
         return resolveAll(addresses, stored -> cache.getAll(stored, this::readCells));
     }
 
-    /** Like {@link #readAll}, but adds nothing to the cache. */
+    /** Like {@link #readAll}, uses cached chunks and shares running loads, but adds nothing to the cache. */
     public List<byte[]> readAllWithoutCaching(List<ChunkAddress> addresses) {
         return resolveAll(addresses, stored -> cache.getAllWithoutCaching(stored, this::readCells));
     }
@@ -75,12 +75,12 @@ public final class ChunkStore {
         }
     }
 
-    /** Reads chunks that will not be needed again, past the cache. */
+    /** Reads chunks that will not be needed again, bypassing the cache. */
     public List<byte[]> readOnce(List<ChunkAddress> addresses) {
         return resolveAll(addresses, this::readCells);
     }
 
-    /** Reads a value past the cache, for a caller that caches its parsed form. */
+    /** Reads a value, bypassing the cache, for a caller that caches its parsed form. */
     public ByteString readValue(StoredValue value) {
         return readValues(List.of(value)).getFirst();
     }
