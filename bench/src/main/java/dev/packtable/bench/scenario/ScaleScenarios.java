@@ -22,7 +22,7 @@ import java.util.List;
 /** The hosting mix on a cluster of hundreds of processes and tens of thousands of repositories. */
 record ScaleScenarios(Testbed testbed) {
     /** A fetch is up to this many commits behind. */
-    static final int ACTIVE_COMMIT_COUNT = 50;
+    private static final int ACTIVE_COMMIT_COUNT = 50;
 
     /** Of 40,000 repositories, these get two thirds of the requests. The others keep only {@code --fork-commits}. */
     private static final int ACTIVE_REPOSITORY_COUNT = 1000;

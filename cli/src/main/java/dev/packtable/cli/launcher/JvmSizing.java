@@ -21,7 +21,10 @@ record JvmSizing(Jvm storageNode, Jvm frontend, Jvm largeFrontend) {
     private static final long MIN_NODE_BYTES = 160 * MIB;
     private static final long MAX_STORAGE_NODE_BYTES = 2 * GIB + JVM_OVERHEAD_BYTES;
 
-    /** The few nodes that hold a large pool's metadata need more than their share. The others never grow this far. */
+    /**
+     * Overcommits the heap, and the memory budget that derives from it. The few nodes that hold a large pool's metadata
+     * or index need more than their share, and the others use less: see journal/process-footprint.md.
+     */
     private static final long MIN_STORAGE_HEAP_LIMIT_BYTES = 192 * MIB;
 
     private static final long MIN_FRONTEND_HEAP_BYTES = 64 * MIB;
@@ -47,9 +50,6 @@ record JvmSizing(Jvm storageNode, Jvm frontend, Jvm largeFrontend) {
                 options.addAll(List.of(
                         "-Xms" + Math.min(expectedHeapBytes / 2 / MIB, 256) + "m",
                         "-XX:+UseSerialGC",
-                        // Prefetched chunks must fit in a survivor space, or they cause full collections.
-                        "-XX:SurvivorRatio=2",
-                        "-XX:MaxNewSize=" + maxHeapBytes / 5 / MIB + "m",
                         "-XX:TrimNativeHeapInterval=10000"));
             }
             return options;
