@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 record RequestScenarios(Testbed testbed) {
     private static final int SAMPLE_COUNT = 1000;
 
-    /** Half of the 16 server cores, so that no request waits for one. */
+    /** Few enough that no request waits for a core on 16 server cores. */
     static final int CLIENT_COUNT = 8;
 
     private static final int PUSH_RATE_CLIENT_COUNT = 128;
