@@ -38,6 +38,18 @@ Every variant kept up with 2,000 writes and 4,000 reads a second in one Raft gro
 - `writeAndReadRows` reads before it writes. Reading afterwards is simpler, but then all three replicas seek to each new cell. Before the write, Bloom filters rule the rows out: an absent row cost a fifth of a present one. The price is `PendingCells`, without which `RowRaceTest` fails.
 - One request per node for several tablets was not built. Frames to one node already share a socket write and an fsync, and with 60 nodes two tablets rarely share a node.
 
+## In the whole system
+
+Commit 9655252 has the four kept switches. `packtable-bench run --scenarios push-rate` with 50,000 objects and 300 forks compared it with its parent, alternately on 32 cores. Each figure is the third 17 s run of a new cluster, which was still compiling. The host was busy during the first pair.
+
+| | Parent | 9655252 |
+| --- | --- | --- |
+| Pushes per second | 870, 1,280, 1,350 | 1,140, 1,260, 1,380 |
+| CPU ms per push, all processes | 23.7, 17.5, 17.2 | 18.3, 17.9, 16.5 |
+| p99 ms | 396, 263, 253 | 252, 239, 240 |
+
+That is within noise, although CPU was lower in 8 of the 9 pairs when the two earlier runs count too. A saturated machine has few idle cores to wake, so it may gain less than the table benchmark did. The table misses its share of 3 ms. What is left is the number of requests and RocksDB's cost per index key.
+
 ## Cold clones
 
 A 256 KiB chunk cost the node and the client 507 µs (495 to 534), or 1.9 s/GB without SHA-256, and 436 µs (429 to 443) with all six switches. One loopback stream costs 0.23 s/GB, so this is far from the floor.
