@@ -162,6 +162,10 @@ public final class SpaceReclaimer {
             WriteCells.Builder write = WriteCells.newBuilder();
             batch.forEach(entry -> cells.findVerified(entry.getKey()).ifPresent(write::addCells));
             cells.write(write.build(), cells.store::write).join();
+            // The write has counted these values again, which would make the placement group move tablets away.
+            write.getCellsList()
+                    .forEach(cell -> cells.fileBytes.add(
+                            cell.getKey().toByteArray(), -cell.getValue().size()));
         }
         emptiedFileIds.addAll(fileIds);
     }

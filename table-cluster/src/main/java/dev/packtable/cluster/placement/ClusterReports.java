@@ -57,11 +57,14 @@ public final class ClusterReports {
                 && countCaughtUp(tablet) == tablet.getReplicas().size();
     }
 
+    /** Returns the median of the replicas' estimates, since one replica may be incomplete or count its garbage. */
     public long getStoredBytes(Tablet tablet) {
-        return streamReplicaReports(tablet)
+        long[] estimates = streamReplicaReports(tablet)
+                .filter(ReplicaReport::hasStoredBytes)
                 .mapToLong(ReplicaReport::getStoredBytes)
-                .max()
-                .orElse(0);
+                .sorted()
+                .toArray();
+        return estimates.length == 0 ? 0 : estimates[estimates.length / 2];
     }
 
     long getKeysPerSecond(Tablet tablet) {

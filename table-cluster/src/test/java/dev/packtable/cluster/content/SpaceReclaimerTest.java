@@ -97,6 +97,16 @@ class SpaceReclaimerTest {
     }
 
     @Test
+    void sizeEstimateCountsCopiedValuesOnce() {
+        writeAndKeepTen(50, VALUE_BYTES);
+
+        runPasses();
+
+        assertThat(cells.estimateBytes(new byte[] {1}, new byte[] {2}) / VALUE_BYTES)
+                .isEqualTo(10);
+    }
+
+    @Test
     void freesDeletedValuesInRocksDb() {
         List<ContentCell> kept = writeAndKeepTen(1000, 5000);
         runPasses();

@@ -16,12 +16,14 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -56,7 +58,7 @@ class PlacementPropertiesTest {
     }
 
     /** The reports of nodes that have done everything that {@code map} asks. */
-    private static ClusterReports createIdealReports(TabletMap map) {
+    private static ClusterReports createIdealReports(TabletMap map, ToLongFunction<String> replicaBytesByNodeId) {
         Map<String, NodeReport> reports = new HashMap<>();
         for (NodeRecord node : map.getNodes()) {
             NodeReport.Builder report = NodeReport.newBuilder();
@@ -65,7 +67,7 @@ class PlacementPropertiesTest {
                         .setTabletId(tablet.getId())
                         .setTabletEpoch(tablet.getEpoch())
                         .setCaughtUp(true)
-                        .setStoredBytes(0)
+                        .setStoredBytes(replicaBytesByNodeId.applyAsLong(node.getId()))
                         .setLeader(true)
                         .addAllVoterIds(tablet.getTargetReplicas());
             }
@@ -78,7 +80,7 @@ class PlacementPropertiesTest {
         TabletMap map = start;
         for (int step = 0; step < 100; step++) {
             MapEditor editor = new MapEditor(map);
-            PlacementPlanner.plan(editor, createIdealReports(map), Set.of(), Long.MAX_VALUE);
+            PlacementPlanner.plan(editor, createIdealReports(map, _ -> 0), Set.of(), Long.MAX_VALUE);
             if (!editor.hasChanges()) {
                 return map;
             }
@@ -121,6 +123,17 @@ class PlacementPropertiesTest {
         MapEditor editor = new MapEditor(initial);
         createNodes(3 * foundersPerZone, 3 * (foundersPerZone + addedPerZone)).forEach(editor::registerNode);
         assertBalanced(planUntilSteady(new TabletMap(editor.build())));
+    }
+
+    @Test
+    void inflatedSizeEstimatesOfOneNodeMoveNoTablet() {
+        TabletMap map = planUntilSteady(InitialMap.create(createNodes(0, 60)));
+        MapEditor editor = new MapEditor(map);
+        ClusterReports reports = createIdealReports(map, nodeId -> nodeId.equals("node-0") ? 200 << 20 : 100 << 20);
+
+        PlacementPlanner.plan(editor, reports, Set.of(), Long.MAX_VALUE);
+
+        assertThat(editor.hasChanges()).isFalse();
     }
 
     @ParameterizedTest
