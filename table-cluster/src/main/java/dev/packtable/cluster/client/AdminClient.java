@@ -11,6 +11,7 @@ import dev.packtable.cluster.proto.RecoverTablet;
 import dev.packtable.cluster.proto.ReplicaReport;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.runtime.Done;
+import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
@@ -70,10 +71,26 @@ public final class AdminClient {
 
     /** Completes when the node has no tablets left. The removal goes on if the caller stops waiting. */
     public CompletableFuture<Done> removeNode(Scheduler scheduler, String nodeId) {
+        return requestRemoval(scheduler, nodeId).thenCompose(state -> awaitRemoval(scheduler, nodeId, state));
+    }
+
+    private CompletableFuture<NodeState> requestRemoval(Scheduler scheduler, String nodeId) {
         return updateMap(scheduler, Request.newBuilder().setRemoveNode(nodeId))
-                .thenCompose(map -> requireNonNull(map.findNode(nodeId)).getState() == NodeState.REMOVED
-                        ? Done.asFuture()
-                        : scheduler.sleep(POLL_PERIOD).thenCompose(_ -> removeNode(scheduler, nodeId)));
+                .thenApply(map -> requireNonNull(map.findNode(nodeId)).getState());
+    }
+
+    /** An accepted removal resumes when the placement group is available again, so an outage does not end the wait. */
+    private CompletableFuture<Done> awaitRemoval(Scheduler scheduler, String nodeId, NodeState lastState) {
+        if (lastState == NodeState.REMOVED) {
+            return Done.asFuture();
+        }
+        return scheduler
+                .sleep(POLL_PERIOD)
+                .thenCompose(_ -> requestRemoval(scheduler, nodeId))
+                .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof UnavailableException
+                        ? CompletableFuture.completedFuture(lastState)
+                        : CompletableFuture.failedFuture(failure))
+                .thenCompose(state -> awaitRemoval(scheduler, nodeId, state));
     }
 
     /** Makes the best reachable replica the only one. Refuses a tablet that still has a quorum. */

@@ -9,6 +9,7 @@ import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.KeyList;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.runtime.Done;
 import dev.packtable.table.Cell;
 import dev.packtable.table.TestCells;
 import dev.packtable.table.UnavailableException;
@@ -16,6 +17,7 @@ import dev.packtable.table.WriteResult;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,5 +181,22 @@ class PlacementScenarioTest {
             cluster.nodes.get(2).kill();
             cluster.client.putValue("next");
         }
+    }
+
+    @Test
+    void acceptedRemovalWaitsThroughLossOfPlacementQuorum() {
+        SimulatedCluster fourNodes = new SimulatedCluster(1, 4);
+        SimulatedClient operator = fourNodes.client;
+        CompletableFuture<Done> removal = operator.admin.removeNode(operator.process, "node-3");
+        fourNodes.simulation.runFor(Duration.ofMillis(200));
+        fourNodes.nodes.forEach(SimulatedNode::kill);
+        assertThatThrownBy(() -> operator.await(operator.admin.removeNode(operator.process, "node-3")))
+                .isInstanceOf(UnavailableException.class);
+        fourNodes.simulation.runFor(SimulatedClient.DEADLINE);
+        assertThat(removal).isNotDone();
+        fourNodes.nodes.forEach(SimulatedNode::start);
+        operator.await(removal);
+        assertThat(operator.collectNodeReports().map().getHostedTablets("node-3"))
+                .isEmpty();
     }
 }
