@@ -44,8 +44,8 @@ kind in that JVM. git ran with `core.fsync=all`, and writes one copy.
 
 ## The 2-million-object history
 
-The second measurement used a real cluster and generated histories of 100,000 and 2,000,000 objects. docs/api.md has the
-method and the resulting figures. No answer differed from git's. Warm reads were level with git, so the guess that the
+The second measurement used a real cluster and generated histories of 100,000 and 2,000,000 objects.
+No answer differed from git's. Warm reads were level with git, so the guess that the
 tar writer needed work was wrong: a warm archive spends 36% of its time inflating and 28% on object-index lookups.
 
 The worst gap was a cold diff of 453 files in the large history, at 27x git. A wall-clock profile put 83% of it in chunk
@@ -77,3 +77,33 @@ The measurement found two more faults:
 The large export, git's clone and git's push ran at the same time, each at about 15% of a core. Their wall times compare
 with each other, but not with the import's, which had two thirds of a core. The import takes 2.1x git's CPU time, for
 three replicas; git needs 18 s more for its bitmap and commit-graph.
+
+## On an idle machine
+
+Half of the cold diff's gap was the busy 2-core machine. On 32 idle cores, `bin/time-api` gave 4.1x git before any change.
+Commit f9585d3 then made two changes, which were not timed apart. It loads up to 8 batches of 16 objects ahead on virtual
+threads, which only read and verify chunks, so the objection above does not apply. It also takes an object's size from
+its pack entry, which saves a local index per chunk. Three alternating runs on the large history, in ms:
+
+| Call | Before | After | git |
+| --- | --- | --- | --- |
+| Cold diff of 453 files | 410, 373, 416 | 230, 265, 258 | 87 to 122 |
+| The same, warm | 86, 70, 88 | 95, 95, 93 | |
+| Cold diff of 1 commit | 60, 43, 46 | 46, 44, 45 | 5 to 8 |
+| Cold tar | 2,058, 1,952, 2,055 | 1,986, 1,993, 2,789 | 779 to 942 |
+
+The large cold diff is now 2.6x git. A small one gains nothing, since it fits one batch, and neither does an archive.
+
+Detach repeated SHA-1 collision detection on objects that had passed it. Without that it takes 16 s on 16 cores, where an
+import of the same history takes 22 s, so most of the 270 s timeout was the busy machine too. Copying segments with their
+object numbers would be faster still, but a detach is also the way out for a pool that has used up its numbers.
+
+An SSH login read its key on one of a few I/O threads, so slow reads stalled every transfer. MINA's `AsyncAuthException`
+looks like the remedy, but thrown from a public key authenticator it skips the check of the signature. Each I/O event now
+runs on a virtual thread instead.
+
+## 8 million objects
+
+docs/capacity.md has the figures of commit ae58b5d. Twelve cold clones saturated 16 cores at 5 CPU s per GB, against a
+floor of 1.9, which is why polls and pushes beside them were at their limits. The run was not profiled. A first guess,
+that the chunks were promoted through the cache, was wrong: a pack of that size already bypasses it.
