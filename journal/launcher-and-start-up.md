@@ -18,7 +18,7 @@ answer. Three runs each, except the middle row, which is one run.
 
 Creating the cache cost 10 CPU s and 42 MB per role, and it is invalid after each rebuild, JDK update or change of a
 jar's modification time. At 1.2 s saved per start, it pays off after about 16 starts, so it would slow the demo and the
-default 5-node cluster. It is not on by default. The guess that the cache would share class metadata between processes
+default 5-node cluster. It is on only [from 32 nodes](process-footprint.md). The guess that the cache would share class metadata between processes
 was mostly wrong: the JVM relocates the archive at start-up, which makes most of its pages private.
 
 ## What the launcher does instead
