@@ -34,6 +34,8 @@ power loss drops unsynced writes, and that is a separate scenario.
 | `verify` failed with "data loss", and no other request did. | From reading: a replaced cell was deleted between the check and the copy of its repair. | 4 of 20 seeds |
 | A REST read of a reachable blob got HTTP 500 as its repository was detached. | Likely, from the timing in the logs: the sweep judged index cells when it deleted them, so they had no grace period. A unit test reproduces that, and the 20 seeds passed after the fix. | 1 of 477,815 operations |
 | A returning node was reported ready, with 3 healthy replicas everywhere, and `verify` then repaired 94 copies. | From reading: a failed pull of hints counted as an empty one, and a replica's status ignored the hints altogether. Tablets were splitting, which fails pulls. | The first `stale_replica` run on a saturated machine |
+| On 60 storage nodes, 160 to 325 chunk replicas moved each minute, until the cluster was stopped 5 minutes after the last fault. | Size estimates that moves themselves changed: see [tablet-balancing.md](tablet-balancing.md). No seed on 3 to 6 nodes had shown it. | The only run at that size |
+| `remove-node` exited with an error while the removal went on. | Any poll that found the placement group without a quorum ended the wait. Restarts took 12 s on the saturated machine, so kills overlapped. Retrying in the test would have hidden that. | 1 of 2 `operations` runs |
 | `refs/pull/3/head` moved backward without `allow_force_push`. | The store had just exempted refs other than branches and tags. | The next short run |
 
 The last one was first answered by relaxing the checker to match the changed documentation. That was wrong, since the
@@ -109,3 +111,23 @@ pushes.
 
 Not made a check: about 1% of the maintenance calls outlast the client's 60 s timeout, nearly all of them GC, compaction
 or detach on a 1 MiB cache. No document promises a duration.
+
+## Runs since that review
+
+"32 cores" was saturated. "2 cores" had a load average of 7 to 30 from other work.
+
+| Servers | Run | Machine | Result |
+| --- | --- | --- | --- |
+| `6dfc5f9` | 20 seeds, without the added checks | 32 cores | Passed: 578,429 operations, 71,103 acknowledged pushes |
+| `6dfc5f9` | `stale_replica` | 32 cores | **Failed**: 94 copies missing. Fixed by `b296f75`. |
+| `6dfc5f9` | `operations`; `attach` on 6 storage nodes and 9 front ends | 32 cores | Both passed |
+| `6dfc5f9` | The planted 20 ms cache | 2 cores | Caught, with 13 stale listings |
+| `ece233d` | Seed 21, on 3 storage nodes with 4 clients | 2 cores | Passed |
+| Before `f5b0043` | `attach` on 60 storage nodes and 200 front ends | 32 cores | **Failed**: endless moves. Fixed by `f5b0043`, and not repeated. Why `verify` had repaired 2 copies is not known; a move's destination may have lacked them. |
+| `5c9b975` | 20 seeds, both replica scenarios, `push_steps`, power loss of 3 clusters | 32 cores | All passed. They started just before `f5b0043` existed, and the request to restart them on it was read too late. |
+| `5c9b975` | `operations` | 32 cores | **Failed**: `remove-node`. Fixed by `93ba01d`. |
+| `5c9b975` | Four planted bugs | 2 cores | All caught. A third seed of the 20 ms cache was ended by an outer `timeout` before it had a result. |
+| `93ba01d` | `operations` | 2 cores | Passed. An outer `timeout` ended it during the audit, after all 7 faults, so `resume` repeated the audit and checked the whole history. |
+
+The believed "absent" and the unverified chunk gave only 3 and 2 violations, with 4 clients on a slow machine. A run that
+short could miss either.
