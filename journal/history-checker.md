@@ -128,6 +128,7 @@ or detach on a 1 MiB cache. No document promises a duration.
 | `5c9b975` | `operations` | 32 cores | **Failed**: `remove-node`. Fixed by `93ba01d`. |
 | `5c9b975` | Four planted bugs | 2 cores | All caught. A third seed of the 20 ms cache was ended by an outer `timeout` before it had a result. |
 | `93ba01d` | `operations` | 2 cores | Passed. An outer `timeout` ended it during the audit, after all 7 faults, so `resume` repeated the audit and checked the whole history. |
+| `93ba01d` | Seed 24 | 2 cores | Passed: 39,338 operations, 5,579 acknowledged pushes |
 
 The believed "absent" and the unverified chunk gave only 3 and 2 violations, with 4 clients on a slow machine. A run that
 short could miss either.
