@@ -42,3 +42,6 @@ share of a long history. The committed parameters give 237.
 | Ageing ran at 263 pushes per second with half of the cores idle, and uniform pushes at 884 | A fifteenth of the pushes go to one branch, one after another | None: spreading them would shorten the hottest branch, which is the hard case |
 | JGit took 14 s to start a clone of a rails/rails fork | `WindowCursor.getBitmapIndex` looks only at the repository's own packs, not at its alternates | JGit is also measured without forks |
 | Servers could not bind their ports | The machine's ephemeral ports began at 16384 | `--base-port` below that range |
+
+With the second thread, a repeated clone of 483 MB takes 387 ms from packtable and 626 ms from git's cache. Before, on an
+older commit, it took 666 and 679 ms.

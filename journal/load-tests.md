@@ -8,6 +8,7 @@ Servers had 16 cores, and one storage node was down. Each row has several change
 | a808c09 | 100 forks | 2.53 at 6 | 6, the highest tried | With transparent huge pages. 70 s after the start, the JIT compiler still took 18% of the front ends' CPU |
 | 508a02c | 1,000 forks, aged | 2.50 at 5.31 | 5.31, the highest tried | Front ends took 86% of the CPU: pack SHA-1 26%, `writev` 15%, re-encoding for depth-1 clones 13%, side-band copies 9% |
 | 3c58432 | the same | 2.27 at 7.09 | 7.09; 7.64 failed | Front ends share pack trailers |
+| f5b0043 | the same, from a new seed | 2.20 at 6.94; 1.82 at 8.75 | 6.94, 6.94 and 8.75 | The searches began 80 s after a restart, and CPU per unit was still falling in the third. git sustained 1.25 with runs of 48 units. |
 
 The estimated floor is 1.1 s per unit: 1.05 GB of SHA-1 and socket writes, plus 102 small requests.
 
@@ -24,6 +25,28 @@ The estimated floor is 1.1 s per unit: 1.05 GB of SHA-1 and socket writes, plus 
   cluster.
 - The rebased duplicate push was first repeated three times. From the second run on its commits were duplicates too, so only
   the first counts.
+- To save machine time, a GC run on tmpfs shared the machine with the main cluster. It took over 8 minutes instead of the
+  expected 5, 6 of them to fetch and check the survivors. Memory ran out, and the kernel killed the load generator. That cost
+  8 minutes, the front ends' compiled code, and the run with 1,000 clones.
+- The comparison of an aged pool with a fresh one came late in the final run. Its fresh copy used the remaining 12 GB of
+  disk. Nodes refused writes and reopened their stores, and none exited. The cluster was discarded, with the push-rate,
+  cold-clone, TLS and small-cache runs still to come. The comparison was repeated on 500,000 objects. It needs 30 GB free,
+  or should run last.
+- An emptied node took 180 s to be ready at 6dfc5f9, and 74 s at f5b0043 with more data.
+
+## Write amplification and freed space
+
+Three alternating runs on 50,000 objects and 200 forks. I expected the compaction changes to lower write amplification, but
+the ranges overlap. Both commits free what GC deletes; the older one keeps earlier garbage for longer.
+
+| | 6dfc5f9 | 5c9b975 |
+| --- | --- | --- |
+| Chunk bytes per pushed byte, 20,000 pushes | 7.75 (7.34 to 8.17) | 7.21 (6.62 to 7.37) |
+| Disk bytes per pushed byte and replica | 16.5 (16.5 to 16.8) | 16.4 (16.3 to 16.7) |
+| Disk before GC, for a pool of 84 MB, MB | 409 | 304 |
+| Disk 16 s after the grace period, for 52 MB | 210 (210 to 216) | 209 |
+
+## More machines
 
 No test used more than one machine, because the 260-process run on one machine, which would have to raise the question, has
 not been made.
