@@ -45,8 +45,3 @@ the ranges overlap. Both commits free what GC deletes; the older one keeps earli
 | Disk bytes per pushed byte and replica | 16.5 (16.5 to 16.8) | 16.4 (16.3 to 16.7) |
 | Disk before GC, for a pool of 84 MB, MB | 409 | 304 |
 | Disk 16 s after the grace period, for 52 MB | 210 (210 to 216) | 209 |
-
-## More machines
-
-No test used more than one machine, because the 260-process run on one machine, which would have to raise the question, has
-not been made.
