@@ -1,10 +1,7 @@
 package dev.packtable.frontend.request;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.packtable.store.support.Tasks;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import org.slf4j.MDC;
 
 /**
@@ -17,15 +14,11 @@ public final class PreemptibleThreads {
     /** Returns when {@code task} has ended, and throws what it threw. */
     public static void runTask(IoTask task) throws IOException {
         String requestId = MDC.get(RequestTracker.REQUEST_ID_KEY);
-        try {
-            Tasks.callOnPlatformThread(() -> {
-                try (var _ = MDC.putCloseable(RequestTracker.REQUEST_ID_KEY, requestId)) {
-                    task.run();
-                    return true;
-                }
-            });
-        } catch (UncheckedIOException e) {
-            throw requireNonNull(e.getCause());
-        }
+        Tasks.callOnPlatformThread(() -> {
+            try (var _ = MDC.putCloseable(RequestTracker.REQUEST_ID_KEY, requestId)) {
+                task.run();
+                return true;
+            }
+        });
     }
 }

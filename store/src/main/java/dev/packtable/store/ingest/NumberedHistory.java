@@ -13,6 +13,7 @@ import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.RefRecord;
+import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Codecs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -89,23 +90,20 @@ final class NumberedHistory {
     RefRecord createRefRecord(ObjectId tipId) {
         int handle = history.getTipHandle(tipId);
         NumberedObject target = getObject(handle);
-        RefRecord.Builder record = RefRecord.newBuilder()
-                .setId(Codecs.encodeId(tipId))
-                .setNumber(target.number())
-                .setType(target.type());
-        if (target.type() == OBJ_TAG) {
-            for (PushedNode tag = history.findNode(handle);
-                    tag != null && tag.type == OBJ_TAG;
-                    tag = history.findNode(handle)) {
-                handle = tag.root;
-            }
-            NumberedObject peeled = graph.getGraph().peel(getObject(handle), _ -> {});
-            ObjectId peeledId = peeled.equals(getObject(handle))
-                    ? history.getReferences().getId(handle)
-                    : new PoolObjects(state.getPool()).readInfo(peeled.number()).id();
-            record.setPeeledId(Codecs.encodeId(peeledId)).setPeeledNumber(peeled.number());
+        return RefEntry.createRecord(tipId, target, graph.getGraph(), peeled -> getPeeledId(handle, peeled));
+    }
+
+    /** The chain of tags from {@code tagHandle} ends in the pack, or continues in the pool. */
+    private ObjectId getPeeledId(int tagHandle, NumberedObject peeled) {
+        int handle = tagHandle;
+        for (PushedNode tag = history.findNode(handle);
+                tag != null && tag.type == OBJ_TAG;
+                tag = history.findNode(handle)) {
+            handle = tag.root;
         }
-        return record.build();
+        return peeled.equals(getObject(handle))
+                ? history.getReferences().getId(handle)
+                : new PoolObjects(state.getPool()).readInfo(peeled.number()).id();
     }
 
     /** Returns what to store, or nothing if the pool has every object. */

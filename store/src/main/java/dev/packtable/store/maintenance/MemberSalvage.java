@@ -2,7 +2,6 @@ package dev.packtable.store.maintenance;
 
 import static dev.packtable.store.maintenance.LostData.isLost;
 import static java.util.Objects.requireNonNull;
-import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.RefCommand;
@@ -177,16 +176,9 @@ final class MemberSalvage {
     }
 
     private RefRecord createRefRecord(NumberedObject target) {
-        PoolObjects objects = new PoolObjects(pool);
-        RefRecord.Builder record = RefRecord.newBuilder()
-                .setId(Codecs.encodeId(objects.readInfo(target.number()).id()))
-                .setNumber(target.number())
-                .setType(target.type());
-        if (target.type() == OBJ_TAG) {
-            int peeled = new Graph(pool).peel(target, _ -> {}).number();
-            record.setPeeledId(Codecs.encodeId(objects.readInfo(peeled).id())).setPeeledNumber(peeled);
-        }
-        return record.build();
+        Function<NumberedObject, ObjectId> idReader =
+                object -> new PoolObjects(pool).readInfo(object.number()).id();
+        return RefEntry.createRecord(idReader.apply(target), target, new Graph(pool), idReader);
     }
 
     private PoolWrite startRefWrite(RepositoryState base, List<RefEntry> updates, List<RefCommand> commands) {

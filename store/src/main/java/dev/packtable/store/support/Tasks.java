@@ -28,11 +28,15 @@ public final class Tasks {
         return future;
     }
 
-    /** Runs {@code task} to its end, even if the caller is interrupted. */
-    public static <T> T callOnPlatformThread(Callable<T> task) {
+    /** Runs {@code task} to its end, even if the caller is interrupted, and throws what it threw. */
+    public static <T> T callOnPlatformThread(Callable<T> task) throws IOException {
         FutureTask<T> future = new FutureTask<>(task);
         runBoth(() -> {}, future);
-        return getResult(future);
+        try {
+            return getResult(future);
+        } catch (UncheckedIOException e) {
+            throw requireNonNull(e.getCause());
+        }
     }
 
     /** Runs {@code first} on this thread and {@code second} on another. Both have ended when this returns or throws. */
