@@ -34,9 +34,26 @@ A ref takes a value from its own log or an ancestor, never one from a sibling's 
 Either could give a fork history that its parent had hidden or force-pushed away. The price is that a fork made after a
 lost push loses that branch.
 
+## Lost index cells
+
+A push between the recovery and its pool's salvage could store an object whose index cell was lost under a second number.
+A clone then held it twice, for good. Only the runbook prevented that, by asking operators to block pushes.
+
+| Option | Outcome |
+| --- | --- |
+| `recover-tablet` marks every pool first | Rejected. The pools' metadata may have no quorum either, and a crash would leave some unmarked. |
+| Refuse pushes until salvage has reached the pool | Rejected, as above. |
+| Every push scans the local indexes until then | Rejected: 300 MB per push on 8 million objects, and it cannot see a concurrent push. |
+| The table reports a generation, and a pool records the one for which its index is complete | Chosen. The tablet map had the number already, and a client cannot use a recovered tablet without having seen it. A push compares the two after its index write, which costs no request. |
+
+The rebuild fences running pushes before it scans. Without that, `IndexRebuildTest` finds a push that wrote its cells before
+the recovery and publishes after the rebuild.
+
+Removing each part of the fix in turn showed that the store's tests could not see this fault at all: they counted a
+pack's entries with JGit, which lists a repeated object twice. They now count distinct IDs.
+
 ## Not covered
 
-- A push between the recovery and its pool's salvage can store an object whose index cell was lost under a second number.
 - If the bitmap of dead objects is lost, those that are still stored count as live until salvage's GC.
 - The inputs of a compaction whose output was lost stay in the table for the grace period, but nothing records them.
 

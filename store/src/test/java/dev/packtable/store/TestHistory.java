@@ -157,7 +157,9 @@ public final class TestHistory {
             parser.parse(NullProgressMonitor.INSTANCE);
             List<ObjectId> ids = new ArrayList<>();
             parser.getNewObjectIds().forEach(id -> ids.add(id.copy()));
-            assertThat(ids).hasSize(ByteBuffer.wrap(pack).getInt(8));
+            assertThat(Set.copyOf(ids))
+                    .as("distinct objects")
+                    .hasSize(ByteBuffer.wrap(pack).getInt(8));
             if (parser.getObjectCount() > ids.size()) {
                 assertBasesPrecedeDeltas(pack, parser.getSortedObjectList(null));
             }

@@ -67,4 +67,10 @@ public interface ContentTable {
 
     /** Deletes cells. A replica that misses the delete may resurrect the cell, which the caller can delete again. */
     void delete(List<CellKey> keys);
+
+    /**
+     * Returns a number that starts at 0 and rises when an operator recovers part of the table from a replica that may
+     * lack writes. It covers every recovery that affected an earlier call on this object. Reads nothing.
+     */
+    long getGeneration();
 }

@@ -52,4 +52,9 @@ record BlockingContentTable(ContentClient client) implements ContentTable {
     public void delete(List<CellKey> keys) {
         TableClient.await(scheduler -> client.delete(scheduler, keys));
     }
+
+    @Override
+    public long getGeneration() {
+        return client.getGeneration();
+    }
 }

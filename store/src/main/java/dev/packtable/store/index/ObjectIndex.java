@@ -3,10 +3,12 @@ package dev.packtable.store.index;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.OwnerId;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.support.KeyScan;
 import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.Cell;
 import dev.packtable.table.ContentTable;
+import dev.packtable.table.KeyRange;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -16,10 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Batched and cached access to the object-index table. Thread-safe. Absence is never cached. */
 public final class ObjectIndex {
@@ -87,6 +91,15 @@ public final class ObjectIndex {
                 .toList();
     }
 
+    /** Returns the number in every cell of {@code pool}, live or not. */
+    public RoaringBitmap scanNumbers(PoolId pool) {
+        RoaringBitmap numbers = new RoaringBitmap();
+        KeyScan.readPages(table, KeyRange.ofPrefix(pool.toBytes()))
+                .flatMap(List::stream)
+                .forEach(key -> numbers.add(IndexCell.parse(pool, key).object().number()));
+        return numbers;
+    }
+
     public boolean isCached(PoolId pool, ObjectId id) {
         return cache.contains(new Key(pool, id));
     }
@@ -99,10 +112,10 @@ public final class ObjectIndex {
     private void collectValid(
             PoolId pool,
             List<ObjectId> ids,
-            RowReader reader,
+            Function<List<ByteString>, List<List<Cell>>> rowReader,
             IntPredicate isValid,
             Map<ObjectId, NumberedObject> found) {
-        readCells(pool, ids, reader, (cell, i) -> {
+        readCells(pool, ids, rowReader, (cell, i) -> {
             if (isValid.test(cell.object().number())) {
                 found.put(ids.get(i), cell.object());
                 addToCache(pool, ids.get(i), cell.object());
@@ -110,19 +123,19 @@ public final class ObjectIndex {
         });
     }
 
-    private void readCells(PoolId pool, List<ObjectId> ids, RowReader reader, ObjIntConsumer<IndexCell> visitor) {
+    private void readCells(
+            PoolId pool,
+            List<ObjectId> ids,
+            Function<List<ByteString>, List<List<Cell>>> rowReader,
+            ObjIntConsumer<IndexCell> visitor) {
         keysRead.increment(ids.size());
-        List<List<Cell>> rows = reader.readRows(
+        List<List<Cell>> rows = rowReader.apply(
                 ids.stream().map(id -> IndexCell.toRow(pool, id)).toList());
         for (int i = 0; i < rows.size(); i++) {
             for (Cell cell : rows.get(i)) {
                 visitor.accept(IndexCell.parse(pool, cell.key()), i);
             }
         }
-    }
-
-    private interface RowReader {
-        List<List<Cell>> readRows(List<ByteString> rows);
     }
 
     private record Key(PoolId pool, ObjectId id) implements SharedCache.Key<NumberedObject> {

@@ -1,6 +1,5 @@
 package dev.packtable.store.ingest;
 
-import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
@@ -10,6 +9,7 @@ import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.maintenance.IndexRebuild;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
@@ -21,7 +21,6 @@ import dev.packtable.store.support.Backoff;
 import dev.packtable.store.support.Tasks;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -68,14 +67,9 @@ public final class PushProcessor {
 
     public PushOutcome pushPack(InputStream input) throws IOException {
         PackHeader header = PackHeader.read(input);
-        if (header.objectCount() <= MAX_INLINE_OBJECT_COUNT) {
-            return ingestPack(header, input);
-        }
-        try {
-            return Tasks.callOnPlatformThread(() -> ingestPack(header, input));
-        } catch (UncheckedIOException e) {
-            throw requireNonNull(e.getCause());
-        }
+        return header.objectCount() <= MAX_INLINE_OBJECT_COUNT
+                ? ingestPack(header, input)
+                : Tasks.callOnPlatformThread(() -> ingestPack(header, input));
     }
 
     /** Pushes a pack that was read from another pool, so its objects have already passed collision detection. */
@@ -93,6 +87,7 @@ public final class PushProcessor {
                 // A slow upload can outlast the segments that the state names.
                 refreshState(pack);
             }
+            rebuildIndexIfDue(pack);
             new DeltaResolver(state, pack, deltas, progress).resolveAll();
             return applyCommands(new PackIndex(pack));
         }
@@ -121,7 +116,10 @@ public final class PushProcessor {
             if (prepared == null || commands.getPending().isEmpty()) {
                 return new PushOutcome(commands.getResults(), null, false);
             }
-            if (tryPublish(prepared)) {
+            // The push's own index write may be how this front end learns of a recovery.
+            if (rebuildIndexIfDue(packIndex.getPack())) {
+                prepared = null;
+            } else if (tryPublish(prepared)) {
                 return new PushOutcome(commands.getResults(), state, hasDroppedHistory());
             }
         }
@@ -133,9 +131,17 @@ public final class PushProcessor {
         commands.getPending().stream()
                 .limit(MAX_CACHED_TIP_COUNT)
                 .flatMap(command -> state.getRefs().find(command.name()).stream())
-                .forEach(ref -> pool.getContext()
-                        .index()
-                        .addToCache(pool.getId(), ref.toRef().id(), ref.getTarget()));
+                .forEach(ref -> pool.getContext().index().addToCache(pool.getId(), ref.getId(), ref.getTarget()));
+    }
+
+    /** Returns whether the index needed a rebuild, in which case earlier lookups may have missed objects. */
+    private boolean rebuildIndexIfDue(SpooledPack pack) {
+        boolean isDue = IndexRebuild.isDue(state.getPool());
+        if (isDue) {
+            IndexRebuild.rebuildIndex(state.getPool());
+            refreshState(pack);
+        }
+        return isDue;
     }
 
     private void refreshState(SpooledPack pack) {

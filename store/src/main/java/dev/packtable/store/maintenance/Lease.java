@@ -37,7 +37,8 @@ final class Lease implements AutoCloseable {
     /** Minor work goes on during major work, on the segments published since that began. */
     enum Kind {
         MINOR(0),
-        MAJOR(1);
+        MAJOR(1),
+        INDEX_REBUILD(2);
 
         private final long keySuffix;
 

@@ -3,9 +3,14 @@ package dev.packtable.store.maintenance;
 import dev.packtable.store.pool.MissingObjectException;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.segment.ChunkSelection;
+import dev.packtable.store.segment.Segment;
 import dev.packtable.table.DataLossException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +28,19 @@ final class LostData {
             LOG.debug("a read needs lost data", e);
             return Optional.empty();
         }
+    }
+
+    /** Bisects {@code objects} around lost locator pages, so that each costs only its own objects. */
+    static List<ChunkSelection> selectLocatable(Segment segment, RoaringBitmap objects) {
+        return tryRead(() -> segment.selectEntries(objects)).orElseGet(() -> {
+            if (segment.getLocatorPage(objects.first()).equals(segment.getLocatorPage(objects.last()))) {
+                return List.of();
+            }
+            RoaringBitmap firstHalf = objects.limit(objects.getCardinality() / 2);
+            return Stream.of(firstHalf, RoaringBitmap.andNot(objects, firstHalf))
+                    .flatMap(half -> selectLocatable(segment, half).stream())
+                    .toList();
+        });
     }
 
     static boolean isLost(Pool pool, StoredValue value) {

@@ -12,7 +12,6 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.graph.Graph;
-import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.pool.PoolRead;
@@ -34,7 +33,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -111,33 +109,16 @@ final class Verifier {
         repairChunks(segment.listAllKeys());
         RoaringBitmap objects = RoaringBitmap.andNot(segment.getNumbers(), pool.getDead());
         ProgressCounter progress = new ProgressCounter(listener, "Verifying objects", objects.getCardinality());
-        List<ChunkSelection> selections = selectLocatable(segment, objects);
+        List<ChunkSelection> selections = LostData.selectLocatable(segment, objects);
         Parallel.forEachIndex(selections.size(), 1, () -> {
             ContentReader reader = new PoolObjects(pool).createReader();
             return i -> verifyChunk(pool, selections.get(i), reader, progress);
         });
     }
 
-    /** Bisects {@code objects} around lost locator pages, so that each costs only its own objects. */
-    private static List<ChunkSelection> selectLocatable(Segment segment, RoaringBitmap objects) {
-        return tryRead(() -> segment.selectEntries(objects)).orElseGet(() -> {
-            if (segment.getLocatorPage(objects.first()).equals(segment.getLocatorPage(objects.last()))) {
-                return List.of();
-            }
-            RoaringBitmap firstHalf = objects.limit(objects.getCardinality() / 2);
-            return Stream.of(firstHalf, RoaringBitmap.andNot(objects, firstHalf))
-                    .flatMap(half -> selectLocatable(segment, half).stream())
-                    .toList();
-        });
-    }
-
     private void verifyChunk(Pool pool, ChunkSelection selection, ContentReader reader, ProgressCounter progress) {
-        List<ObjectInfo> objects = tryRead(
-                        () -> context.chunks().read(selection.chunk().index()))
-                .map(localIndex -> selection.entries().stream()
-                        .mapToObj(entry -> ObjectInfo.parse(localIndex, entry))
-                        .toList())
-                .orElse(List.of());
+        List<ObjectInfo> objects =
+                tryRead(() -> new PoolObjects(pool).readInfos(selection)).orElse(List.of());
         for (ObjectInfo object : objects) {
             recordResult(object, tryRead(() -> isIntact(pool, object, reader)).orElse(false));
             progress.increment();
@@ -184,14 +165,8 @@ final class Verifier {
                 keys.add(cell.toKey(objects.get(i).id()));
             }
         });
-        List<ObjectInfo> missing = List.copyOf(unindexed);
-        context.index()
-                .writeCells(
-                        pool.createOwner(),
-                        missing.stream().map(ObjectInfo::id).toList(),
-                        i -> new NumberedObject(
-                                missing.get(i).number(), missing.get(i).type()));
+        IndexRebuild.writeCells(pool, List.copyOf(unindexed));
         repairedCopyCount.add(
-                missing.size() + context.tables().objectIndex().repair(keys).repairedCopyCount());
+                unindexed.size() + context.tables().objectIndex().repair(keys).repairedCopyCount());
     }
 }

@@ -4,15 +4,11 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
-import dev.packtable.store.index.IndexCell;
+import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.support.Backoff;
 import dev.packtable.store.support.Codecs;
-import dev.packtable.store.support.KeyScan;
 import dev.packtable.table.Condition;
-import dev.packtable.table.ContentTable;
-import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
@@ -21,6 +17,7 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
 import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Hands out object numbers, each at most once per pool. Thread-safe. It reserves them in growing blocks, so few pushes
@@ -36,15 +33,15 @@ public final class NumberAllocator {
     private static final int RECOVERY_GAP = 1 << 25;
 
     private final MetadataTable metadata;
-    private final ContentTable objectIndex;
+    private final ObjectIndex index;
     private final Cache<PoolId, Block> blocks = Caffeine.newBuilder()
             .maximumSize(MAX_POOL_COUNT)
             .executor(Runnable::run)
             .build();
 
-    NumberAllocator(Tables tables) {
-        metadata = tables.metadata();
-        objectIndex = tables.objectIndex();
+    NumberAllocator(MetadataTable metadata, ObjectIndex index) {
+        this.metadata = metadata;
+        this.index = index;
     }
 
     /** Returns the first of {@code count} consecutive numbers. */
@@ -91,11 +88,8 @@ public final class NumberAllocator {
     }
 
     private int findMaxIndexedNumber(PoolId pool) {
-        return KeyScan.readPages(objectIndex, KeyRange.ofPrefix(pool.toBytes()))
-                .flatMap(List::stream)
-                .mapToInt(key -> IndexCell.parse(pool, key).object().number())
-                .max()
-                .orElse(0);
+        RoaringBitmap numbers = index.scanNumbers(pool);
+        return numbers.isEmpty() ? 0 : numbers.last();
     }
 
     private static final class Block {

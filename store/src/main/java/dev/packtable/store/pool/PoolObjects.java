@@ -6,6 +6,7 @@ import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.segment.ObjectLocation;
@@ -37,6 +38,13 @@ public record PoolObjects(Pool pool) implements DeltaSource {
     public ObjectInfo readInfo(int number) {
         ObjectLocation location = pool.locate(number);
         return ObjectInfo.parse(pool.getContext().chunks().read(location.chunk().index()), location.entry());
+    }
+
+    public List<ObjectInfo> readInfos(ChunkSelection selection) {
+        byte[] localIndex = pool.getContext().chunks().read(selection.chunk().index());
+        return selection.entries().stream()
+                .mapToObj(entry -> ObjectInfo.parse(localIndex, entry))
+                .toList();
     }
 
     /** Returns the attributes of {@code numbers} by number. Reads each local index once, in batches. */

@@ -43,6 +43,7 @@ public record StoreContext(
         long contentBytes = options.cacheBytes() / 16;
         SharedCache bulkCache = new SharedCache(options.cacheBytes() - derivedBytes - contentBytes);
         SharedCache derivedCache = new SharedCache(derivedBytes);
+        ObjectIndex index = new ObjectIndex(tables.objectIndex(), derivedCache, metrics);
         return new StoreContext(
                 tables,
                 options,
@@ -50,8 +51,8 @@ public record StoreContext(
                 derivedCache,
                 new SharedCache(contentBytes),
                 createChunkStore(tables, bulkCache, metrics),
-                new ObjectIndex(tables.objectIndex(), derivedCache, metrics),
-                new NumberAllocator(tables),
+                index,
+                new NumberAllocator(tables.metadata(), index),
                 new ScratchSpace(options.scratchDirectory()),
                 new MemoryBudget((Runtime.getRuntime().maxMemory() - options.cacheBytes()) * 2 / 3),
                 hasher,

@@ -12,15 +12,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link ContentTable} with one replica, in memory, for tests of the layers above the table. */
 public class InMemoryContentTable implements ContentTable {
     private final NavigableMap<CellKey, byte[]> values = new ConcurrentSkipListMap<>();
+    private final AtomicLong generation = new AtomicLong();
 
     /** Returns the live cells, which a test may inspect or damage. */
     public NavigableMap<CellKey, byte[]> getValues() {
         return values;
+    }
+
+    /** Loses the cells that {@code isLost} selects, like a recovery from a stale replica. */
+    public void recoverWithout(Predicate<CellKey> isLost) {
+        generation.incrementAndGet();
+        values.keySet().removeIf(isLost);
+    }
+
+    @Override
+    public long getGeneration() {
+        return generation.get();
     }
 
     @Override

@@ -32,11 +32,17 @@ public final class ContentClient {
     private static final int MAX_SCAN_PAGE = 8192;
 
     private final ClusterConnection cluster;
+    private final String tableName;
     private final int tableId;
 
     public ContentClient(ClusterConnection cluster, String tableName) {
         this.cluster = cluster;
+        this.tableName = tableName;
         this.tableId = ContentKeys.getTableId(tableName);
+    }
+
+    public long getGeneration() {
+        return cluster.checkMapAvailable() ? cluster.getMap().getRecoveryEpoch(tableName) : 0;
     }
 
     public CompletableFuture<Done> write(Scheduler scheduler, List<Cell> cells) {

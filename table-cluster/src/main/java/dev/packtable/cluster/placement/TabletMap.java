@@ -35,6 +35,7 @@ public final class TabletMap {
     private final Map<Long, Tablet> tablets = new LinkedHashMap<>();
     private final Map<String, List<Tablet>> hostedTablets = new HashMap<>();
     private final NavigableMap<ByteString, Tablet> contentTablets = new TreeMap<>(KeyRange.KEY_ORDER);
+    private final Map<String, Long> recoveryEpochsByTable = new HashMap<>();
 
     public TabletMap(MapRecord record) {
         this.record = record;
@@ -42,6 +43,7 @@ public final class TabletMap {
         for (TabletRecord tabletRecord : record.getTabletsList()) {
             Tablet tablet = new Tablet(tabletRecord);
             tablets.put(tablet.getId(), tablet);
+            recoveryEpochsByTable.merge(tablet.getTableName(), tabletRecord.getRecoveryEpoch(), Math::max);
             tablet.getHosts()
                     .forEach(host -> hostedTablets
                             .computeIfAbsent(host, _ -> new ArrayList<>())
@@ -58,6 +60,11 @@ public final class TabletMap {
 
     public long getEpoch() {
         return record.getEpoch();
+    }
+
+    /** Returns the epoch of the last operator recovery of a tablet of {@code tableName}, or 0. */
+    public long getRecoveryEpoch(String tableName) {
+        return recoveryEpochsByTable.getOrDefault(tableName, 0L);
     }
 
     /** Returns the nodes that have not been removed. */

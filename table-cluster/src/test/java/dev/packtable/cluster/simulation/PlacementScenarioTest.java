@@ -141,6 +141,7 @@ class PlacementScenarioTest {
         assertThatThrownBy(client::getValue).as("no recovery runs by itself").isInstanceOf(UnavailableException.class);
         assertThatThrownBy(() -> client.await(client.admin.recoverTablet(client.process, 1)))
                 .hasMessageContaining("placement tablet 0 first");
+        assertThat(client.content.getGeneration()).isZero();
 
         for (Tablet tablet : cluster.initialMap.getTablets()) {
             assertThat(client.await(client.admin.recoverTablet(client.process, tablet.getId()))
@@ -150,6 +151,7 @@ class PlacementScenarioTest {
         cluster.assertFullyReplicated(cells);
         survivor.kill();
         client.assertRowsReadable(cells);
+        assertThat(client.content.getGeneration()).isPositive();
         assertThat(client.getValue()).isEqualTo("kept");
         assertThat(((WriteResult.Applied) client.await(client.startPut("next"))).version())
                 .isGreaterThan(lostVersion);
