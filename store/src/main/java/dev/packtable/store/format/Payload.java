@@ -41,6 +41,15 @@ public record Payload(ByteBuffer deflated, int inflatedSize) {
         return new Payload(output.flip(), size);
     }
 
+    /** Returns the pack entry that consists of {@code header} and this payload. */
+    public byte[] toEntry(EntryHeader header) {
+        ByteBuffer headerBytes = header.encode();
+        return ByteBuffer.allocate(headerBytes.remaining() + deflated.remaining())
+                .put(headerBytes)
+                .put(deflated.duplicate())
+                .array();
+    }
+
     /** Inflates a stream that was validated when it was pushed. */
     public ByteBuffer inflate(ScratchSpace scratch) {
         ByteBuffer output = scratch.allocate(inflatedSize);

@@ -1,6 +1,7 @@
 package dev.packtable.store.pack;
 
 import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.segment.ChunkSelection;
@@ -10,14 +11,13 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the selected entries of one data chunk into pack bytes. Not thread-safe.
  *
  * <p>It copies runs of entries, rewrites only the header of a delta whose distance to its base changed, and re-encodes
- * only a delta whose base the client will not have.
+ * only a delta whose base the client will not have, or a large entry of a thin pack.
  */
 final class ChunkSlicer {
     private static final int MAX_EAGER_REENCODED_BYTES = 1 << 20;
@@ -78,9 +78,9 @@ final class ChunkSlicer {
         int firstUsableBase = plan.allowsOffsetDeltas() ? start : end;
         int shift = outputOffset - chunk.getOffset(start);
         int entry = start;
-        for (; entry < end; entry++) {
+        for (; entry < end && !plan.isWorthNewDelta(chunk.getEntrySize(entry)); entry++) {
             int localBase = chunk.getLocalBase(entry);
-            if (localBase >= 0 ? localBase < firstUsableBase : !plan.hasUsableBase(selection.chunk(), chunk, entry)) {
+            if (localBase >= 0 ? localBase < firstUsableBase : !hasUsableBase(entry)) {
                 break;
             }
             outputOffsets[entry] = chunk.getOffset(entry) + shift;
@@ -90,25 +90,43 @@ final class ChunkSlicer {
     }
 
     private void appendEntry(int entry) {
+        if (!isLocalBaseSelected(entry) && !hasUsableBase(entry)) {
+            appendReencodedEntry(entry);
+            return;
+        }
+        ByteBuffer delta = plan.isWorthNewDelta(chunk.getEntrySize(entry)) ? findNewDelta(entry) : null;
+        if (delta != null && delta.remaining() < chunk.getEntrySize(entry)) {
+            appendBytes(delta);
+        } else {
+            appendStoredPayload(entry);
+        }
+    }
+
+    private void appendStoredPayload(int entry) {
         int localBase = chunk.getLocalBase(entry);
-        if (localBase >= firstMeasuredEntry
-                && plan.allowsOffsetDeltas()
-                && selection.entries().get(localBase)) {
+        if (localBase >= firstMeasuredEntry && plan.allowsOffsetDeltas() && isLocalBaseSelected(entry)) {
             int distance = outputOffset - outputOffsets[localBase];
             if (distance == chunk.getOffset(entry) - chunk.getOffset(localBase)) {
                 copyThrough(entry, chunk.getOffset(entry));
             } else {
                 replaceHeader(entry, size -> EntryHeader.ofOffsetDelta(size, distance));
             }
-            return;
-        }
-        if (!plan.hasUsableBase(selection.chunk(), chunk, entry)) {
-            appendWholeObject(entry);
         } else if (localBase >= 0) {
-            replaceHeader(entry, size -> EntryHeader.ofRefDelta(size, readId(localBase)));
+            replaceHeader(
+                    entry,
+                    size -> EntryHeader.ofRefDelta(size, readInfo(localBase).id()));
         } else {
             copyThrough(entry, chunk.getOffset(entry));
         }
+    }
+
+    private boolean isLocalBaseSelected(int entry) {
+        return chunk.getLocalBase(entry) >= 0 && selection.entries().get(chunk.getLocalBase(entry));
+    }
+
+    private boolean hasUsableBase(int entry) {
+        int base = chunk.getBaseNumber(entry);
+        return base == DeltaSource.NO_BASE || plan.isUsableBase(base, selection.chunk(), entry);
     }
 
     private void replaceHeader(int entry, IntFunction<EntryHeader> headerForSize) {
@@ -117,18 +135,26 @@ final class ChunkSlicer {
         copyThrough(entry, payload.deflated().position());
     }
 
-    private void appendWholeObject(int entry) {
-
+    private void appendReencodedEntry(int entry) {
         if (reencodedBytes < MAX_EAGER_REENCODED_BYTES) {
-            for (ByteBuffer bytes : encoder.encode(selection.chunk(), chunk, entry)) {
+            for (ByteBuffer bytes : reencodeEntry(entry)) {
                 reencodedBytes += Math.min(bytes.remaining(), MAX_EAGER_REENCODED_BYTES);
                 appendBytes(bytes);
             }
         } else {
             flushRun();
-            parts.add(new PackPart.Deferred(() -> encoder.encode(selection.chunk(), chunk, entry)));
+            parts.add(new PackPart.Deferred(() -> reencodeEntry(entry)));
             firstMeasuredEntry = entry + 1;
         }
+    }
+
+    private List<ByteBuffer> reencodeEntry(int entry) {
+        ByteBuffer delta = findNewDelta(entry);
+        return delta != null ? List.of(delta) : encoder.encode(selection.chunk(), chunk, entry);
+    }
+
+    private @Nullable ByteBuffer findNewDelta(int entry) {
+        return plan.isThin() ? new ThinDeltaEncoder(plan).encode(selection.chunk(), entry, readInfo(entry)) : null;
     }
 
     /** Copies the bytes from offset {@code start} to the end of {@code entry}. */
@@ -154,11 +180,11 @@ final class ChunkSlicer {
         }
     }
 
-    private ObjectId readId(int entry) {
+    private ObjectInfo readInfo(int entry) {
         if (localIndex == null) {
             localIndex = readChunk(selection.chunk().index());
         }
-        return ObjectInfo.parse(localIndex, entry).id();
+        return ObjectInfo.parse(localIndex, entry);
     }
 
     private byte[] readChunk(ChunkAddress address) {

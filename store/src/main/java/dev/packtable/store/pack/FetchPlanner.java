@@ -11,6 +11,7 @@ import dev.packtable.store.ObjectFilter;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.ShallowUpdate;
+import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.Pool;
@@ -67,8 +68,8 @@ public final class FetchPlanner {
         }
         ShallowClosure closure = new ShallowClosure(pool);
         RoaringBitmap common = closure.compute(haves, clientShallows);
-        RoaringBitmap selected = closure.compute(tips, RoaringBitmap.or(clientShallows, shallow.boundary()));
-        selected.andNot(common);
+        RoaringBitmap reachable = closure.compute(tips, RoaringBitmap.or(clientShallows, shallow.boundary()));
+        RoaringBitmap selected = RoaringBitmap.andNot(reachable, common);
         boolean isFiltered = !request.filter().equals(ObjectFilter.NONE);
         if (isFiltered) {
             selected =
@@ -82,10 +83,20 @@ public final class FetchPlanner {
         if (request.includeTags()) {
             addFollowedTags(selected);
         }
-        RoaringBitmap clientBases =
-                request.isThin() && !isFiltered ? RoaringBitmap.andNot(common, selected) : new RoaringBitmap();
+        ClientBases clientBases = request.isThin() && !isFiltered
+                ? new ClientBases(pool, selected, RoaringBitmap.andNot(common, selected), findClosestHave(reachable))
+                : new ClientBases(pool, selected, new RoaringBitmap(), DeltaSource.NO_BASE);
         return new PackStreamer(
                 new PackPlan(pool, selected, clientBases, request.useOffsetDeltas()), getShallowUpdate());
+    }
+
+    /** Returns the newest have that the wants reach, or else the newest one. */
+    private int findClosestHave(RoaringBitmap reachableFromWants) {
+        RoaringBitmap haves = objects.findCommits(request.haves());
+        if (RoaringBitmap.intersects(haves, reachableFromWants)) {
+            haves.and(reachableFromWants);
+        }
+        return haves.isEmpty() ? DeltaSource.NO_BASE : haves.last();
     }
 
     private ShallowBoundary computeBoundary() {

@@ -3,11 +3,9 @@ package dev.packtable.store.pack;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.segment.ChunkSelection;
-import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.DataChunkAddress;
 import dev.packtable.store.segment.ObjectLocation;
 import dev.packtable.store.support.Codecs;
@@ -28,19 +26,21 @@ final class PackPlan {
     private static final int PACK_BYTES_PER_YOUNG_BYTE = 8;
     private static final int STABLE_BYTES_PER_UNCOMPRESSED_BYTE = 10;
     private static final long MIN_STABLE_BYTES_TO_SKIP_COMPRESSION = 2 << 20;
+    private static final int MIN_BYTES_FOR_NEW_DELTA = 2 << 10;
+    private static final int PACK_BYTES_PER_NEW_DELTA_BYTE = 1024;
 
     private final Pool pool;
     private final RoaringBitmap selected;
-    private final RoaringBitmap clientBases;
+    private final ClientBases clientBases;
     private final boolean useOffsetDeltas;
     private final List<ChunkSelection> youngSelections = new ArrayList<>();
     private final List<ChunkSelection> stableSelections = new ArrayList<>();
     private final List<SegmentEntry> stableSegments = new ArrayList<>();
     private final IdentityHashMap<DataChunkAddress, Integer> thinChunkPositions = new IdentityHashMap<>();
     private final long estimatedBytes;
+    private final long minBytesForNewDelta;
 
-    /** Plans a pack of {@code selected}. {@code clientBases} are not sent, but may be delta bases. */
-    PackPlan(Pool pool, RoaringBitmap selected, RoaringBitmap clientBases, boolean useOffsetDeltas) {
+    PackPlan(Pool pool, RoaringBitmap selected, ClientBases clientBases, boolean useOffsetDeltas) {
         this.pool = pool;
         this.selected = selected;
         this.clientBases = clientBases;
@@ -49,6 +49,9 @@ final class PackPlan {
         estimatedBytes = selections.values().stream()
                 .mapToLong(ChunkSelection::estimateTotalBytes)
                 .sum();
+        minBytesForNewDelta = isThin()
+                ? Math.max(MIN_BYTES_FOR_NEW_DELTA, estimatedBytes / PACK_BYTES_PER_NEW_DELTA_BYTE)
+                : Long.MAX_VALUE;
         if (isThin()) {
             selections.forEach(this::addStableSegment);
             stableSelections.forEach(selection -> thinChunkPositions.put(selection.chunk(), thinChunkPositions.size()));
@@ -101,16 +104,26 @@ final class PackPlan {
         return useOffsetDeltas;
     }
 
-    /** Returns whether {@code entry} of {@code chunk}, which is stored at {@code address}, can be sent as it is stored. */
-    boolean hasUsableBase(DataChunkAddress address, DataChunk chunk, int entry) {
-        int base = chunk.getBaseNumber(entry);
-        if (base == DeltaSource.NO_BASE || clientBases.contains(base)) {
-            return true;
+    /**
+     * Returns whether to try a new delta for an object that otherwise takes {@code sizeBytes}. Computing one is far slower
+     * than copying an entry, so it is done only for the objects that are a noticeable share of a thin pack.
+     */
+    boolean isWorthNewDelta(int sizeBytes) {
+        return sizeBytes >= minBytesForNewDelta;
+    }
+
+    /** Returns whether {@code entry} of the chunk at {@code address} can be sent as a delta against {@code base}. */
+    boolean isUsableBase(int base, DataChunkAddress address, int entry) {
+        if (!selected.contains(base)) {
+            return clientBases.contains(base);
         }
         // To complete a thin pack, git appends its own copy of a base that it has not met yet, and fails when it then
         // meets it.
-        return selected.contains(base)
-                && (!isThin() || chunk.getLocalBase(entry) >= 0 || isSentBefore(pool.locate(base), address));
+        return !isThin() || isSentBefore(pool.locate(base), address, entry);
+    }
+
+    ClientBases getClientBases() {
+        return clientBases;
     }
 
     /** Returns a digest that is equal for two plans only if their packs are, given a digest of the young section. */
@@ -119,7 +132,7 @@ final class PackPlan {
         digest.update(youngDigest);
         digest.update((byte) (useOffsetDeltas ? 1 : 0));
         digest.update(Codecs.encodeBitmap(selected).asReadOnlyByteBuffer());
-        digest.update(Codecs.encodeBitmap(clientBases).asReadOnlyByteBuffer());
+        clientBases.addToFingerprint(digest);
         stableSegments.forEach(segment -> digest.update(segment.getOwner().asReadOnlyByteBuffer()));
         return ByteString.copyFrom(digest.digest());
     }
@@ -141,7 +154,12 @@ final class PackPlan {
         stableSelections.addAll(selections);
     }
 
-    private boolean isSentBefore(ObjectLocation base, DataChunkAddress address) {
-        return requireNonNull(thinChunkPositions.get(base.chunk())) < requireNonNull(thinChunkPositions.get(address));
+    private boolean isSentBefore(ObjectLocation base, DataChunkAddress address, int entry) {
+        int chunkDistance = getThinPosition(address) - getThinPosition(base.chunk());
+        return chunkDistance > 0 || (chunkDistance == 0 && base.entry() < entry);
+    }
+
+    private int getThinPosition(DataChunkAddress address) {
+        return requireNonNull(thinChunkPositions.get(address));
     }
 }

@@ -38,6 +38,11 @@ public final class DataChunk {
         return page.getOffset(entry);
     }
 
+    /** Returns the size of an entry's header and payload, without continuation chunks. */
+    public int getEntrySize(int entry) {
+        return getOffset(entry + 1) - getOffset(entry);
+    }
+
     public int getNumber(int entry) {
         return page.getInt(entry, NUMBER_COLUMN);
     }
@@ -64,14 +69,17 @@ public final class DataChunk {
 
     /** Returns the object type of a whole entry, or the kind of a delta. */
     public int getTypeCode(int entry) {
-        return EntryHeader.parse(ByteBuffer.wrap(getBytes()).position(getOffset(entry))::get)
-                .typeCode();
+        return EntryHeader.parse(getEntryBytes(entry)::get).typeCode();
     }
 
     /** Returns the payload. It is empty if continuation chunks hold it. */
     public Payload getPayload(int entry) {
-        ByteBuffer input = ByteBuffer.wrap(getBytes(), getOffset(entry), getOffset(entry + 1) - getOffset(entry));
+        ByteBuffer input = getEntryBytes(entry);
         int inflatedSize = EntryHeader.parse(input::get).inflatedSize();
         return new Payload(input, inflatedSize);
+    }
+
+    private ByteBuffer getEntryBytes(int entry) {
+        return ByteBuffer.wrap(getBytes(), getOffset(entry), getEntrySize(entry));
     }
 }

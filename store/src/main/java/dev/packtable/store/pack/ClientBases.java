@@ -1,0 +1,74 @@
+package dev.packtable.store.pack;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.graph.PathMatcher;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.support.Codecs;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The objects that a thin pack does not send, but may use as delta bases. Thread-safe. */
+final class ClientBases {
+    /** Larger packs are not matched by path, which bounds the memory of a request. */
+    private static final int MAX_MATCHED_OBJECT_COUNT = 100_000;
+
+    private final Pool pool;
+    private final RoaringBitmap selected;
+    private final RoaringBitmap numbers;
+    private final int closestCommit;
+    private @Nullable Int2IntMap introducingCommits;
+
+    /** {@code closestCommit} is the client's commit to compare paths with, or {@link DeltaSource#NO_BASE}. */
+    ClientBases(Pool pool, RoaringBitmap selected, RoaringBitmap numbers, int closestCommit) {
+        this.pool = pool;
+        this.selected = selected;
+        this.numbers = numbers;
+        this.closestCommit = closestCommit;
+    }
+
+    boolean isEmpty() {
+        return numbers.isEmpty();
+    }
+
+    boolean contains(int number) {
+        return numbers.contains(number);
+    }
+
+    void addToFingerprint(MessageDigest digest) {
+        digest.update(Codecs.encodeBitmap(numbers).asReadOnlyByteBuffer());
+        digest.update(Codecs.encodeLongs(closestCommit).asReadOnlyByteBuffer());
+    }
+
+    /** Returns the client's object at the path of the selected object {@code number}, or {@link DeltaSource#NO_BASE}. */
+    int findAtSamePath(int number) {
+        if (closestCommit == DeltaSource.NO_BASE
+                || selected.getCardinality() > MAX_MATCHED_OBJECT_COUNT
+                || !getIntroducingCommits().containsKey(number)) {
+            return DeltaSource.NO_BASE;
+        }
+        int match = new PathMatcher(pool)
+                .matchIntroduced(getIntroducingCommits().get(number), closestCommit)
+                .getOrDefault(number, DeltaSource.NO_BASE);
+        return contains(match) ? match : DeltaSource.NO_BASE;
+    }
+
+    private synchronized Int2IntMap getIntroducingCommits() {
+        if (introducingCommits == null) {
+            Int2IntMap commits = new Int2IntOpenHashMap();
+            new Graph(pool)
+                    .forEachNode(
+                            pool.filterByType(selected, type -> type == OBJ_COMMIT),
+                            commit -> Codecs.decodeBitmap(commit.getIntroduced()).stream()
+                                    .filter(selected::contains)
+                                    .forEach(number -> commits.putIfAbsent(number, commit.getNumber())));
+            introducingCommits = commits;
+        }
+        return introducingCommits;
+    }
+}

@@ -1,0 +1,73 @@
+package dev.packtable.store.pack;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.format.ContentReader;
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.format.Deltas;
+import dev.packtable.store.format.EntryHeader;
+import dev.packtable.store.format.Payload;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.segment.DataChunkAddress;
+import dev.packtable.store.segment.ObjectInfo;
+import dev.packtable.store.support.ScratchSpace;
+import dev.packtable.store.support.SharedCache;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes objects as new deltas against objects that the client has, and caches the entries. Thread-safe.
+ *
+ * <p>An object is stored whole if it is in the tip tree or would make a chain too long, and a stored delta's base can be years
+ * old or on another branch. Such objects would be most of an incremental fetch: see journal/thin-pack-deltas.md.
+ */
+record ThinDeltaEncoder(PackPlan plan) {
+    private static final byte[] NO_DELTA = {};
+
+    /** Returns the pack entry, which the caller must not modify, or null if no base gives a small delta. */
+    @Nullable
+    ByteBuffer encode(DataChunkAddress address, int entry, ObjectInfo object) {
+        Pool pool = plan.getPool();
+        if (object.type() == OBJ_COMMIT
+                || object.size() > Deltas.MAX_ENCODABLE_BYTES
+                || !plan.isWorthNewDelta(object.size())) {
+            return null;
+        }
+        int hint = object.baseHint();
+        int base = hint != DeltaSource.NO_BASE && plan.isUsableBase(hint, address, entry)
+                ? hint
+                : plan.getClientBases().findAtSamePath(object.number());
+        if (base == DeltaSource.NO_BASE) {
+            return null;
+        }
+        byte[] bytes = pool.getContext()
+                .bulkCache()
+                .get(new DeltaKey(pool.getId(), object.number(), base), () -> createEntry(object.number(), base));
+        return bytes.length == 0 ? null : ByteBuffer.wrap(bytes);
+    }
+
+    private byte[] createEntry(int number, int baseNumber) {
+        PoolObjects objects = new PoolObjects(plan.getPool());
+        ObjectInfo base = objects.readInfo(baseNumber);
+        if (base.size() > Deltas.MAX_ENCODABLE_BYTES) {
+            return NO_DELTA;
+        }
+        ScratchSpace scratch = plan.getPool().getContext().scratch();
+        ContentReader reader = objects.createReader();
+        ByteBuffer delta = Deltas.create(reader.read(baseNumber), reader.read(number), scratch);
+        if (delta == null) {
+            return NO_DELTA;
+        }
+        Payload payload = Payload.deflate(delta, scratch);
+        return payload.toEntry(EntryHeader.ofRefDelta(payload.inflatedSize(), base.id()));
+    }
+
+    private record DeltaKey(PoolId pool, int number, int baseNumber) implements SharedCache.Key<byte[]> {
+        @Override
+        public int getSizeBytes(byte[] value) {
+            return value.length;
+        }
+    }
+}
