@@ -8,7 +8,6 @@ import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.support.Codecs;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 
 /** Streams a planned pack: its header, its two sections and its trailer. Not thread-safe. */
@@ -43,7 +42,7 @@ final class PackStreamer implements PackResponse {
     @Override
     public void writeTo(OutputStream output) throws IOException {
         MessageDigest digest = Codecs.createDigest("SHA-1");
-        OutputStream hashedOutput = new DigestOutputStream(output, digest);
+        OutputStream hashedOutput = new HashingOutputStream(output, digest);
         hashedOutput.write(PackHeader.of(getObjectCount()).encode());
         WholeObjectEncoder youngEncoder = new WholeObjectEncoder(plan.getPool(), plan.computeMaxUncompressedBytes());
         new SectionWriter(plan, plan.getYoungSelections(), youngEncoder).writeTo(hashedOutput);

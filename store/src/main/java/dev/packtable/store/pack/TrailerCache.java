@@ -8,7 +8,6 @@ import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.Mutation;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
@@ -38,7 +37,7 @@ record TrailerCache(StoreContext context) {
 
     /** Like {@link #writeLastSection}, but always hashes. */
     static ByteString writeAndHash(MessageDigest digest, Section section, OutputStream output) throws IOException {
-        section.writeTo(new DigestOutputStream(output, digest));
+        section.writeTo(new HashingOutputStream(output, digest));
         return ByteString.copyFrom(digest.digest());
     }
 
