@@ -34,16 +34,8 @@ class PackInputTest {
                 fixture.history.createCommit(Map.of("large", new String(content, ISO_8859_1) + "edit"), first);
         fixture.push(UPSTREAM, MAIN, first);
         fixture.push(UPSTREAM, MAIN, second);
-        var depthOne = new FetchRequest(
-                List.of(second),
-                List.of(),
-                List.of(),
-                new Deepen.ByDepth(1, false),
-                ObjectFilter.NONE,
-                true,
-                true,
-                false);
-        assertThat(fixture.history.indexPack(StoreFixture.writePack(fixture.store.open(UPSTREAM), depthOne), List.of()))
+        assertThat(fixture.history.indexPack(
+                        StoreFixture.fetchDepthOnePack(fixture.store.open(UPSTREAM), second), List.of()))
                 .hasSize(3);
 
         fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);

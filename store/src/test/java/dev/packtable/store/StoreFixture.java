@@ -104,6 +104,13 @@ public final class StoreFixture {
                 new FetchRequest(wants, haves, List.of(), new Deepen.None(), ObjectFilter.NONE, true, true, false));
     }
 
+    public static byte[] fetchDepthOnePack(Repository repository, ObjectId tip) throws IOException {
+        Deepen depthOne = new Deepen.ByDepth(1, false);
+        return writePack(
+                repository,
+                new FetchRequest(List.of(tip), List.of(), List.of(), depthOne, ObjectFilter.NONE, true, true, false));
+    }
+
     public static byte[] writePack(Repository repository, FetchRequest request) throws IOException {
         ByteArrayOutputStream pack = new ByteArrayOutputStream();
         repository.planPack(request).writeTo(pack);

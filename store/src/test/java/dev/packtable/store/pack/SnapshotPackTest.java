@@ -5,9 +5,6 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.packtable.store.Deepen;
-import dev.packtable.store.FetchRequest;
-import dev.packtable.store.ObjectFilter;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.StoreOptions;
@@ -77,16 +74,6 @@ class SnapshotPackTest {
     }
 
     private static byte[] fetchSnapshot(RepositoryStore store, ObjectId tip) throws IOException {
-        return StoreFixture.writePack(
-                store.open(UPSTREAM),
-                new FetchRequest(
-                        List.of(tip),
-                        List.of(),
-                        List.of(),
-                        new Deepen.ByDepth(1, false),
-                        ObjectFilter.NONE,
-                        true,
-                        true,
-                        false));
+        return StoreFixture.fetchDepthOnePack(store.open(UPSTREAM), tip);
     }
 }
