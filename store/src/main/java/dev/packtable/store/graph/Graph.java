@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -117,8 +118,30 @@ public final class Graph {
                     nodeNumbers.add(tip.number());
                 }
             }
-            getNodes(nodeNumbers).forEach(node -> addReachable(closure, node));
+            List<GraphNode> nodes = getNodes(nodeNumbers);
+            prefetchAncestors(closure, nodes);
+            nodes.forEach(node -> addReachable(closure, node));
         }
+    }
+
+    /** Loads the targets of tags in one batch and all skip chains in another, instead of two reads for each node. */
+    private void prefetchAncestors(RoaringBitmap closure, List<GraphNode> nodes) {
+        if (nodes.size() > 1) {
+            List<GraphNode> targets = getNodesOutside(
+                    closure,
+                    nodes.stream()
+                            .filter(node -> node.getType() == OBJ_TAG)
+                            .flatMap(tag -> tag.getParentsList().stream()));
+            getNodesOutside(
+                    closure,
+                    Stream.concat(nodes.stream(), targets.stream()).flatMap(node -> node.getSkipChainList().stream()));
+        }
+    }
+
+    private List<GraphNode> getNodesOutside(RoaringBitmap closure, Stream<Integer> numbers) {
+        return getNodes(IntArrayList.toList(numbers.mapToInt(Integer::intValue)
+                .filter(number -> !closure.contains(number))
+                .distinct()));
     }
 
     /** Adds what {@code node} reaches to {@code closure}, which must hold everything that its members reach. */
@@ -131,7 +154,7 @@ public final class Graph {
             }
             getNodes(missingChain).reversed().forEach(ancestor -> closure.or(getSpan(ancestor)));
             closure.or(getSpan(next));
-            if (next.getType() == OBJ_TAG && next.getParentsCount() > 0) {
+            if (next.getType() == OBJ_TAG && next.getParentsCount() > 0 && !closure.contains(next.getParents(0))) {
                 next = getNode(next.getParents(0));
             }
         }

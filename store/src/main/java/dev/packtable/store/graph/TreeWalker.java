@@ -12,10 +12,10 @@ import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.BitmapCacheKey;
-import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.DataLossException;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -91,13 +92,13 @@ public final class TreeWalker {
 
     /** Reads the trees in batches of bounded size, since each entry briefly takes heap objects. */
     private List<Children> readChildren(List<ChildrenKey> keys) {
-        List<Integer> sizes = keys.stream()
-                .map(key -> new PoolObjects(pool).readInfo(key.treeNumber()).size())
-                .toList();
+        Int2ObjectMap<ObjectInfo> infos = new PoolObjects(pool)
+                .readInfos(RoaringBitmap.bitmapOfUnordered(
+                        keys.stream().mapToInt(ChildrenKey::treeNumber).toArray()));
         List<Children> children = new ArrayList<>();
         int batchBytes = 0;
         for (int i = 0; i < keys.size(); i++) {
-            batchBytes += sizes.get(i);
+            batchBytes += infos.get(keys.get(i).treeNumber()).size();
             if (batchBytes >= MAX_BATCH_BYTES || i == keys.size() - 1) {
                 children.addAll(readBatch(keys.subList(children.size(), i + 1)));
                 batchBytes = 0;
@@ -107,7 +108,14 @@ public final class TreeWalker {
     }
 
     private List<Children> readBatch(List<ChildrenKey> keys) {
-        List<List<ObjectId>> childIds = Parallel.map(keys, key -> readChildIds(key.treeNumber()));
+        List<List<ObjectId>> childIds = new ArrayList<>();
+        keys.stream()
+                .map(ChildrenKey::treeNumber)
+                .gather(Gatherers.windowFixed(PoolObjects.MAX_PREFETCH_COUNT))
+                .forEach(trees -> {
+                    new PoolObjects(pool).prefetchContent(trees);
+                    trees.forEach(tree -> childIds.add(readChildIds(tree)));
+                });
         List<ObjectId> allIds = childIds.stream().flatMap(List::stream).toList();
         ObjectIndex index = pool.getContext().index();
         Set<ObjectId> uncachedIds = new HashSet<>(allIds);

@@ -3,6 +3,7 @@ package dev.packtable.store.pack;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.refs.RepositoryState;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
@@ -22,12 +23,23 @@ public final class Negotiation {
         if (bases.isEmpty()) {
             return false;
         }
+        // A usual fetch ends here, without the nodes of its haves or a bitmap of their history.
+        List<NumberedObject> unmatchedWants = objects.findAll(wants).stream()
+                .map(want -> graph.peel(want, _ -> {}))
+                .filter(want -> want.type() == OBJ_COMMIT)
+                .dropWhile(want -> reachesAny(graph, want, bases))
+                .toList();
+        if (unmatchedWants.isEmpty()) {
+            return true;
+        }
         graph.getNodes(IntList.of(bases.toArray()))
                 .forEach(node -> node.getParentsList().forEach(bases::add));
         RoaringBitmap common = graph.computeReachable(objects.findAll(haves));
-        return objects.findAll(wants).stream()
-                .map(want -> graph.peel(want, _ -> {}))
-                .filter(want -> want.type() == OBJ_COMMIT && !common.contains(want.number()))
-                .allMatch(want -> RoaringBitmap.intersects(bases, graph.computeReachable(List.of(want))));
+        return unmatchedWants.stream()
+                .allMatch(want -> common.contains(want.number()) || reachesAny(graph, want, bases));
+    }
+
+    private static boolean reachesAny(Graph graph, NumberedObject commit, RoaringBitmap numbers) {
+        return RoaringBitmap.intersects(numbers, graph.computeReachable(List.of(commit)));
     }
 }

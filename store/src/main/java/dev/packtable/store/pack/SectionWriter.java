@@ -75,17 +75,21 @@ record SectionWriter(PackPlan plan, List<ChunkSelection> selections, WholeObject
 
     /** Waking a thread costs more than slicing a cached chunk, unless the selection is sparse and needs re-encoding. */
     private boolean isWorthPrefetching(List<ChunkSelection> batch) {
-        return batch.stream().anyMatch(selection -> {
-            ChunkAddress data = selection.chunk().data();
-            return (!plan.isThin() && 2 * selection.estimateBytes() < data.size())
-                    || !getContext().chunks().isCached(data);
-        });
+        return batch.stream()
+                .anyMatch(selection -> (!plan.isThin() && selection.isSparse())
+                        || !getContext().chunks().isCached(selection.chunk().data()));
     }
 
     private List<PackPart> loadParts(List<ChunkSelection> batch, boolean isCacheable) {
         ChunkStore store = getContext().chunks();
-        List<ChunkAddress> addresses =
-                batch.stream().map(selection -> selection.chunk().data()).toList();
+        List<ChunkAddress> addresses = new ArrayList<>();
+        batch.forEach(selection -> addresses.add(selection.chunk().data()));
+        if (plan.isThin() && isCacheable) {
+            // A delta against the client's object needs that object's ID, from the local index.
+            batch.stream()
+                    .filter(ChunkSelection::isSparse)
+                    .forEach(selection -> addresses.add(selection.chunk().index()));
+        }
         List<byte[]> chunks = isCacheable ? store.readAll(addresses) : store.readAllWithoutCaching(addresses);
         List<PackPart> parts = new ArrayList<>();
         for (int i = 0; i < batch.size(); i++) {

@@ -5,6 +5,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.chunk.OwnerId;
 import dev.packtable.store.chunk.PoolId;
@@ -18,6 +19,7 @@ import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.Search;
 import dev.packtable.table.Mutation;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -129,9 +131,11 @@ public final class Pool {
 
     public SequencedMap<SegmentEntry, List<ChunkSelection>> selectEntriesBySegment(RoaringBitmap numbers) {
         SequencedMap<SegmentEntry, List<ChunkSelection>> selections = new LinkedHashMap<>();
-        partitionAndLoad(numbers)
-                .forEach(
-                        (entry, part) -> selections.put(entry, getSegment(entry).selectEntries(part)));
+        Map<SegmentEntry, RoaringBitmap> parts = partitionAndLoad(numbers);
+        List<ChunkAddress> locatorPages = new ArrayList<>();
+        parts.forEach((entry, part) -> locatorPages.addAll(getSegment(entry).listPrefetchableLocatorPages(part)));
+        context.chunks().readAll(locatorPages);
+        parts.forEach((entry, part) -> selections.put(entry, getSegment(entry).selectEntries(part)));
         return selections;
     }
 

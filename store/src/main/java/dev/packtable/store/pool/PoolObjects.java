@@ -28,7 +28,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Reads the content and attributes of a pool's objects by number. Thread-safe. */
 public record PoolObjects(Pool pool) implements DeltaSource {
-    private static final int MAX_PREFETCH_COUNT = 32;
+    public static final int MAX_PREFETCH_COUNT = 32;
 
     private static final int LOCATE_BATCH_SIZE = 256;
     private static final int MAX_CACHED_CONTENT_BYTES = 128 << 10;

@@ -10,6 +10,11 @@ public record ChunkSelection(DataChunkAddress chunk, BitSet entries) {
         return selections.stream().mapToLong(ChunkSelection::estimateBytes).sum();
     }
 
+    /** Returns whether under half of the entries are selected. The bases of such deltas are often not selected. */
+    public boolean isSparse() {
+        return 2 * entries.cardinality() < chunk.getEntryCount();
+    }
+
     /** Returns the selected share of the chunk's bytes, as if its entries had equal sizes. */
     public long estimateBytes() {
         return (long) chunk.data().size() * entries.cardinality() / chunk.getEntryCount()

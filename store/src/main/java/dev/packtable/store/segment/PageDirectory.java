@@ -18,6 +18,10 @@ record PageDirectory(int[] firstNumbers, List<ChunkAddress> pages) {
                         .toList());
     }
 
+    List<ChunkAddress> getPages(int[] indexes) {
+        return Arrays.stream(indexes).mapToObj(pages::get).toList();
+    }
+
     int findPage(int number) {
         int index = Arrays.binarySearch(firstNumbers, number);
         return index >= 0 ? index : -index - 2;

@@ -115,6 +115,12 @@ public final class Segment {
         return locator.pages().get(locator.findPage(number));
     }
 
+    /** Returns the pages that {@link #selectEntries} reads for {@code subset} if they fit one batch, and otherwise none. */
+    public List<ChunkAddress> listPrefetchableLocatorPages(RoaringBitmap subset) {
+        int[] pageIndexes = isMajority(subset) ? new int[0] : locator.findPages(subset);
+        return pageIndexes.length > PAGE_BATCH_SIZE ? List.of() : locator.getPages(pageIndexes);
+    }
+
     public ObjectLocation locate(int number) {
         int pageIndex = locator.findPage(number);
         LocatorPage page =
@@ -174,12 +180,14 @@ public final class Segment {
      */
     private <T> Optional<T> tryForMajority(RoaringBitmap subset, Supplier<T> fastPath) {
         try {
-            return subset.getCardinality() > numbers.getCardinality() / 2
-                    ? Optional.of(fastPath.get())
-                    : Optional.empty();
+            return isMajority(subset) ? Optional.of(fastPath.get()) : Optional.empty();
         } catch (DataLossException _) {
             return Optional.empty();
         }
+    }
+
+    private boolean isMajority(RoaringBitmap subset) {
+        return subset.getCardinality() > numbers.getCardinality() / 2;
     }
 
     private RoaringBitmap findAllByType(IntPredicate isSelected) {
@@ -216,8 +224,7 @@ public final class Segment {
         int[] pageNumbers = new int[Math.min(subset.getCardinality(), LocatorPage.MAX_ROW_COUNT)];
         for (int start = 0; start < pageIndexes.length; start += PAGE_BATCH_SIZE) {
             int[] batch = Arrays.copyOfRange(pageIndexes, start, Math.min(pageIndexes.length, start + PAGE_BATCH_SIZE));
-            List<byte[]> pages = chunks.readAll(
-                    Arrays.stream(batch).mapToObj(locator.pages()::get).toList());
+            List<byte[]> pages = chunks.readAll(locator.getPages(batch));
             for (int i = 0; i < batch.length; i++) {
                 int firstNumber = locator.firstNumbers()[batch[i]];
                 LocatorPage page = new LocatorPage(pages.get(i), firstNumber);

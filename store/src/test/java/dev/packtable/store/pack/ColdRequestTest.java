@@ -1,0 +1,48 @@
+package dev.packtable.store.pack;
+
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPDATED;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+
+import dev.packtable.store.RefCommand;
+import dev.packtable.store.StoreFixture;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Requests through a store with empty caches. */
+class ColdRequestTest {
+    @Test
+    void cloneReadsTheHistoryOfTagsInBatches(@TempDir Path directory) throws IOException {
+        StoreFixture fixture = new StoreFixture(directory);
+        List<RefCommand> commands = new ArrayList<>();
+        ObjectId tip = fixture.history.createCommit(Map.of());
+        for (int i = 1; i <= 6000; i++) {
+            if (i % 150 == 0) {
+                ObjectId target = i % 300 == 0 ? tip : fixture.history.createCommit(Map.of("version", "v" + i), tip);
+                ObjectId tag = fixture.history.createTag(target, OBJ_COMMIT);
+                commands.add(new RefCommand("refs/tags/v" + i, ObjectId.zeroId(), tag));
+            }
+            tip = fixture.history.createCommit(Map.of(), tip);
+        }
+        fixture.push(UPSTREAM, MAIN, tip);
+        byte[] pack = fixture.history.createThinPack(
+                commands.stream().map(RefCommand::newId).toList(), List.of(tip));
+        assertThat(StoreFixture.pushCommands(fixture.store.open(UPSTREAM), commands, pack))
+                .containsOnly(UPDATED);
+        AtomicInteger tableCallCount = new AtomicInteger();
+
+        fixture.assertCloneIsExact(
+                fixture.createHookedStore(tableCallCount::incrementAndGet).open(UPSTREAM));
+
+        assertThat(tableCallCount).hasValueLessThan(commands.size() / 2);
+    }
+}
