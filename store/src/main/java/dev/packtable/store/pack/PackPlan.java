@@ -144,7 +144,7 @@ final class PackPlan {
             if (newerBytes * PACK_BYTES_PER_YOUNG_BYTE <= estimatedBytes) {
                 youngSelections.addAll(segment.getValue());
             } else {
-                addStableSegment(segment.getKey(), segment.getValue());
+                addStableSegment(segment.getKey(), ReadOrder.groupByKey(segment.getValue()));
             }
         }
     }

@@ -3,6 +3,7 @@ package dev.packtable.store.pack;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
@@ -11,8 +12,10 @@ import dev.packtable.store.StoreFixture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
@@ -44,5 +47,28 @@ class ColdRequestTest {
                 fixture.createHookedStore(tableCallCount::incrementAndGet).open(UPSTREAM));
 
         assertThat(tableCallCount).hasValueLessThan(commands.size() / 2);
+    }
+
+    @Test
+    void cloneOfReorderedChunksIsExact(@TempDir Path directory) throws IOException {
+        StoreFixture fixture = new StoreFixture(directory);
+        Random random = new Random(1);
+        Map<String, String> files = new HashMap<>();
+        // One file fills a chunk, so each delta is in another chunk than its base. The first files span chunks.
+        for (int i = 0; i < 20; i++) {
+            files.put("file" + i, createRandomText(random, (i < 2 ? 600 : 240) << 10));
+        }
+        ObjectId parent = fixture.history.createCommit(files);
+        files.replaceAll((_, content) -> content.substring(40 << 10) + createRandomText(random, 40 << 10));
+
+        fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(files, parent));
+
+        fixture.assertCloneIsExact(UPSTREAM);
+    }
+
+    private static String createRandomText(Random random, int length) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return new String(bytes, ISO_8859_1);
     }
 }
