@@ -95,6 +95,25 @@ public final class CellStore {
 
     /** Turns {@code write} into a batch, which {@code committer} writes to the store or refuses by throwing. */
     CompletableFuture<Done> write(WriteCells write, Function<Batch, CompletableFuture<Done>> committer) {
+        for (ContentCell cell : write.getCellsList()) {
+            if (isFileValue(cell)) {
+                fileBytes.add(cell.getKey().toByteArray(), cell.getValue().size());
+            }
+        }
+        return commitWrite(write, committer);
+    }
+
+    /** Moves the values of {@code storedCells} to the current value file, which changes no tablet's size. */
+    CompletableFuture<Done> rewriteCells(List<ContentCell> storedCells) {
+        return commitWrite(WriteCells.newBuilder().addAllCells(storedCells).build(), store::write);
+    }
+
+    private static boolean isFileValue(ContentCell cell) {
+        return cell.getKey().byteAt(0) == ContentKeys.LARGE_VALUE_TABLE_ID
+                && cell.getValue().size() >= MIN_FILE_VALUE_BYTES;
+    }
+
+    private CompletableFuture<Done> commitWrite(WriteCells write, Function<Batch, CompletableFuture<Done>> committer) {
         List<ValueFiles.Location> appended = new ArrayList<>();
         AtomicBoolean deletesFileValue = new AtomicBoolean();
         return Done.asFuture()
@@ -116,13 +135,12 @@ public final class CellStore {
     private void addPut(Batch batch, ContentCell cell, List<ValueFiles.Location> appended) {
         byte[] key = cell.getKey().toByteArray();
         ByteString value = cell.getValue();
-        if (key[0] != ContentKeys.LARGE_VALUE_TABLE_ID || value.size() < MIN_FILE_VALUE_BYTES) {
+        if (!isFileValue(cell)) {
             batch.put(key, encodeRecord(INLINE, cell, value.size(), value::copyTo));
             return;
         }
         ValueFiles.Location location = files.append(value);
         appended.add(location);
-        fileBytes.add(key, value.size());
         byte[] record = encodeRecord(IN_FILE, cell, ValueFiles.Location.BYTES, location::writeTo);
         batch.put(key, record).put(toLocationKey(key), record);
     }

@@ -2,7 +2,6 @@ package dev.packtable.cluster.content;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.packtable.cluster.proto.WriteCells;
 import dev.packtable.cluster.runtime.Batches;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.runtime.Scheduler;
@@ -159,13 +158,10 @@ public final class SpaceReclaimer {
             }
         });
         for (var batch : Batches.split(keysAndSizes, Integer.MAX_VALUE, Map.Entry::getValue)) {
-            WriteCells.Builder write = WriteCells.newBuilder();
-            batch.forEach(entry -> cells.findVerified(entry.getKey()).ifPresent(write::addCells));
-            cells.write(write.build(), cells.store::write).join();
-            // The write has counted these values again, which would make the placement group move tablets away.
-            write.getCellsList()
-                    .forEach(cell -> cells.fileBytes.add(
-                            cell.getKey().toByteArray(), -cell.getValue().size()));
+            cells.rewriteCells(batch.stream()
+                            .flatMap(entry -> cells.findVerified(entry.getKey()).stream())
+                            .toList())
+                    .join();
         }
         emptiedFileIds.addAll(fileIds);
     }
