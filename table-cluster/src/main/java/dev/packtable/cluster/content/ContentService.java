@@ -16,6 +16,8 @@ import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.ContentTable;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +47,8 @@ public final class ContentService {
     private final TabletStatistics statistics;
     private final Executor workers;
     private final long budgetBytes;
+    private final Counter readRowCounter;
+    private final Counter readByteCounter;
     private final AtomicLong admittedBytes = new AtomicLong();
     private final PendingCells pendingCells = new PendingCells();
 
@@ -54,13 +58,16 @@ public final class ContentService {
             TabletStatistics statistics,
             Scheduler scheduler,
             Executor workers,
-            long budgetBytes) {
+            long budgetBytes,
+            MeterRegistry meters) {
         this.scheduler = scheduler;
         this.replicas = replicas;
         this.cells = replicas.getCells();
         this.statistics = statistics;
         this.workers = workers;
         this.budgetBytes = budgetBytes;
+        this.readRowCounter = meters.counter("packtable.node.read.rows");
+        this.readByteCounter = meters.counter("packtable.node.read.bytes");
     }
 
     public CompletableFuture<Reply> handle(Request request) {
@@ -177,6 +184,7 @@ public final class ContentService {
             }
         }
         recordRead(request, keys);
+        readByteCounter.increment((double) sizeBytes);
         ReplicaView view = replicas.getView();
         boolean current = wasCurrent && view.isCurrent(request.getTabletId(), request.getTabletEpoch());
         return new Reply(
@@ -197,6 +205,8 @@ public final class ContentService {
             result.addCells(cell).addRowIndexes(rowIndex);
         });
         recordRead(request, rows);
+        readRowCounter.increment(rows.getKeysCount());
+        readByteCounter.increment(sizeBytes.doubleValue());
         return result;
     }
 

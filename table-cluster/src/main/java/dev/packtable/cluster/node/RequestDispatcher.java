@@ -34,7 +34,6 @@ public final class RequestDispatcher implements RequestHandler {
     private final ContentService contentService;
     private final Map<Request.BodyCase, Counter> requestCounters = new EnumMap<>(Request.BodyCase.class);
     private final Counter refusalCounter;
-    private final Counter readRowCounter;
 
     public RequestDispatcher(Node node) {
         this.node = node;
@@ -44,7 +43,8 @@ public final class RequestDispatcher implements RequestHandler {
                 node.statistics,
                 context.scheduler(),
                 context.workers(),
-                context.settings().requestBudgetBytes());
+                context.settings().requestBudgetBytes(),
+                context.meters());
         for (Request.BodyCase kind : Request.BodyCase.values()) {
             requestCounters.put(
                     kind,
@@ -55,15 +55,11 @@ public final class RequestDispatcher implements RequestHandler {
                                     kind.name().toLowerCase(Locale.ROOT)));
         }
         refusalCounter = context.meters().counter("packtable.node.refused.requests");
-        readRowCounter = context.meters().counter("packtable.node.read.rows");
     }
 
     @Override
     public CompletableFuture<Reply> handle(Request request) {
         requireNonNull(requestCounters.get(request.getBodyCase())).increment();
-        if (request.hasReadRows()) {
-            readRowCounter.increment(request.getReadRows().getKeysCount());
-        }
         try {
             CompletableFuture<Reply> reply = TrafficClass.of(request) == TrafficClass.CONTENT
                     ? contentService.handle(request)
