@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.eclipse.jgit.internal.storage.file.FileRepository;
 import org.eclipse.jgit.lib.CommitBuilder;
@@ -89,15 +88,17 @@ final class DuplicateScenario {
         GitHost host = testbed.getPacktable().getImportHost();
         String owner = Testbed.createOwnerName("duplicates");
         createStaleFork(host, owner, preparePush(ObjectId.zeroId(), staleTip), push);
-        List<String> forks = IntStream.range(0, CONCURRENT_PUSH_COUNT)
-                .mapToObj(index -> owner + "/fork-" + index)
-                .toList();
-        Parallel.forEach(forks, fork -> host.forkRepository(owner + "/stale", fork));
-        new StorageLoad(
-                        testbed,
-                        forks.size() + " concurrent pushes of " + countObjectsSince(staleTip.name()) + " duplicates")
-                .measureDuring(() ->
-                        Parallel.forEach(forks, fork -> Retry.runUntilAccepted(() -> push.sendPush(host, fork))));
+        StorageLoad load = new StorageLoad(
+                testbed,
+                CONCURRENT_PUSH_COUNT + " concurrent pushes of " + countObjectsSince(staleTip.name()) + " duplicates");
+        for (int repeat = 0; repeat < testbed.getSettings().repeatCount; repeat++) {
+            List<String> forks = Stream.generate(() -> Testbed.createOwnerName("duplicates") + "/fork")
+                    .limit(CONCURRENT_PUSH_COUNT)
+                    .toList();
+            Parallel.forEach(forks, fork -> host.forkRepository(owner + "/stale", fork));
+            load.measureDuring(() ->
+                    Parallel.forEach(forks, fork -> Retry.runUntilAccepted(() -> push.sendPush(host, fork))));
+        }
     }
 
     /** Creates {@code owner/upstream} with both pushes, and {@code owner/stale} with only the first. */

@@ -9,6 +9,7 @@ import dev.packtable.bench.load.ClosedLoop;
 import dev.packtable.bench.load.Measurement;
 import dev.packtable.bench.load.MixResult;
 import dev.packtable.bench.load.Target;
+import dev.packtable.bench.process.CompilerUsage;
 import dev.packtable.bench.process.Progress;
 import dev.packtable.bench.process.Timing;
 import dev.packtable.bench.report.Goal;
@@ -39,10 +40,13 @@ record RequestCostScenario(Testbed testbed) {
     private static final Goal FLAT_COST = Goal.atMost(1.25);
     private static final String STORAGE_REQUESTS_METRIC = "packtable_storage_requests_total";
     private static final String READ_BYTES_METRIC = "packtable_chunk_read_bytes_total";
-    private static final Duration IDLE_DURATION = Duration.ofSeconds(5);
+    private static final Duration IDLE_DURATION = Duration.ofSeconds(10);
 
     private enum Cost {
         CPU("CPU, ms"),
+        COMPILER_CPU("of that in JIT compilers, ms"),
+        STORAGE_CPU("of that on storage nodes, ms"),
+        RATE("requests per s"),
         STORAGE_REQUESTS("storage requests"),
         READ_BYTES("chunk kB read"),
         LATENCY("p50, ms");
@@ -55,9 +59,9 @@ record RequestCostScenario(Testbed testbed) {
     }
 
     private record SampledPool(int forkCount, Target target, List<HostedRepository> activeForks) {
-        Measurement sendRequests(List<RequestKind> kinds, Duration duration) throws IOException {
+        Measurement sendRequests(RequestKind kind, Duration duration) throws IOException {
             return ClosedLoop.sendForDuration(
-                            target, kinds, ClosedLoop.pickUniformly(activeForks), CLIENT_COUNT, duration)
+                            target, List.of(kind), ClosedLoop.pickUniformly(activeForks), CLIENT_COUNT, duration)
                     .requireNoFailure();
         }
 
@@ -72,23 +76,27 @@ record RequestCostScenario(Testbed testbed) {
         for (int forkCount : settings.costForkCounts) {
             pools.add(createPool(forkCount, Collections.min(settings.costForkCounts)));
         }
+        // Pushes run last, so that their compactions are not charged to another kind.
         for (RequestKind kind : MixResult.KINDS) {
-            for (SampledPool pool : pools) {
-                pool.sendRequests(
-                        List.of(kind),
-                        settings.getWarmUpDuration().dividedBy((long) pools.size() * MixResult.KINDS.size()));
-            }
-        }
-        for (int repeat = 0; repeat < settings.repeatCount; repeat++) {
-            for (RequestKind kind : MixResult.KINDS) {
-                // The order alternates, because compaction after one pool's pushes is charged to the next load.
-                for (SampledPool pool : repeat % 2 == 0 ? pools : pools.reversed()) {
-                    measureCost(pool, kind);
-                }
+            if (kind != RequestKind.PUSH) {
+                measureKind(pools, kind, settings.getWarmUpDuration().dividedBy(2L * (MixResult.KINDS.size() - 1)));
             }
         }
         testbed.getReport().addValue("cores used when idle", Report.SUBJECT, measureIdleCores(testbed.getPacktable()));
+        measureKind(pools, RequestKind.PUSH, settings.getWarmUpDuration().dividedBy(2));
         pools.stream().skip(1).forEach(pool -> reportGrowth(pools.getFirst(), pool));
+    }
+
+    private void measureKind(List<SampledPool> pools, RequestKind kind, Duration warmUpDuration) throws IOException {
+        for (SampledPool pool : pools) {
+            pool.sendRequests(kind, warmUpDuration.dividedBy(pools.size()));
+        }
+        for (int repeat = 0; repeat < testbed.getSettings().repeatCount; repeat++) {
+            // The order alternates, because a later run has more compiled code.
+            for (SampledPool pool : repeat % 2 == 0 ? pools : pools.reversed()) {
+                measureCost(pool, kind);
+            }
+        }
     }
 
     static double measureIdleCores(GitServer server) throws IOException {
@@ -113,8 +121,12 @@ record RequestCostScenario(Testbed testbed) {
     private void measureCost(SampledPool pool, RequestKind kind) throws IOException {
         List<LocalCluster.Node> frontends = testbed.getPacktable().cluster().getFrontends();
         Map<String, Double> before = LocalCluster.sumMetrics(frontends);
-        Measurement measurement =
-                pool.sendRequests(List.of(kind), testbed.getSettings().getRunDuration());
+        List<Long> pids = testbed.getPacktable().getProcessIds();
+        CompilerUsage compilerUsage = CompilerUsage.readUsage(pids);
+        Measurement measurement = pool.sendRequests(kind, testbed.getSettings().getRunDuration());
+        double compilerSeconds = CompilerUsage.readUsage(pids).getSecondsSince(compilerUsage);
+        double storageSeconds =
+                StorageLoad.summarizeCpuSeconds(testbed, measurement).getSum();
         Map<String, Double> after = LocalCluster.sumMetrics(frontends);
         ToDoubleFunction<String> increasePerRequest =
                 metric -> (requireNonNull(after.get(metric)) - requireNonNull(before.get(metric)))
@@ -122,6 +134,9 @@ record RequestCostScenario(Testbed testbed) {
         for (Cost cost : Cost.values()) {
             double value = switch (cost) {
                 case CPU -> measurement.getCpuMillisPerRequest();
+                case COMPILER_CPU -> compilerSeconds * 1e3 / (double) measurement.getSuccessCount();
+                case STORAGE_CPU -> storageSeconds * 1e3 / (double) measurement.getSuccessCount();
+                case RATE -> (double) measurement.getSuccessCount() / measurement.getSeconds();
                 case STORAGE_REQUESTS -> increasePerRequest.applyAsDouble(STORAGE_REQUESTS_METRIC);
                 case READ_BYTES -> increasePerRequest.applyAsDouble(READ_BYTES_METRIC) / 1e3;
                 case LATENCY -> measurement.getStatistics(kind).getLatencyMillis(50);

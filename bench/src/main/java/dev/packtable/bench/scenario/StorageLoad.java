@@ -8,38 +8,48 @@ import dev.packtable.bench.process.Parallel;
 import dev.packtable.bench.report.Report;
 import dev.packtable.bench.testbed.Testbed;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Reports how evenly a task loads the storage nodes. */
 record StorageLoad(Testbed testbed, String label) {
-    private static final String READ_ROWS_METRIC = "packtable_node_read_rows_total";
+    /** Labels by the name of a storage node's counter. */
+    private static final Map<String, String> COUNTER_LABELS = new TreeMap<>(Map.of(
+            "packtable_node_read_rows_total", "object-index rows read",
+            "packtable_node_read_bytes_total", "bytes read",
+            "packtable_node_requests_total", "storage requests"));
 
     void measureDuring(Parallel.Task task) throws IOException {
-        List<LocalCluster.Node> nodes = testbed.getPacktable().cluster().getStorageNodes();
-        double[] rowsBefore = readRowCounts(nodes);
+        List<Map<String, Double>> before = readMetrics();
         Measurement measurement = Measurement.measureLoad(testbed.getPacktable(), _ -> task.run());
-        double[] rowsAfter = readRowCounts(nodes);
-        DoubleSummaryStatistics rows = IntStream.range(0, nodes.size())
-                .mapToDouble(index -> rowsAfter[index] - rowsBefore[index])
-                .summaryStatistics();
-        DoubleSummaryStatistics cpuSeconds = nodes.stream()
-                .mapToDouble(node -> measurement.getCpuSecondsByPid().getOrDefault(node.pid(), 0.0))
-                .summaryStatistics();
+        List<Map<String, Double>> after = readMetrics();
         addValue("time, s", measurement.getSeconds());
         addValue("CPU of all nodes, s", measurement.getServerCpuSeconds());
-        addDistribution("object-index rows read", rows);
-        addDistribution("storage CPU seconds", cpuSeconds);
+        addDistribution("storage CPU seconds", summarizeCpuSeconds(testbed, measurement));
+        COUNTER_LABELS.forEach((name, counterLabel) -> addDistribution(
+                counterLabel,
+                IntStream.range(0, after.size())
+                        .mapToDouble(index -> requireNonNull(after.get(index).get(name))
+                                - requireNonNull(before.get(index).get(name)))
+                        .summaryStatistics()));
     }
 
-    private static double[] readRowCounts(List<LocalCluster.Node> nodes) throws IOException {
-        double[] rowCounts = new double[nodes.size()];
-        for (int index = 0; index < rowCounts.length; index++) {
-            rowCounts[index] = requireNonNull(
-                    nodes.get(index).getRestClient().readMetrics().get(READ_ROWS_METRIC));
+    static DoubleSummaryStatistics summarizeCpuSeconds(Testbed testbed, Measurement measurement) throws IOException {
+        return testbed.getPacktable().cluster().getStorageNodes().stream()
+                .mapToDouble(node -> measurement.getCpuSecondsByPid().getOrDefault(node.pid(), 0.0))
+                .summaryStatistics();
+    }
+
+    private List<Map<String, Double>> readMetrics() throws IOException {
+        List<Map<String, Double>> metrics = new ArrayList<>();
+        for (LocalCluster.Node node : testbed.getPacktable().cluster().getStorageNodes()) {
+            metrics.add(node.getRestClient().readMetrics());
         }
-        return rowCounts;
+        return metrics;
     }
 
     private void addDistribution(String metric, DoubleSummaryStatistics values) {
