@@ -40,7 +40,7 @@ public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final Duration TICK_PERIOD = Duration.ofSeconds(1);
     private static final Duration BUSY_TICK_PERIOD = Duration.ofMillis(200);
-    private static final int MAX_PINGS_PER_TICK = 8;
+
     /** A map made without the placement group must be newer than any that the lost group could have made. */
     private static final long RECOVERY_EPOCH_GAP = 1 << 20;
 
@@ -126,10 +126,11 @@ public final class Node {
         if (!admitted && peers.isAdmittedBy(peerIds)) {
             admit();
         }
-        Duration pingPeriod = controller.isLeader()
-                ? Duration.ZERO
-                : TICK_PERIOD.multipliedBy(peerIds.size()).dividedBy(MAX_PINGS_PER_TICK);
-        peerIds.forEach(peerId -> peers.ping(peerId, pingPeriod, controller.isLeader()));
+        if (controller.isLeader()) {
+            peerIds.forEach(peerId -> peers.ping(peerId, true));
+        } else {
+            peers.pingRoundRobin(peerIds, steady);
+        }
         if (admitted) {
             registerIfNeeded();
             raft.reconcile(content.getMap());
@@ -206,11 +207,13 @@ public final class Node {
         }
         if (ping.hasHeartbeat()) {
             String peerId = ping.getHeartbeat().getNodeId();
+            boolean peerRestarted = peerWatermarks.isNewBoot(ping.getHeartbeat());
             peerWatermarks.checkAndRecord(ping.getHeartbeat()).ifPresent(pong::setLostSequences);
             pong.setHasHints(content.getHints().hasHints(peerId));
             boolean peerHasNewerMap = admitted && ping.getMapEpoch() > map.getEpoch();
-            if (map.findNode(peerId) != null && (peerHasNewerMap || !peers.isReachable(peerId))) {
-                peers.ping(peerId, Duration.ZERO, false);
+            if (map.findNode(peerId) != null
+                    && (peerHasNewerMap || (peerRestarted && !pong.hasLostSequences()) || !peers.isReachable(peerId))) {
+                peers.ping(peerId, false);
             }
         }
         return pong.build();

@@ -13,6 +13,7 @@ import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.storage.SequencedStore;
 import dev.packtable.cluster.storage.StorageException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,14 @@ final class PeerMonitor implements RaftNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
 
+    /** Pings are most of the idle CPU time of a large cluster: see journal/request-cost.md. */
+    private static final int MIN_PINGS_PER_SECOND = 2;
+
+    private static final int MAX_PINGS_PER_SECOND = 8;
+
+    /** A reply prompts a pull of hints, which is cheap only while this node still remembers their batch IDs. */
+    private static final int WRITES_PER_PING = 128;
+
     private static final class Peer {
         long lastPingNanos;
         boolean pinging;
@@ -46,6 +55,7 @@ final class PeerMonitor implements RaftNetwork {
     private final long bootId;
     private final int foundersChecksum;
     private final Map<String, Peer> peers = new HashMap<>();
+    private long lastTickSequence;
 
     PeerMonitor(NodeContext context, Supplier<TabletMap> mapSupplier, BiConsumer<String, Reply> replyListener) {
         this.context = context;
@@ -98,10 +108,32 @@ final class PeerMonitor implements RaftNetwork {
                         || context.disk().contentStore().getOrigin() == SequencedStore.Origin.NEW);
     }
 
-    /** Pings {@code nodeId} unless a ping is in flight, or the last one was answered and sent within {@code period}. */
-    void ping(String nodeId, Duration period, boolean includeReport) {
+    /**
+     * Pings the unreachable ones of {@code peerIds}, and the few others whose last ping is oldest. Called once per tick.
+     *
+     * @param steady whether this node is ready and none of its tablets is moving
+     */
+    void pingRoundRobin(Set<String> peerIds, boolean steady) {
+        long sequence = context.disk().contentStore().getDurableSequence();
+        int pingCount = steady && peerIds.size() > MAX_PINGS_PER_SECOND
+                ? Math.clamp(
+                        (sequence - lastTickSequence) / WRITES_PER_PING, MIN_PINGS_PER_SECOND, MAX_PINGS_PER_SECOND)
+                : MAX_PINGS_PER_SECOND;
+        lastTickSequence = sequence;
+        Duration minPeriod = Duration.ofSeconds(peerIds.size()).dividedBy(MAX_PINGS_PER_SECOND);
+        peerIds.stream().filter(peerId -> !isReachable(peerId)).forEach(peerId -> ping(peerId, false));
+        peerIds.stream()
+                .filter(peerId ->
+                        isReachable(peerId) && context.scheduler().hasElapsed(getPeer(peerId).lastPingNanos, minPeriod))
+                .sorted(Comparator.comparingLong(peerId -> getPeer(peerId).lastPingNanos))
+                .limit(pingCount)
+                .forEach(peerId -> ping(peerId, false));
+    }
+
+    /** Does nothing if a ping of {@code nodeId} is in flight. */
+    void ping(String nodeId, boolean includeReport) {
         Peer peer = getPeer(nodeId);
-        if (peer.pinging || (peer.reachable && !context.scheduler().hasElapsed(peer.lastPingNanos, period))) {
+        if (peer.pinging) {
             return;
         }
         peer.pinging = true;

@@ -40,11 +40,19 @@ final class PeerWatermarks {
         });
     }
 
+    private Heartbeat getLastHeartbeat(String nodeId) {
+        return heartbeats.getOrDefault(nodeId, Heartbeat.getDefaultInstance());
+    }
+
+    boolean isNewBoot(Heartbeat heartbeat) {
+        return getLastHeartbeat(heartbeat.getNodeId()).getBootId() != heartbeat.getBootId();
+    }
+
     /** Records {@code heartbeat}, unless its sender booted with less than it had before: then returns what it had. */
     Optional<Sequences> checkAndRecord(Heartbeat heartbeat) {
-        Heartbeat last = heartbeats.getOrDefault(heartbeat.getNodeId(), Heartbeat.getDefaultInstance());
+        Heartbeat last = getLastHeartbeat(heartbeat.getNodeId());
         Sequences remembered = last.getDurable();
-        if (last.getBootId() != heartbeat.getBootId()
+        if (isNewBoot(heartbeat)
                 && !takeMaximum(remembered, heartbeat.getAtBoot()).equals(heartbeat.getAtBoot())) {
             return Optional.of(remembered);
         }
