@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,29 +34,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterConnection implements NodeCaller {
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
-    private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long MAP_FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MAP_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final long UNRESPONSIVE_NANOS = TimeUnit.SECONDS.toNanos(2);
-
     private static final int MAP_SEARCH_NODE_COUNT = 3;
-
-    /** What is known of a node, in the order in which reads prefer them. */
-    enum Health {
-        GOOD,
-        /** It was late, failed a request, or is catching up. */
-        SLOW,
-        /** It was slow, and has not answered the last ping. */
-        SILENT
-    }
-
-    /** {@code firstPingNanos} is the time of the oldest unanswered ping. */
-    private record Suspicion(long lastActionNanos, OptionalLong firstPingNanos) {}
 
     /** By group ID, the node that last answered as leader. */
     final Map<Long, String> leaderIds = new ConcurrentHashMap<>();
 
     final HedgeDelays hedgeDelays = new HedgeDelays();
+    final NodeHealth health;
     final Counter readRepairs;
     private final Counter requests;
     private final List<NodeRecord> seeds;
@@ -66,8 +51,6 @@ public final class ClusterConnection implements NodeCaller {
     private final Duration deadline;
     private final AtomicLong nextId;
     private final AtomicReference<@Nullable TabletMap> map = new AtomicReference<>();
-    private final Map<String, Suspicion> suspicions = new ConcurrentHashMap<>();
-
     private final AtomicLong lastMapFetchNanos;
     private final AtomicLong lastMapSearchNanos;
 
@@ -85,6 +68,7 @@ public final class ClusterConnection implements NodeCaller {
         this.transport = transport;
         this.nanoClock = nanoClock;
         this.deadline = deadline;
+        this.health = new NodeHealth(nanoClock, nodeId -> pingInBackground(requireNonNull(getMap().findNode(nodeId))));
         this.nextId = new AtomicLong(firstId);
         this.requests = meters.counter("packtable.storage.requests");
         this.readRepairs = meters.counter("packtable.read.repairs");
@@ -150,8 +134,8 @@ public final class ClusterConnection implements NodeCaller {
                 .call(node, Request.newBuilder().setPing(ping).build(), PING_TIMEOUT)
                 .thenApply(reply -> {
                     if (reply.isOk()) {
-                        boolean ready = reply.response().getPong().getReady();
-                        suspicions.computeIfPresent(node.getId(), (_, _) -> ready ? null : createSuspicion());
+                        health.recordPong(
+                                node.getId(), reply.response().getPong().getReady());
                         installMap(reply.response().getPong().getMap());
                     } else {
                         lastPingError = node.getId() + ": " + reply.response().getError();
@@ -172,46 +156,12 @@ public final class ClusterConnection implements NodeCaller {
         requests.increment();
         return transport.call(node, request, timeout).thenApply(reply -> {
             if (!reply.isFromNode()) {
-                suspect(nodeId);
+                health.markSlow(nodeId);
             } else if (reply.response().getMapEpoch() > getMap().getEpoch()
                     && acquireInterval(lastMapFetchNanos, MAP_FETCH_INTERVAL_NANOS)) {
                 pingInBackground(node);
             }
             return reply;
         });
-    }
-
-    /** Makes reads prefer other nodes until this one has answered a ping and is ready. */
-    void suspect(String nodeId) {
-        suspicions.computeIfAbsent(nodeId, _ -> createSuspicion());
-    }
-
-    private Suspicion createSuspicion() {
-        return new Suspicion(nanoClock.getAsLong(), OptionalLong.empty());
-    }
-
-    /** Also pings a suspected node from time to time, so that no user's request has to find out that it is back. */
-    Health checkHealth(String nodeId) {
-        Suspicion suspicion = suspicions.get(nodeId);
-        if (suspicion == null) {
-            return Health.GOOD;
-        }
-        long now = nanoClock.getAsLong();
-        if (now - suspicion.lastActionNanos() >= PING_INTERVAL_NANOS
-                && suspicions.replace(
-                        nodeId,
-                        suspicion,
-                        new Suspicion(
-                                now, OptionalLong.of(suspicion.firstPingNanos().orElse(now))))) {
-            pingInBackground(requireNonNull(getMap().findNode(nodeId)));
-        }
-        return suspicion.firstPingNanos().isPresent() ? Health.SILENT : Health.SLOW;
-    }
-
-    /** Returns whether a node is not merely slow, but has left pings unanswered for some time. */
-    boolean isUnresponsive(String nodeId) {
-        Suspicion suspicion = checkHealth(nodeId) == Health.SILENT ? suspicions.get(nodeId) : null;
-        long now = nanoClock.getAsLong();
-        return suspicion != null && now - suspicion.firstPingNanos().orElse(now) >= UNRESPONSIVE_NANOS;
     }
 }

@@ -51,7 +51,7 @@ final class LeaderCall {
     private String selectFirstNode() {
         List<String> hosts = cluster.getMap().getTablet(request.getTabletId()).getHosts();
         String leaderId = cluster.leaderIds.getOrDefault(request.getTabletId(), hosts.getFirst());
-        Predicate<String> isAnswering = nodeId -> cluster.checkHealth(nodeId) != ClusterConnection.Health.SILENT;
+        Predicate<String> isAnswering = nodeId -> cluster.health.checkRank(nodeId) != NodeHealth.Rank.SILENT;
         return isAnswering.test(leaderId)
                 ? leaderId
                 : hosts.stream().filter(isAnswering).findFirst().orElse(leaderId);
@@ -69,7 +69,7 @@ final class LeaderCall {
             result.completeExceptionally(deadline.createFailure(group, errors));
             return;
         }
-        outstandingIds.forEach(cluster::suspect);
+        outstandingIds.forEach(cluster.health::markSlow);
         selectNode(group.getHosts(), presumedLeaderId).ifPresent(nodeId -> {
             outstandingIds.add(nodeId);
             deadline.getScheduler()

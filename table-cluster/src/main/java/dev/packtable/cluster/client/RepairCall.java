@@ -64,7 +64,7 @@ final class RepairCall extends ReplicaCall {
 
     private void handleTimeout() {
         timedOut = true;
-        getSilentIds().forEach(attempt.cluster()::suspect);
+        getSilentIds().forEach(attempt.cluster().health::markSlow);
         completeIfSatisfied();
     }
 
@@ -90,7 +90,7 @@ final class RepairCall extends ReplicaCall {
         return haveAllAnswered()
                 || (attempt.tablet().isWriteQuorum(answeredIds)
                         && cells.stream().noneMatch(cell -> cell.holderIds.isEmpty())
-                        && (timedOut || getSilentIds().stream().allMatch(attempt.cluster()::isUnresponsive)));
+                        && (timedOut || getSilentIds().stream().allMatch(attempt.cluster().health::isUnresponsive)));
     }
 
     private CompletableFuture<Done> rewriteBadCopies() {

@@ -65,14 +65,14 @@ abstract class ReplicaCall {
     /** Starts with {@code initialCount} replicas. Equal values of {@code affinity} select the same ones. */
     final CompletableFuture<Done> askWithHedging(int initialCount, int affinity, int keyCount) {
         List<String> replicas = attempt.tablet().getReplicas();
-        Map<ClusterConnection.Health, List<String>> idsByHealth = new EnumMap<>(ClusterConnection.Health.class);
+        Map<NodeHealth.Rank, List<String>> idsByRank = new EnumMap<>(NodeHealth.Rank.class);
         for (int index = 1; index <= replicas.size(); index++) {
             String nodeId = replicas.get(Math.floorMod((long) affinity - index, replicas.size()));
-            idsByHealth
-                    .computeIfAbsent(attempt.cluster().checkHealth(nodeId), _ -> new ArrayList<>())
+            idsByRank
+                    .computeIfAbsent(attempt.cluster().health.checkRank(nodeId), _ -> new ArrayList<>())
                     .add(nodeId);
         }
-        idsByHealth.values().forEach(unaskedIds::addAll);
+        idsByRank.values().forEach(unaskedIds::addAll);
         attempt.tablet().findDestination().ifPresent(unaskedIds::addLast);
         hedgedKeyCount = keyCount;
         for (int count = 0; count < initialCount; count++) {
@@ -88,7 +88,7 @@ abstract class ReplicaCall {
         }
         attempt.getScheduler().schedule(attempt.cluster().hedgeDelays.getDelay(hedgedKeyCount), () -> {
             if (!result.isDone()) {
-                outstandingIds.forEach(attempt.cluster()::suspect);
+                outstandingIds.forEach(attempt.cluster().health::markSlow);
                 askNext();
                 scheduleHedge();
             }
@@ -120,7 +120,7 @@ abstract class ReplicaCall {
         if (reply.response().getComplete()) {
             attempt.cluster().hedgeDelays.recordLatency(latencyNanos, hedgedKeyCount);
         } else if (reply.isOk()) {
-            attempt.cluster().suspect(nodeId);
+            attempt.cluster().health.markCatchingUp(nodeId);
         }
     }
 

@@ -1,0 +1,83 @@
+package dev.packtable.cluster.client;
+
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** Which nodes a client's reads should avoid. A node is suspected until it answers a ping and is ready. Thread-safe. */
+final class NodeHealth {
+    private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long SILENT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long UNRESPONSIVE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** In the order in which reads prefer nodes. */
+    enum Rank {
+        GOOD,
+        /** It was late, or failed a request. */
+        SLOW,
+        /** It may lack cells, and each read of such a cell costs a second request and a repair. */
+        CATCHING_UP,
+        /** It has left a ping unanswered for {@link NodeHealth#SILENT_NANOS}. */
+        SILENT
+    }
+
+    /** {@code firstPingNanos} is the time of the oldest unanswered ping. */
+    private record Suspicion(Rank rank, long lastActionNanos, OptionalLong firstPingNanos) {
+        long getSilenceNanos(long nowNanos) {
+            return nowNanos - firstPingNanos.orElse(nowNanos);
+        }
+
+        Suspicion withPing(long nowNanos) {
+            return new Suspicion(rank, nowNanos, OptionalLong.of(firstPingNanos.orElse(nowNanos)));
+        }
+    }
+
+    private final LongSupplier nanoClock;
+    private final Consumer<String> pingSender;
+    private final Map<String, Suspicion> suspicions = new ConcurrentHashMap<>();
+
+    /** {@code pingSender} takes a node ID, and must pass the answer to {@link #recordPong}. */
+    NodeHealth(LongSupplier nanoClock, Consumer<String> pingSender) {
+        this.nanoClock = nanoClock;
+        this.pingSender = pingSender;
+    }
+
+    void markSlow(String nodeId) {
+        suspicions.computeIfAbsent(nodeId, _ -> createSuspicion(Rank.SLOW));
+    }
+
+    void markCatchingUp(String nodeId) {
+        suspicions.put(nodeId, createSuspicion(Rank.CATCHING_UP));
+    }
+
+    void recordPong(String nodeId, boolean ready) {
+        suspicions.computeIfPresent(nodeId, (_, _) -> ready ? null : createSuspicion(Rank.CATCHING_UP));
+    }
+
+    private Suspicion createSuspicion(Rank rank) {
+        return new Suspicion(rank, nanoClock.getAsLong(), OptionalLong.empty());
+    }
+
+    /** Also pings a suspected node from time to time, so that no user's request has to find out that it is back. */
+    Rank checkRank(String nodeId) {
+        Suspicion suspicion = suspicions.get(nodeId);
+        if (suspicion == null) {
+            return Rank.GOOD;
+        }
+        long nowNanos = nanoClock.getAsLong();
+        if (nowNanos - suspicion.lastActionNanos() >= PING_INTERVAL_NANOS
+                && suspicions.replace(nodeId, suspicion, suspicion.withPing(nowNanos))) {
+            pingSender.accept(nodeId);
+        }
+        return suspicion.getSilenceNanos(nowNanos) >= SILENT_NANOS ? Rank.SILENT : suspicion.rank();
+    }
+
+    /** Returns whether a node has left pings unanswered for {@link #UNRESPONSIVE_NANOS}. */
+    boolean isUnresponsive(String nodeId) {
+        Suspicion suspicion = checkRank(nodeId) == Rank.SILENT ? suspicions.get(nodeId) : null;
+        return suspicion != null && suspicion.getSilenceNanos(nanoClock.getAsLong()) >= UNRESPONSIVE_NANOS;
+    }
+}

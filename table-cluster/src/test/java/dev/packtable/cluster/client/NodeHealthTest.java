@@ -1,0 +1,44 @@
+package dev.packtable.cluster.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class NodeHealthTest {
+    private static final String NODE_ID = "node";
+
+    private final AtomicLong nowMillis = new AtomicLong();
+    private final List<String> pingedIds = new ArrayList<>();
+    private final NodeHealth health =
+            new NodeHealth(() -> TimeUnit.MILLISECONDS.toNanos(nowMillis.get()), pingedIds::add);
+
+    private NodeHealth.Rank checkRankAfter(int delayMillis) {
+        nowMillis.addAndGet(delayMillis);
+        return health.checkRank(NODE_ID);
+    }
+
+    @Test
+    void slowNodeIsSilentOnlyOnceItsPingIsOverdue() {
+        health.markSlow(NODE_ID);
+
+        assertThat(checkRankAfter(500)).isEqualTo(NodeHealth.Rank.SLOW);
+        assertThat(checkRankAfter(100)).isEqualTo(NodeHealth.Rank.SLOW);
+        assertThat(checkRankAfter(200)).isEqualTo(NodeHealth.Rank.SILENT);
+        assertThat(pingedIds).containsExactly(NODE_ID);
+    }
+
+    @Test
+    void nodeRanksBelowSlowNodesUntilItIsReady() {
+        health.markSlow(NODE_ID);
+        health.recordPong(NODE_ID, false);
+        health.markSlow(NODE_ID);
+        assertThat(checkRankAfter(0)).isGreaterThan(NodeHealth.Rank.SLOW);
+
+        health.recordPong(NODE_ID, true);
+        assertThat(checkRankAfter(0)).isEqualTo(NodeHealth.Rank.GOOD);
+    }
+}
