@@ -30,6 +30,7 @@ final class LeaderCall {
     private final Request request;
     private final CompletableFuture<Response> result = new CompletableFuture<>();
     private final Set<String> outstandingIds = new HashSet<>();
+    private final Set<String> hintedIds = new HashSet<>();
     private final Map<String, String> errors = new TreeMap<>();
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
     private int nextHostIndex;
@@ -118,9 +119,13 @@ final class LeaderCall {
             if (!firstFailure) {
                 cluster.searchForNewerMap();
             }
+            String leaderId = reply.response().getLeaderId();
+            boolean newLeader = !leaderId.isEmpty() && hintedIds.add(leaderId);
+            // Followers name a failed leader until the election, so it only takes its turn among the replicas.
+            boolean followHint =
+                    newLeader || leaderId.equals(nodeId) || cluster.health.checkRank(leaderId) == NodeHealth.Rank.GOOD;
             scheduleAsk(
-                    firstFailure ? Duration.ZERO : deadline.getRetryDelay(),
-                    reply.response().getLeaderId());
+                    firstFailure || newLeader ? Duration.ZERO : deadline.getRetryDelay(), followHint ? leaderId : null);
         }
     }
 }

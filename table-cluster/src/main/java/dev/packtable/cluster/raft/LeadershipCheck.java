@@ -1,6 +1,5 @@
 package dev.packtable.cluster.raft;
 
-import dev.packtable.cluster.proto.ConfirmTerm;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.rpc.RpcException;
@@ -88,12 +87,7 @@ final class LeadershipCheck {
         private void askFollowers(int count) {
             for (int index = 0; index < count; index++) {
                 Endpoint follower = unasked.remove();
-                Request request = Request.newBuilder()
-                        .setTabletId(replica.getGroupId())
-                        .setConfirmTerm(ConfirmTerm.newBuilder()
-                                .setTargetToken(follower.token())
-                                .setTerm(term))
-                        .build();
+                Request request = replica.createConfirmRequest(follower, term);
                 outstandingCount++;
                 scheduler.onSuccess(
                         network.call(follower.nodeId(), request, TIMEOUT), reply -> handleReply(follower, reply));

@@ -45,6 +45,7 @@ final class RaftReplica implements Transport {
     private final RaftLogStore log;
     private final RaftStateMachine stateMachine;
     private final LeadershipCheck leadershipCheck;
+    private final LeaderProbe leaderProbe;
     private final RaftNode node;
     /** The index of the first entry of the last term in which this replica was leader. */
     private long termStartIndex = Long.MAX_VALUE;
@@ -68,6 +69,7 @@ final class RaftReplica implements Transport {
         log = new RaftLogStore(context.store(), context.scheduler(), stored, onFailure);
         stateMachine = new RaftStateMachine(log, this::recordElection, onFailure);
         leadershipCheck = new LeadershipCheck(this, context.scheduler(), network);
+        leaderProbe = new LeaderProbe(this, timing, context);
         node = RaftNode.newBuilder()
                 .setGroupId(groupId)
                 .setRestoredState(stored.toRaftState(log))
@@ -202,8 +204,17 @@ final class RaftReplica implements Transport {
 
     void checkLeader() {
         if (!isEstablishedLeader()) {
+            leaderProbe.start();
             throw RpcException.ofRefusal("not the leader");
         }
+    }
+
+    Request createConfirmRequest(Endpoint target, int term) {
+        return Request.newBuilder()
+                .setTabletId(groupId)
+                .setConfirmTerm(
+                        ConfirmTerm.newBuilder().setTargetToken(target.token()).setTerm(term))
+                .build();
     }
 
     boolean confirmTerm(ConfirmTerm request) {

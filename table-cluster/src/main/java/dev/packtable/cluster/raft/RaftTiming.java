@@ -16,9 +16,13 @@ import java.util.concurrent.TimeUnit;
  */
 final class RaftTiming implements RaftNodeExecutor {
     private static final int CLOCK_RATE = 2;
+    private static final int HEARTBEAT_TIMEOUT_SECONDS = 3;
 
     private final Scheduler scheduler;
     private boolean stopped;
+
+    /** MicroRaft takes the time 0 to be long ago. */
+    private Instant origin = Instant.EPOCH.plus(Duration.ofDays(1));
 
     RaftTiming(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -27,17 +31,20 @@ final class RaftTiming implements RaftNodeExecutor {
     static RaftConfig.RaftConfigBuilder newConfig() {
         return RaftConfig.newBuilder()
                 .setLeaderHeartbeatPeriodSecs(1)
-                .setLeaderHeartbeatTimeoutSecs(3)
+                .setLeaderHeartbeatTimeoutSecs(HEARTBEAT_TIMEOUT_SECONDS)
                 .setLeaderElectionTimeoutMillis(800)
                 .setRaftNodeReportPublishPeriodSecs(3600);
     }
 
     Clock createClock() {
-        // MicroRaft takes the time 0 to be long ago.
-        Instant origin = Instant.EPOCH.plus(Duration.ofDays(1));
         long startNanos = scheduler.getNanoTime();
         InstantSource source = () -> origin.plusNanos((scheduler.getNanoTime() - startNanos) * CLOCK_RATE);
         return source.withZone(ZoneOffset.UTC);
+    }
+
+    /** Advances the clock, so that the last heartbeat has timed out. */
+    void skipHeartbeatTimeout() {
+        origin = origin.plusSeconds(HEARTBEAT_TIMEOUT_SECONDS);
     }
 
     /** Discards all present and future tasks, as a crash would. */

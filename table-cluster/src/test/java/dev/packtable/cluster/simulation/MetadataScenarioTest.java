@@ -42,11 +42,40 @@ class MetadataScenarioTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void replacesLeaderWithinThreeSeconds(boolean paused) {
+    void replacesLeaderWithinThreeSecondsWithoutRequests(boolean paused) {
         client.putValue("old");
         Runnable fault = paused ? leader.process::pause : leader::kill;
         fault.run();
-        assertThat(cluster.measureTime(() -> client.putValue("new"))).isLessThan(Duration.ofSeconds(3));
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(cluster.getNodesExcept(leader))
+                .anyMatch(node ->
+                        node.getReport().getReplicas((int) METADATA_GROUP_ID).getLeader());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitingRequestReplacesLeaderBeforeHeartbeatTimeout(boolean paused) {
+        client.putValue("old");
+        Runnable fault = paused ? leader.process::pause : leader::kill;
+        fault.run();
+
+        assertThat(cluster.measureTime(() -> client.putValue("new"))).isLessThan(Duration.ofMillis(800));
+    }
+
+    @Test
+    void requestsToFollowersDoNotDeposeLeaderThatHasQuorum() {
+        client.putValue("old");
+        AtomicInteger voteCount = new AtomicInteger();
+        cluster.network.interceptor = (_, request) -> {
+            voteCount.addAndGet(request.hasRaft() && request.getRaft().getKind() == RaftEnvelope.Kind.VOTE ? 1 : 0);
+            return Duration.ZERO;
+        };
+        cluster.network.cutBothWays(leader.id, client.id);
+        cluster.network.cutBothWays(leader.id, follower.id);
+
+        assertThatThrownBy(client::getValue).isInstanceOf(UnavailableException.class);
+        assertThat(voteCount).hasValue(0);
     }
 
     @Test

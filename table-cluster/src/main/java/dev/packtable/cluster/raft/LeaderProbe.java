@@ -1,0 +1,83 @@
+package dev.packtable.cluster.raft;
+
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.runtime.Scheduler;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a follower detect a failed leader before the heartbeat timeout. A client sends a request to a follower when the
+ * leader is late, so the follower then probes the leader. The probe touches no disk, and an idle group sends none. See
+ * journal/tail-latency-under-faults.md.
+ *
+ * <p>A failed probe only advances this replica's clock. A new term still needs the pre-votes of a majority.
+ */
+final class LeaderProbe {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderProbe.class);
+    private static final Duration TIMEOUT = Duration.ofMillis(250);
+
+    /** The followers' probes time out together, and simultaneous candidates would split the vote. */
+    private static final Duration PRE_VOTE_SPACING = Duration.ofMillis(30);
+
+    private final RaftReplica replica;
+    private final RaftTiming timing;
+    private final RaftContext context;
+    private Scheduler.@Nullable Timer pendingTimer;
+
+    LeaderProbe(RaftReplica replica, RaftTiming timing, RaftContext context) {
+        this.replica = replica;
+        this.timing = timing;
+        this.context = context;
+    }
+
+    /** Does nothing while a probe is in flight, or if the replica follows no leader. */
+    void start() {
+        Endpoint leader = replica.findLeader();
+        if (pendingTimer != null || leader == null || leader.equals(replica.getEndpoint())) {
+            return;
+        }
+
+        Scheduler.Timer timer = context.scheduler().schedule(TIMEOUT, () -> handleTimeout(leader));
+        pendingTimer = timer;
+        Request request = replica.createConfirmRequest(leader, replica.getTerm());
+        context.scheduler().onSuccess(context.network().call(leader.nodeId(), request, TIMEOUT), reply -> {
+            if (reply.isFromNode() && timer.equals(pendingTimer)) {
+                timer.cancel();
+                pendingTimer = null;
+            }
+        });
+    }
+
+    private void handleTimeout(Endpoint leader) {
+        pendingTimer = null;
+        if (leader.equals(replica.findLeader())) {
+            timing.skipHeartbeatTimeout();
+            List<Endpoint> followers = replica.getVoters().stream()
+                    .filter(voter -> !voter.equals(leader))
+                    .toList();
+            Duration delay = PRE_VOTE_SPACING.multipliedBy(followers.indexOf(replica.getEndpoint()) + 1L);
+            context.scheduler().schedule(delay, () -> startPreVote(leader));
+        }
+    }
+
+    /** Does what MicroRaft's heartbeat task would do at its next run. */
+    private void startPreVote(Endpoint failedLeader) {
+        RaftNodeImpl node = (RaftNodeImpl) replica.getNode();
+        if (failedLeader.equals(replica.findLeader())
+                && node.isLeaderHeartbeatTimeoutElapsed()
+                && node.state().role() == RaftRole.FOLLOWER) {
+            LOG.info(
+                    "group {}: leader {} did not answer a probe within {} ms",
+                    replica.getGroupId(),
+                    failedLeader,
+                    TIMEOUT.toMillis());
+            node.leader(null);
+            node.runPreVote();
+        }
+    }
+}
