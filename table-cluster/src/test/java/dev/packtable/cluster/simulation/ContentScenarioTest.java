@@ -263,6 +263,26 @@ class ContentScenarioTest {
     }
 
     @Test
+    void repairCountsCopiesThatTheDestinationOfAMoveLacks() {
+        List<Cell> cells = writeToAllReplicas(30);
+        cluster.network.interceptor = (_, request) -> request.hasScanKeys() ? Duration.ofDays(1) : Duration.ZERO;
+        SimulatedNode destination = cluster.addNode();
+        simulation.runFor(Duration.ofSeconds(10));
+
+        RepairReport report = client.await(client.content.repair(client.process, TestCells.getKeys(cells)));
+
+        assertThat(cells).filteredOn(destination::hasCell).isNotEmpty().hasSize(report.repairedCopyCount());
+    }
+
+    @Test
+    void rowMetricCountsTheReadsOfWrites() {
+        client.await(client.content.writeAndReadRows(client.process, TestCells.createCells(simulation.random, 10, 8)));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.meters.counter("packtable.node.read.rows").count()).isEqualTo(30);
+    }
+
+    @Test
     void scrubberRewritesCorruptCopiesThatNobodyReads() {
         List<Cell> cells = writeToAllReplicas(3000);
         cells.forEach(cell -> corruptCell(simulation.pickRandom(cluster.nodes), cell));

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
-/** A founded cluster with one metadata group and two tablets per content table, and a client. */
+/** A founded cluster with one metadata group and, by default, two tablets per content table, and a client. */
 final class SimulatedCluster {
     static final long METADATA_GROUP_ID = 1;
 
@@ -28,10 +28,14 @@ final class SimulatedCluster {
     final SimulatedClient client;
 
     SimulatedCluster(long seed, int nodeCount) {
+        this(seed, nodeCount, 2);
+    }
+
+    SimulatedCluster(long seed, int nodeCount, int tabletsPerTable) {
         simulation = new Simulation(seed);
         network = new SimulatedNetwork(simulation);
         IntStream.range(0, nodeCount).forEach(index -> nodes.add(new SimulatedNode(this, index)));
-        initialMap = InitialMap.create(nodes.stream().map(node -> node.record).toList(), 1, 2);
+        initialMap = InitialMap.create(nodes.stream().map(node -> node.record).toList(), 1, tabletsPerTable);
         client = new SimulatedClient(this, "client");
         nodes.forEach(SimulatedNode::start);
         runUntilCaughtUp();
