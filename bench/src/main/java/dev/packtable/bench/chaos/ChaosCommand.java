@@ -130,6 +130,9 @@ public final class ChaosCommand implements Callable<Integer> {
                 "--storage-nodes=" + Objects.requireNonNullElse(storageNodeCount, defaultNodeCount),
                 "--frontends=" + frontendCount,
                 "--base-port=" + (basePort + (seed - firstSeed) * PORTS_PER_SEED)));
+        if (scenario == ChaosScenario.TRANSPORTS) {
+            options.addAll(List.of("--tls", "--mutual-tls", "--ssh"));
+        }
         Stream.concat(Stream.of("-Xms64m", "-Xmx512m"), jvmOptions.stream())
                 .forEach(option -> options.add("--jvm-option=" + option));
         return options;

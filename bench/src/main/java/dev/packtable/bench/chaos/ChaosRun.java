@@ -67,7 +67,8 @@ final class ChaosRun {
                 ChaosCluster cluster =
                         new ChaosCluster(options.getClusterDirectory(seed), options.scenario == ChaosScenario.ATTACH)) {
             cluster.startCluster(options.listLauncherOptions(seed));
-            try (Workload workload = new Workload(cluster.getFrontends(), history, random.split())) {
+            try (Workload workload = new Workload(
+                    cluster.getFrontends(), history, random.split(), options.scenario.getTextBlobBytes())) {
                 ChaosRun run = new ChaosRun(options, seed, cluster, history, workload, random);
                 if (run.assertStep(
                         Invariant.CLUSTER_RECOVERS, "the cluster recovers from each fault", run::runScenario)) {
@@ -87,6 +88,10 @@ final class ChaosRun {
         workload.startClients(options.scenario == ChaosScenario.PUSH_STEPS ? 0 : options.clientsPerFrontend);
         switch (options.scenario) {
             case FAULTS, OPERATIONS, ATTACH -> injectFaults();
+            case TRANSPORTS -> {
+                workload.startStockGitClients(options.getClusterDirectory(seed).resolve("ssh-client-key"));
+                injectFaults();
+            }
             case STALE_REPLICA -> restoreStaleReplica();
             case CORRUPT_REPLICA -> {
                 importBulkRepositories();

@@ -1,6 +1,7 @@
 package dev.packtable.bench.chaos;
 
 import dev.packtable.bench.chaos.fault.Fault;
+import dev.packtable.bench.chaos.workload.GeneratedCommit;
 import java.util.EnumSet;
 import java.util.List;
 
@@ -12,6 +13,8 @@ enum ChaosScenario {
     OPERATIONS,
     /** The same on a running cluster of any size, with the faults that need no proxies. */
     ATTACH,
+    /** Like {@link #FAULTS}, with HTTPS, mutual TLS, larger text files, and stock git's partial clones and SSH. */
+    TRANSPORTS,
     /** A replica misses 100,000 objects, and returns. */
     STALE_REPLICA,
     /** A replica of 100,000 objects is corrupted. */
@@ -30,9 +33,19 @@ enum ChaosScenario {
         return switch (this) {
             case FAULTS -> List.copyOf(EnumSet.range(Fault.KILL_NODE, Fault.SPLIT_TABLETS));
             case OPERATIONS -> List.copyOf(EnumSet.range(Fault.SPLIT_TABLETS, Fault.ROLLING_RESTART));
+            // CORRUPT_REPLIES cannot find chunk bytes in encrypted traffic.
+            case TRANSPORTS ->
+                FAULTS.listDefaultFaults().stream()
+                        .filter(fault -> fault != Fault.CORRUPT_REPLIES)
+                        .toList();
             case ATTACH -> Fault.WITHOUT_PROXIES;
             default -> List.of();
         };
+    }
+
+    /** The servers compute new deltas for a thin pack only from 2 KiB, which is above the default size. */
+    int getTextBlobBytes() {
+        return this == TRANSPORTS ? 8 << 10 : GeneratedCommit.DEFAULT_TEXT_BLOB_BYTES;
     }
 
     int getDefaultStorageNodeCount(long seed) {

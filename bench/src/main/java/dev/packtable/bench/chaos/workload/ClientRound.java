@@ -215,12 +215,8 @@ final class ClientRound {
     }
 
     private void useStockGit() throws IOException {
-        try (StockGitClient git = new StockGitClient(client, name, random.nextBoolean() ? 0 : 2)) {
-            String oldId = git.cloneRepository().refs().get(WorkloadState.MAIN);
-            if (oldId != null) {
-                GeneratedCommit base = state.getCommit(oldId);
-                git.sendPush(Push.ofCommits(WorkloadState.MAIN, oldId, state.createCommit(base, random), base));
-            }
+        try (StockGitClient git = new StockGitClient(client, state, name, random.nextBoolean() ? 0 : 2, null)) {
+            git.advanceMain(git.cloneRepository(CloneFilter.NONE).refs(), random);
         }
     }
 
@@ -291,7 +287,7 @@ final class ClientRound {
         return refs.getOrDefault(refName, RefChange.ZERO_ID);
     }
 
-    private static <T> T selectElement(List<T> elements, RandomGenerator random) {
+    static <T> T selectElement(List<T> elements, RandomGenerator random) {
         return elements.get(random.nextInt(elements.size()));
     }
 }

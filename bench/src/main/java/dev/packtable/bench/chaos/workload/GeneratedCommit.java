@@ -34,13 +34,15 @@ public final class GeneratedCommit {
     /** Occurs verbatim in the pack entry of each large blob, so that a fault can find chunk bytes. */
     public static final String CHUNK_MARKER = "packtable-chaos-marker";
 
+    public static final int DEFAULT_TEXT_BLOB_BYTES = 1024;
+
+    static final int MIN_LARGE_BLOB_BYTES = 140 << 10;
+
     /** The parent of root commits. Its ID is the zero ID. */
     static final GeneratedCommit NONE = new GeneratedCommit();
 
     private static final int FILE_COUNT = 12;
     private static final int BLOBS_PER_LARGE_BLOB = 100;
-    private static final int MIN_LARGE_BLOB_BYTES = 140 << 10;
-    private static final int TEXT_BLOB_BYTES = 1024;
     private static final PersonIdent AUTHOR =
             new PersonIdent("Chaos", "chaos@example.com", Instant.ofEpochSecond(1_700_000_000), ZoneOffset.UTC);
 
@@ -60,12 +62,16 @@ public final class GeneratedCommit {
     }
 
     GeneratedCommit(GeneratedCommit parent, RandomGenerator random) {
+        this(parent, DEFAULT_TEXT_BLOB_BYTES, random);
+    }
+
+    GeneratedCommit(GeneratedCommit parent, int textBlobBytes, RandomGenerator random) {
         this.parent = parent;
         files.putAll(parent.files);
         for (int fileIndex :
                 random.ints(random.nextInt(1, 4), 0, FILE_COUNT).distinct().toArray()) {
             String path = "file-" + fileIndex;
-            RawObject blob = new RawObject(OBJ_BLOB, generateContent(files.get(path), random));
+            RawObject blob = new RawObject(OBJ_BLOB, generateContent(files.get(path), textBlobBytes, random));
             newObjects.add(new NewObject(blob, files.put(path, blob)));
         }
         TreeFormatter entries = new TreeFormatter();
@@ -111,18 +117,18 @@ public final class GeneratedCommit {
         }
     }
 
-    private static byte[] generateContent(@Nullable RawObject previous, RandomGenerator random) {
+    private static byte[] generateContent(@Nullable RawObject previous, int textBlobBytes, RandomGenerator random) {
         if (random.nextInt(BLOBS_PER_LARGE_BLOB) == 0) {
             return generateBinary(random.nextInt(MIN_LARGE_BLOB_BYTES, 2 * MIN_LARGE_BLOB_BYTES), random);
         }
-        byte[] content = previous != null && previous.content.length == TEXT_BLOB_BYTES
+        byte[] content = previous != null && previous.content.length == textBlobBytes
                 ? previous.content.clone()
                 : HexFormat.of()
-                        .formatHex(generateBinary(TEXT_BLOB_BYTES / 2, random))
+                        .formatHex(generateBinary(textBlobBytes / 2, random))
                         .getBytes(US_ASCII);
         byte[] nonce = HexFormat.of().toHexDigits(random.nextLong()).getBytes(US_ASCII);
         return ByteBuffer.wrap(content)
-                .put(random.nextInt(TEXT_BLOB_BYTES - nonce.length), nonce)
+                .put(random.nextInt(textBlobBytes - nonce.length), nonce)
                 .array();
     }
 }

@@ -72,12 +72,16 @@ final class PackInspector {
                         .forEach(queue::add);
             }
         }
-        String detail = "missing " + formatIds(missingIds) + ", excess " + formatIds(receivedObjects.keySet());
+        return classifyDifference(missingIds, receivedObjects.keySet());
+    }
+
+    static Response classifyDifference(Collection<ObjectId> missingIds, Collection<ObjectId> excessIds) {
+        String detail = "missing " + formatIds(missingIds) + ", excess " + formatIds(excessIds);
         if (missingIds.isEmpty()) {
-            return receivedObjects.isEmpty() ? Response.OK : Response.of(Outcome.EXCESS_OBJECTS, detail);
+            return excessIds.isEmpty() ? Response.OK : Response.of(Outcome.EXCESS_OBJECTS, detail);
         }
         // An object with wrong content hashes to another ID, so it is both missing and in excess.
-        return Response.of(receivedObjects.isEmpty() ? Outcome.MISSING_OBJECTS : Outcome.CORRUPT_OBJECTS, detail);
+        return Response.of(excessIds.isEmpty() ? Outcome.MISSING_OBJECTS : Outcome.CORRUPT_OBJECTS, detail);
     }
 
     private static String formatIds(Collection<ObjectId> ids) {

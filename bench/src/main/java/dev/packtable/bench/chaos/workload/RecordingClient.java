@@ -30,6 +30,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** Sends requests to one front end, and records each in the history. Thread-safe. No method retries. */
@@ -126,6 +128,10 @@ final class RecordingClient {
                     .resolve("/" + name + ".git/info/refs?service=git-upload-pack")
                     .toURL()
                     .openConnection();
+            if (connection instanceof HttpsURLConnection tlsConnection
+                    && endpoint.socketFactory() instanceof SSLSocketFactory socketFactory) {
+                tlsConnection.setSSLSocketFactory(socketFactory);
+            }
             connection.setReadTimeout((int) endpoint.timeout().toMillis());
             try {
                 return switch (connection.getResponseCode()) {

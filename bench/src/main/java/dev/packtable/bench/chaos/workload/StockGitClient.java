@@ -1,9 +1,9 @@
 package dev.packtable.bench.chaos.workload;
 
+import static dev.packtable.bench.chaos.workload.WorkloadState.MAIN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.packtable.bench.chaos.record.Outcome;
-import dev.packtable.bench.chaos.record.RefChange;
 import dev.packtable.bench.chaos.record.Request;
 import dev.packtable.bench.chaos.record.Response;
 import dev.packtable.bench.process.Directories;
@@ -13,29 +13,53 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 
-/** One clone by the {@code git} on the PATH, with {@code transfer.fsckObjects}, and a push from it. */
+/** One clone by the {@code git} on the PATH, with {@code transfer.fsckObjects}, and later requests from it. Not thread-safe. */
 final class StockGitClient implements AutoCloseable {
     private static final int TIMEOUT_EXIT_CODE = 124;
     private static final Pattern CORRUPTION = Pattern.compile(
             "inflate|corrupt|fsck error|bad object|appears twice|did not receive expected object|has \\d+ unresolved delta");
     private static final Pattern TRANSPORT_FAILURE = Pattern.compile(
-            "error: 50[34]|HTTP 50[34]|curl (18|52|55|56|7) |connect to|Empty reply|[Cc]onnection reset|transfer closed");
+            "error: 50[34]|HTTP 50[34]|curl (18|52|55|56|7) |connect to|Empty reply|[Cc]onnection reset|transfer closed"
+                    + "|gnutls_handshake|GnuTLS recv error|SSL_(connect|read)|TLS connect error"
+                    + "|closed by remote host|Connection closed by \\S+ port|client_loop: send disconnect");
 
     private final RecordingClient client;
+    private final WorkloadState state;
     private final String name;
+    private final String url;
+    private final String protocol;
     private final Path directory;
     private final Subprocess git;
 
-    StockGitClient(RecordingClient client, String name, int protocolVersion) throws IOException {
+    /** Uses SSH if {@code sshIdentity} is not null. */
+    StockGitClient(
+            RecordingClient client,
+            WorkloadState state,
+            String name,
+            int protocolVersion,
+            @Nullable SshIdentity sshIdentity)
+            throws IOException {
         this.client = client;
+        this.state = state;
         this.name = name;
+        url = sshIdentity == null
+                ? client.getEndpoint().getGitUrl(name)
+                : SshIdentity.getGitUrl(client.getEndpoint(), name);
+        protocol = sshIdentity == null ? "git" : "git+ssh";
         directory = Files.createTempDirectory("packtable-chaos-clone-");
         byte[] credentials = ("chaos:" + client.getEndpoint().token()).getBytes(UTF_8);
         git = Subprocess.forGit("timeout")
                 .withVariable("LC_ALL", "C")
+                .withVariable("GIT_SSH_COMMAND", sshIdentity == null ? "false" : sshIdentity.getCommand())
+                // The other clients verify the cluster's self-signed certificate.
+                .withVariable("GIT_SSL_NO_VERIFY", 1)
                 // Avoids the 401 challenge, after which git reports a lost connection as an authentication failure.
                 .withVariable("GIT_CONFIG_COUNT", 1)
                 .withVariable("GIT_CONFIG_KEY_0", "http.extraHeader")
@@ -46,37 +70,66 @@ final class StockGitClient implements AutoCloseable {
                 .withArguments("-c", "transfer.fsckObjects=true", "-c", "protocol.version=" + protocolVersion);
     }
 
-    /** Recorded as a listing, because git does not tell its wants. It checks the objects itself. */
-    Response cloneRepository() {
+    /** Recorded as a listing, because git does not tell its wants. It hashes the objects itself. */
+    Response cloneRepository(CloneFilter filter) {
         client.requestChallenge(name);
-        return client.recordCall("git clone", new Request.ListRefs(name), () -> {
-            Response response = runGit(
-                    "clone",
-                    "--quiet",
-                    "--mirror",
-                    "--template=",
-                    client.getEndpoint().getGitUrl(name),
-                    ".");
-            return response.hasSucceeded() ? Response.ofRefs(listLocalRefs()) : response;
+        return client.recordCall(protocol + " clone " + filter.option, new Request.ListRefs(name), () -> {
+            Response response = runGit("clone", "--quiet", "--mirror", "--template=", filter.option, url, ".");
+            if (response.detail().contains("not our ref") && response.outcome() == Outcome.UNREACHABLE) {
+                // A force push can remove an advertised tip before git requests it.
+                return Response.of(Outcome.PREEMPTED, response.detail());
+            }
+            return response.hasSucceeded() ? inspectClone(filter) : response;
         });
     }
 
-    Response sendPush(Push push) throws IOException {
-        git.withArguments("unpack-objects").runWithInput(push.pack().toByteArray());
-        RefChange change = push.change();
-        return client.recordCall(
-                "git push",
-                push.toRequest(name),
-                () -> runGit(
-                        "push",
-                        "--force-with-lease=" + change.name() + ":" + change.oldId(),
-                        client.getEndpoint().getGitUrl(name),
-                        change.newId() + ":" + change.name()));
+    /** Pushes a new commit, if {@code clonedRefs} have the main branch. Requires a full clone. */
+    void advanceMain(Map<String, String> clonedRefs, RandomGenerator random) throws IOException {
+        String oldId = clonedRefs.get(MAIN);
+        if (oldId != null) {
+            GeneratedCommit base = state.getCommit(oldId);
+            Push push = Push.ofCommits(MAIN, oldId, state.createCommit(base, random), base);
+            git.withArguments("unpack-objects").runWithInput(push.pack().toByteArray());
+            client.recordCall(
+                    protocol + " push",
+                    push.toRequest(name),
+                    () -> runGit(
+                            "push",
+                            "--force-with-lease=" + MAIN + ":" + oldId,
+                            url,
+                            push.change().newId() + ":" + MAIN));
+        }
+    }
+
+    /** Makes a partial clone fetch a blob that {@code commit} introduced, unless the clone has that blob. */
+    void fetchBlobIfMissing(GeneratedCommit commit) throws IOException {
+        ObjectId blobId = commit.newObjects.getFirst().object().id;
+        if (!listLocalObjects().contains(blobId)) {
+            client.recordCall(
+                    protocol + " lazy fetch",
+                    new Request.ReadObjects(name, Set.of(commit.id), false),
+                    () -> runGit("cat-file", "-s", blobId.name()));
+        }
     }
 
     @Override
     public void close() throws IOException {
         Directories.deleteRecursively(directory);
+    }
+
+    private Response inspectClone(CloneFilter filter) throws IOException {
+        Set<ObjectId> receivedIds = listLocalObjects();
+        Map<String, String> refs = listLocalRefs();
+        Response response =
+                filter.checkObjects(refs.values().stream().map(state::getCommit).toList(), receivedIds);
+        return response.hasSucceeded() ? Response.ofRefs(refs) : response;
+    }
+
+    private Set<ObjectId> listLocalObjects() throws IOException {
+        return git.run("cat-file", "--batch-all-objects", "--batch-check=%(objectname)")
+                .lines()
+                .map(ObjectId::fromString)
+                .collect(Collectors.toSet());
     }
 
     private Map<String, String> listLocalRefs() throws IOException {
@@ -97,8 +150,6 @@ final class StockGitClient implements AutoCloseable {
                 || TRANSPORT_FAILURE.matcher(error).find()) {
             return Response.of(Outcome.UNKNOWN, error);
         }
-        Response response = ErrorClassifier.classifyMessage(error);
-        // A force push can remove an advertised tip before git requests it.
-        return error.contains("not our ref") ? Response.of(Outcome.PREEMPTED, error) : response;
+        return ErrorClassifier.classifyMessage(error);
     }
 }

@@ -5,6 +5,7 @@ import dev.packtable.bench.cluster.LocalCluster;
 import dev.packtable.bench.process.Parallel;
 import dev.packtable.bench.process.Timing;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,11 @@ public final class Workload implements AutoCloseable {
     /** The cost of checking a history is exponential in the number of concurrent writes. */
     private static final int MAX_GROUP_COUNT = 8;
 
-    private final WorkloadState state = new WorkloadState();
+    private interface Round {
+        void runRound(RecordingClient client, RandomGenerator random) throws IOException;
+    }
+
+    private final WorkloadState state;
     private final List<RecordingClient> clients;
     private final SplittableRandom seeds;
     private final ExecutorService executor = Executors.newCachedThreadPool();
@@ -40,7 +45,8 @@ public final class Workload implements AutoCloseable {
     private final Queue<Exception> failures = new ConcurrentLinkedQueue<>();
     private volatile boolean isStopped;
 
-    public Workload(List<LocalCluster.Node> frontends, HistoryFile history, SplittableRandom seeds) {
+    public Workload(List<LocalCluster.Node> frontends, HistoryFile history, SplittableRandom seeds, int textBlobBytes) {
+        state = new WorkloadState(textBlobBytes);
         this.seeds = seeds;
         clients = frontends.stream()
                 .map(node -> new RecordingClient(node.id(), node.endpoint().withTimeout(REQUEST_TIMEOUT), history))
@@ -54,17 +60,27 @@ public final class Workload implements AutoCloseable {
 
     /** Requires {@link Probes#createRepositories}. */
     public void startClients(int clientsPerGroup) {
+        startClients(clientsPerGroup, (client, random) -> ClientRound.runRound(this, client, random));
+    }
+
+    private void startClients(int clientsPerGroup, Round round) {
         for (List<RecordingClient> group : groupFrontends(clients)) {
             for (int index = 0; index < clientsPerGroup; index++) {
                 SplittableRandom random = seeds.split();
                 startTask(() -> {
-                    for (int round = 0; !isStopped; round++) {
-                        ClientRound.runRound(this, group.get(round % group.size()), random);
+                    for (int roundIndex = 0; !isStopped; roundIndex++) {
+                        round.runRound(group.get(roundIndex % group.size()), random);
                         Timing.sleep(Duration.ofMillis(random.nextInt(MAX_THINK_TIME_MILLIS)));
                     }
                 });
             }
         }
+    }
+
+    /** Adds one client per group that uses only stock git. Requires {@link Probes#createRepositories} and SSH. */
+    public void startStockGitClients(Path privateKeyFile) throws IOException {
+        SshIdentity identity = SshIdentity.registerKey(clients.getFirst().getEndpoint(), privateKeyFile);
+        startClients(1, new StockGitRound(state, identity)::runRound);
     }
 
     static List<List<RecordingClient>> groupFrontends(List<RecordingClient> clients) {

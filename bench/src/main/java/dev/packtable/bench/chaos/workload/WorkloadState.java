@@ -19,7 +19,12 @@ final class WorkloadState {
     private final List<String> names = new ArrayList<>(PERMANENT_NAMES);
     private final List<GeneratedCommit> commits = new ArrayList<>();
     private final Map<String, GeneratedCommit> commitsById = new HashMap<>();
+    private final int textBlobBytes;
     private int nextNameIndex;
+
+    WorkloadState(int textBlobBytes) {
+        this.textBlobBytes = textBlobBytes;
+    }
 
     static boolean allowsForcePush(String name) {
         return name.startsWith(FORCE_OWNER);
@@ -51,7 +56,7 @@ final class WorkloadState {
     }
 
     synchronized GeneratedCommit createCommit(GeneratedCommit parent, RandomGenerator random) {
-        GeneratedCommit commit = new GeneratedCommit(parent, random);
+        GeneratedCommit commit = new GeneratedCommit(parent, textBlobBytes, random);
         commits.add(commit);
         commitsById.put(commit.id, commit);
         return commit;
