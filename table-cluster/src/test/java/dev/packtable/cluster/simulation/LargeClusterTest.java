@@ -11,9 +11,9 @@ import org.junit.jupiter.api.Test;
 
 /** A cluster in which each node has more peers than it pings per second. */
 class LargeClusterTest {
-    private static final int NODE_COUNT = 30;
+    private static final int CLUSTER_SIZE = 30;
 
-    private final SimulatedCluster cluster = new SimulatedCluster(1, NODE_COUNT, 2 * NODE_COUNT);
+    private final SimulatedCluster cluster = new SimulatedCluster(1, CLUSTER_SIZE, 2 * CLUSTER_SIZE);
     private final SimulatedNode node = cluster.getNodesExcept(cluster.findLeader(TabletMap.PLACEMENT_GROUP_ID))
             .getFirst();
 
