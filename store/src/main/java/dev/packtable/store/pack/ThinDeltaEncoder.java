@@ -14,7 +14,9 @@ import dev.packtable.store.segment.DataChunkAddress;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
+import dev.packtable.store.support.Tasks;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,9 +44,9 @@ record ThinDeltaEncoder(PackPlan plan) {
         if (base == DeltaSource.NO_BASE) {
             return null;
         }
-        byte[] bytes = pool.getContext()
-                .bulkCache()
-                .get(new DeltaKey(pool.getId(), object.number(), base), () -> createEntry(object.number(), base));
+        // A small pack is streamed on a virtual thread, which must not compute for long.
+        Supplier<byte[]> loader = () -> Tasks.getResult(Tasks.start(() -> createEntry(object.number(), base)));
+        byte[] bytes = pool.getContext().bulkCache().get(new DeltaKey(pool.getId(), object.number(), base), loader);
         return bytes.length == 0 ? null : ByteBuffer.wrap(bytes);
     }
 
