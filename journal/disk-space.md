@@ -34,3 +34,12 @@ So [the earlier change of the trigger](value-files.md) had already fixed an idle
 - The test for that then failed for another reason: `compactRange` leaves the last level alone by default, so a file that was only moved there kept its tombstones.
 - The reclaimer's own copies counted as writes, so an idle node copied 256 MiB and then waited 15 s to be idle again.
 - A busy node rewrote each file at 30% of garbage, even if the node as a whole had almost none, and never rewrote one at 29%. The limit is now on the node's total, and the sparsest files go first.
+
+## 12 GB for a copy of one pool
+
+A bulk copy of the aged 2-million-object pool filled a disk, and a leak was suspected: a reclaimer that falls behind, or
+compactions that lose their race. Sampling by file type found neither. With 500,000 objects and a grace period of 15 s,
+value files grew by 90 MB/s for 30 s and then stayed between 1.8 and 3.1 GB in each of six runs, while pushes went on.
+
+The 12 GB is arithmetic. The copy has about 5.5 GB of live replicas and index cells. Its final compaction writes 4.6 GB before
+the old chunks are deleted, and the last 30 s of smaller compactions are still there.

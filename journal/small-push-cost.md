@@ -53,3 +53,16 @@ joins a queue. Routing a repository's pushes to one front end would remove the f
 
 Not built: keeping a small push's resolved objects for the tree diff and the collision check (4% of a front end), and
 shorter delta chains, which would enlarge every clone.
+
+## Huge pages and compact object headers
+
+A flat profile can hide TLB misses, which cost more in a virtual machine. e64ed95 turned on `-XX:+UseTransparentHugePages`
+and `-XX:+UseCompactObjectHeaders`, and ran alternately with its parent on 32 cores: 500,000 objects, 1,000 forks and 8 front
+ends. Each figure is the mean of two 10 s runs.
+
+| | Parent | e64ed95 |
+| --- | --- | --- |
+| Pushes per second | 1,210, 1,390, 1,410 | 1,360, 1,510, 1,370 |
+| CPU ms per push | 19.2, 16.4, 16.3 | 16.5, 15.0, 16.7 |
+
+That is within noise, so the next commit to `JvmSizing` removed both.

@@ -42,12 +42,10 @@ record JvmSizing(Jvm storageNode, Jvm frontend, Jvm largeFrontend) {
                     "-Xmx" + maxHeapBytes / MIB + "m",
                     "-XX:ActiveProcessorCount=" + processorCount,
                     "-XX:+ExitOnOutOfMemoryError",
-                    "-XX:+UseCompactObjectHeaders",
                     "-XX:-UsePerfData"));
             if (maxHeapBytes >= MIN_G1_HEAP_BYTES && processorCount > 2) {
                 // An array of half a region or more is a humongous allocation, and a chunk must not be one.
                 options.addAll(List.of("-Xms" + expectedHeapBytes / 2 / MIB + "m", "-XX:G1HeapRegionSize=16m"));
-                options.add("-XX:+UseTransparentHugePages");
             } else {
                 options.addAll(List.of(
                         "-Xms" + Math.min(expectedHeapBytes / 2 / MIB, 256) + "m",
