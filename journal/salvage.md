@@ -49,6 +49,10 @@ A clone then held it twice, for good. Only the runbook prevented that, by asking
 The rebuild fences running pushes before it scans. Without that, `IndexRebuildTest` finds a push that wrote its cells before
 the recovery and publishes after the rebuild.
 
+A review found two more ways to a second number. A metadata recovery can undo a GC whose index cells the sweep has deleted,
+so it now triggers the rebuild too. And the first version skipped objects whose locator page was lost, although a full clone
+still sends them.
+
 Removing each part of the fix in turn showed that the store's tests could not see this fault at all: they counted a
 pack's entries with JGit, which lists a repeated object twice. They now count distinct IDs.
 

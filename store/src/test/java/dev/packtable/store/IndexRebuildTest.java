@@ -6,6 +6,7 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.segment.ObjectInfo;
+import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -98,6 +99,22 @@ class IndexRebuildTest {
         pushWholeHistory(fixture.createColdStore(), TOPIC, second);
 
         fixture.assertCloneIsExact(UPSTREAM);
+    }
+
+    @Test
+    void metadataRollbackRestoresObjectsWhoseCellsWereSwept() throws IOException {
+        StoreFixture fixture = new StoreFixture(directory, history);
+        ObjectId first = history.createCommit(Map.of("a", "shared"));
+        ObjectId second = history.createCommit(Map.of("b", "shared"));
+        fixture.push(UPSTREAM, MAIN, first);
+        Runnable rollback = ((InMemoryMetadataTable) fixture.tables.metadata()).createRollback();
+        // This is all that remains of a GC and a sweep after the rollback.
+        fixture.objectIndex.getValues().clear();
+        rollback.run();
+
+        pushWholeHistory(fixture.createColdStore(), TOPIC, second);
+
+        assertEachObjectIsStoredOnce(fixture, first, second);
     }
 
     private void pushWholeHistory(RepositoryStore store, String ref, ObjectId tip) throws IOException {

@@ -9,13 +9,13 @@ import dev.packtable.store.pool.Manifest;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.EpochRecord;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.Backoff;
 import dev.packtable.store.support.Parallel;
+import dev.packtable.table.MetadataTable;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
@@ -31,23 +31,19 @@ public final class IndexRebuild {
 
     /** Returns whether an index read that has completed since {@code pool} was read may have missed a cell. */
     public static boolean isDue(Pool pool) {
-        return pool.getContext().tables().objectIndex().getGeneration()
-                > pool.getManifest().getEpoch().getIndexGeneration();
+        return getGeneration(pool) > pool.getManifest().getEpoch().getIndexGeneration();
     }
 
     /** Returns when this or another process has rebuilt the index. Fences the writers that were running before. */
     public static void rebuildIndex(Pool stalePool) {
-        StoreContext context = stalePool.getContext();
-        try (var _ = Lease.acquire(context, stalePool.getId(), Lease.Kind.INDEX_REBUILD)) {
-            if (isDue(stalePool.refresh())) {
-                long generation = context.tables().objectIndex().getGeneration();
+        try (var _ = Lease.acquire(stalePool.getContext(), stalePool.getId(), Lease.Kind.INDEX_REBUILD)) {
+            Pool pool = stalePool.refresh();
+            if (isDue(pool)) {
+                long generation = getGeneration(pool);
                 // A running push may have lost its cells too, and is in no segment yet.
-                updateEpoch(
-                        stalePool,
-                        manifest -> manifest.getEpoch().toBuilder().setOwnerFloor(manifest.getVersion() + 1));
-                writeMissingCells(stalePool.refresh());
-                updateEpoch(
-                        stalePool, manifest -> manifest.getEpoch().toBuilder().setIndexGeneration(generation));
+                updateEpoch(pool, manifest -> manifest.getEpoch().toBuilder().setOwnerFloor(manifest.getVersion() + 1));
+                writeMissingCells(pool.refresh());
+                updateEpoch(pool, manifest -> manifest.getEpoch().toBuilder().setIndexGeneration(generation));
             }
         }
     }
@@ -60,6 +56,12 @@ public final class IndexRebuild {
                         objects.stream().map(ObjectInfo::id).toList(),
                         i -> new NumberedObject(
                                 objects.get(i).number(), objects.get(i).type()));
+    }
+
+    /** A recovery of the metadata counts too: it can undo a GC whose index cells the sweep has deleted. */
+    private static long getGeneration(Pool pool) {
+        return pool.getContext().tables().objectIndex().getGeneration()
+                + MetadataTable.getGeneration(pool.getManifest().getVersion());
     }
 
     private static void updateEpoch(Pool stalePool, Function<Manifest, EpochRecord.Builder> update) {
@@ -75,13 +77,20 @@ public final class IndexRebuild {
         RoaringBitmap skipped = RoaringBitmap.or(pool.getContext().index().scanNumbers(pool.getId()), pool.getDead());
         List<ChunkSelection> selections = pool.getManifest().getSegments().stream()
                 .flatMap(entry -> tryRead(() -> pool.getSegment(entry)).stream())
-                .flatMap(segment ->
-                        LostData.selectLocatable(segment, RoaringBitmap.andNot(segment.getNumbers(), skipped)).stream())
+                .filter(segment -> !skipped.contains(segment.getNumbers()))
+                // Selecting a whole segment reads no locator page, which could be lost.
+                .flatMap(segment -> segment.selectEntries(segment.getNumbers()).stream())
                 .toList();
         PoolObjects stored = new PoolObjects(pool);
         Parallel.forEachIndex(selections.size(), 1, () -> i -> {
             ChunkSelection selection = selections.get(i);
-            writeCells(pool, tryRead(() -> stored.readInfos(selection)).orElseGet(() -> hashObjects(pool, selection)));
+            List<ObjectInfo> objects =
+                    tryRead(() -> stored.readInfos(selection)).orElseGet(() -> hashObjects(pool, selection));
+            writeCells(
+                    pool,
+                    objects.stream()
+                            .filter(object -> !skipped.contains(object.number()))
+                            .toList());
         });
     }
 
