@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaderProbe {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderProbe.class);
-    private static final Duration TIMEOUT = Duration.ofMillis(250);
+    private static final Duration MIN_TIMEOUT = Duration.ofMillis(250);
+    private static final Duration CALL_TIMEOUT = Duration.ofMillis(1500);
 
     /** The followers' probes time out together, and simultaneous candidates would split the vote. */
     private static final Duration PRE_VOTE_SPACING = Duration.ofMillis(30);
@@ -28,6 +29,9 @@ final class LeaderProbe {
     private final RaftTiming timing;
     private final RaftContext context;
     private Scheduler.@Nullable Timer pendingTimer;
+
+    /** At least twice the last round trip, so that a slow network or an overload does not repeat elections. */
+    private Duration timeout = MIN_TIMEOUT;
 
     LeaderProbe(RaftReplica replica, RaftTiming timing, RaftContext context) {
         this.replica = replica;
@@ -42,15 +46,24 @@ final class LeaderProbe {
             return;
         }
 
-        Scheduler.Timer timer = context.scheduler().schedule(TIMEOUT, () -> handleTimeout(leader));
+        Scheduler scheduler = context.scheduler();
+        long startNanos = scheduler.getNanoTime();
+        Scheduler.Timer timer = scheduler.schedule(timeout, () -> handleTimeout(leader));
         pendingTimer = timer;
         Request request = replica.createConfirmRequest(leader, replica.getTerm());
-        context.scheduler().onSuccess(context.network().call(leader.nodeId(), request, TIMEOUT), reply -> {
-            if (reply.isFromNode() && timer.equals(pendingTimer)) {
-                timer.cancel();
-                pendingTimer = null;
+        scheduler.onSuccess(context.network().call(leader.nodeId(), request, CALL_TIMEOUT), reply -> {
+            if (reply.isFromNode()) {
+                handleResponse(timer, scheduler.getNanoTime() - startNanos);
             }
         });
+    }
+
+    private void handleResponse(Scheduler.Timer timer, long roundTripNanos) {
+        timeout = Duration.ofNanos(Math.max(MIN_TIMEOUT.toNanos(), 2 * roundTripNanos));
+        timer.cancel();
+        if (timer.equals(pendingTimer)) {
+            pendingTimer = null;
+        }
     }
 
     private void handleTimeout(Endpoint leader) {
@@ -75,7 +88,7 @@ final class LeaderProbe {
                     "group {}: leader {} did not answer a probe within {} ms",
                     replica.getGroupId(),
                     failedLeader,
-                    TIMEOUT.toMillis());
+                    timeout.toMillis());
             node.leader(null);
             node.runPreVote();
         }

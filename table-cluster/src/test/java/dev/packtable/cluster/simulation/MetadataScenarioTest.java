@@ -11,7 +11,9 @@ import dev.packtable.cluster.proto.Request;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.WriteResult;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -61,6 +63,24 @@ class MetadataScenarioTest {
         fault.run();
 
         assertThat(cluster.measureTime(() -> client.putValue("new"))).isLessThan(Duration.ofMillis(800));
+    }
+
+    @Test
+    void slowNetworkDoesNotRepeatElections() {
+        client.putValue("value");
+        Set<Integer> electionTerms = new HashSet<>();
+        cluster.network.interceptor = (_, request) -> {
+            if (request.getTabletId() == METADATA_GROUP_ID
+                    && request.hasRaft()
+                    && request.getRaft().getKind() == RaftEnvelope.Kind.VOTE) {
+                electionTerms.add(request.getRaft().getTerm());
+            }
+            return request.hasConfirmTerm() ? Duration.ofMillis(400) : Duration.ZERO;
+        };
+
+        IntStream.range(0, 20).forEach(_ -> client.getValue());
+
+        assertThat(electionTerms).hasSizeLessThanOrEqualTo(2);
     }
 
     @Test
