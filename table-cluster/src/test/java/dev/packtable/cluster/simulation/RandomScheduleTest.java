@@ -7,6 +7,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the real replication code under seeded fault schedules. {@code -Dsimulation.seeds=FROM..TO} selects others. */
 class RandomScheduleTest {
@@ -23,13 +24,22 @@ class RandomScheduleTest {
         runSchedule(seed);
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void invariantsHoldWhenPeersArePingedRoundRobin(long seed) {
+        runSchedule(new SimulatedCluster(seed, 18, 36));
+    }
+
     @Test
     void seedDeterminesTheRun() {
         assertThat(runSchedule(0)).isEqualTo(runSchedule(0));
     }
 
     private static long runSchedule(long seed) {
-        SimulatedCluster cluster = new SimulatedCluster(seed, 3 + (int) (seed % 3));
+        return runSchedule(new SimulatedCluster(seed, 3 + (int) (seed % 3)));
+    }
+
+    private static long runSchedule(SimulatedCluster cluster) {
         Simulation simulation = cluster.simulation;
         Workload workload = new Workload(cluster);
         FaultInjector faults = new FaultInjector(cluster);

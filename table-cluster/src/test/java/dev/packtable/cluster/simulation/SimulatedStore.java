@@ -25,6 +25,10 @@ final class SimulatedStore implements KeyValueStore {
     NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
     long syncNanos = 2_000_000;
     long readByteCount;
+
+    /** Runs just before each write becomes durable. */
+    Runnable beforeSync = () -> {};
+
     private final Simulation simulation;
     private final AtomicLong watermark = new AtomicLong();
     private SimulatedProcess process;
@@ -96,6 +100,7 @@ final class SimulatedStore implements KeyValueStore {
         CompletableFuture<Done> durable = new CompletableFuture<>();
         lastSyncNanos = Math.max(lastSyncNanos, simulation.getNanoTime() + simulation.drawLatency(syncNanos, 0));
         simulation.schedule(lastSyncNanos - simulation.getNanoTime(), () -> {
+            beforeSync.run();
             if (!writer.isKilled()) {
                 batch.getChanges().forEach(this::apply);
                 writer.execute(() -> durable.complete(Done.DONE));
