@@ -35,6 +35,10 @@ public final class RequestStatistics {
         return lastByteMicros.getValueAtPercentile(percentile) / 1e3;
     }
 
+    public double getMeanLatencyMillis() {
+        return lastByteMicros.getMean() / 1e3;
+    }
+
     public double getFirstByteMillis(double percentile) {
         return firstByteMicros.getValueAtPercentile(percentile) / 1e3;
     }

@@ -26,6 +26,17 @@ public final class Report {
 
     private record Row(@Nullable Goal goal, Map<String, List<Double>> valuesBySystem) {}
 
+    /** The values of one system under metrics that start with {@code prefix}. */
+    public record Section(Report report, String prefix, String system) {
+        public void addValue(String metric, double value) {
+            addValue(metric, null, value);
+        }
+
+        public void addValue(String metric, @Nullable Goal goal, double value) {
+            report.addValue(prefix + ": " + metric, goal, system, value);
+        }
+    }
+
     private final Path outputDirectory;
     private final Map<String, Row> rows = new LinkedHashMap<>();
     private final Set<String> systems = new LinkedHashSet<>();
@@ -33,6 +44,14 @@ public final class Report {
 
     public Report(Path outputDirectory) {
         this.outputDirectory = outputDirectory;
+    }
+
+    public Section getSection(String prefix, String system) {
+        return new Section(this, prefix, system);
+    }
+
+    public Section getSubjectSection(String prefix) {
+        return getSection(prefix, SUBJECT);
     }
 
     public void addValue(String metric, String system, double value) {

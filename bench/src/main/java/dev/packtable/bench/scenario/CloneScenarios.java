@@ -23,32 +23,30 @@ record CloneScenarios(Testbed testbed) {
     static final Goal PACK_SIZE_GOAL = Goal.atMostTimesPeer(1.1);
 
     private static final String INDEX_KEYS_METRIC = "packtable_object_index_keys_read_total";
-    private static final int SINGLE_CLONE_COUNT = 3;
+    private static final int CLONES_PER_RUN = 12;
+    private static final int REPEATED_CLONE_COUNT = 3;
 
-    void measureSingleClones() throws IOException {
-        Report report = testbed.getReport();
+    /** Few enough that no clone waits for a core on 16 server cores. */
+    private static final int CLIENT_COUNT = 4;
+
+    void measureCloneKinds() throws IOException {
+        List<Target> targets = testbed.addJGitTarget(testbed.loadTargetPerHost());
         for (RequestKind kind :
                 List.of(RequestKind.CLONE, RequestKind.DEPTH_ONE, RequestKind.SINGLE_BRANCH, RequestKind.BLOBLESS)) {
+            // The warm-up sends only the kinds of the mix.
+            for (Target target : targets) {
+                warmUpFrontends(target, kind);
+            }
             Goal goal = kind == RequestKind.CLONE ? null : Goal.atMostTimesPeer(0.25);
-            testbed.runAlternately(testbed.addJGitTarget(testbed.loadTargetPerHost()), target -> {
-                Measurement measurement = ClosedLoop.sendToEach(target, kind, moveTips(target, SINGLE_CLONE_COUNT), 1);
+            testbed.runAlternately(targets, target -> {
+                Measurement measurement =
+                        ClosedLoop.sendToEach(target, kind, moveTips(target, CLONES_PER_RUN), CLIENT_COUNT);
                 RequestStatistics statistics = measurement.getStatistics(kind);
-                report.addValue(
-                        kind.getLabel() + ": time, ms",
-                        goal,
-                        target.getName(),
-                        measurement.getSeconds() * 1e3 / statistics.getCount());
-                report.addValue(
-                        kind.getLabel() + ": CPU, ms", goal, target.getName(), measurement.getCpuMillisPerRequest());
-                report.addValue(
-                        kind.getLabel() + ": latest first byte, ms",
-                        target.getName(),
-                        statistics.getFirstByteMillis(100));
-                report.addValue(
-                        kind.getLabel() + ": pack, MB",
-                        PACK_SIZE_GOAL,
-                        target.getName(),
-                        statistics.getMeanPackBytes() / 1e6);
+                Report.Section section = testbed.getReport().getSection(kind.getLabel(), target.getName());
+                section.addValue("time, ms", goal, statistics.getMeanLatencyMillis());
+                section.addValue("CPU, ms", goal, measurement.getCpuMillisPerRequest());
+                section.addValue("latest first byte, ms", statistics.getFirstByteMillis(100));
+                section.addValue("pack, MB", PACK_SIZE_GOAL, statistics.getMeanPackBytes() / 1e6);
             });
         }
     }
@@ -69,29 +67,20 @@ record CloneScenarios(Testbed testbed) {
                 .filter(target -> !target.getName().equals(Report.PEER))
                 .toList();
         testbed.runAlternately(targets, target -> {
-            HostedRepository upstream = target.population().getBigPool().getUpstream();
-            // Each of packtable's front ends has a cache of its own, and the other systems have one in all.
-            int primingCount = target.server() instanceof PacktableHost
-                    ? 3 * target.server().getEndpoints().size()
-                    : 1;
-            ClosedLoop.sendToEach(
-                    target, RequestKind.CLONE, Collections.nCopies(primingCount, upstream), OpenLoop.CLONES_PER_BURST);
-            Measurement measurement = ClosedLoop.sendToEach(
-                    target, RequestKind.CLONE, Collections.nCopies(SINGLE_CLONE_COUNT, upstream), 1);
-            testbed.getReport()
-                    .addValue(
-                            "repeated clone: time, ms",
-                            Goal.atMostTimesPeer(1),
-                            target.getName(),
-                            measurement.getSeconds() * 1e3 / SINGLE_CLONE_COUNT);
-            testbed.getReport()
-                    .addValue("repeated clone: CPU, ms", target.getName(), measurement.getCpuMillisPerRequest());
+            warmUpFrontends(target, RequestKind.CLONE);
+            Measurement measurement = cloneUpstream(target, RequestKind.CLONE, REPEATED_CLONE_COUNT, 1);
+            Report.Section section = testbed.getReport().getSection("repeated clone", target.getName());
+            section.addValue(
+                    "time, ms",
+                    Goal.atMostTimesPeer(1),
+                    measurement.getStatistics(RequestKind.CLONE).getMeanLatencyMillis());
+            section.addValue("CPU, ms", measurement.getCpuMillisPerRequest());
         });
     }
 
     /** Only packtable's front ends are made cold. The peer keeps its page cache, as the storage nodes do. */
     void measureColdClones() throws IOException {
-        List<Target> targets = testbed.loadTargets();
+        List<Target> targets = Testbed.selectTargetPerHost(testbed.loadTargets());
         ColdFrontends coldFrontends = ColdFrontends.prepareRestarts(testbed);
         testbed.runAlternately(targets, target -> {
             List<HostedRepository> forks = moveTips(target, OpenLoop.CLONES_PER_BURST);
@@ -135,10 +124,23 @@ record CloneScenarios(Testbed testbed) {
     private void cloneConcurrently(String label, Goal goal, Target target, List<HostedRepository> forks)
             throws IOException {
         Measurement measurement = ClosedLoop.sendToEach(target, RequestKind.CLONE, forks, forks.size());
-        testbed.getReport()
-                .addValue(label + ": time to last byte, ms", goal, target.getName(), measurement.getSeconds() * 1e3);
-        testbed.getReport()
-                .addValue(label + ": CPU per clone, ms", goal, target.getName(), measurement.getCpuMillisPerRequest());
+        Report.Section section = testbed.getReport().getSection(label, target.getName());
+        section.addValue("time to last byte, ms", goal, measurement.getSeconds() * 1e3);
+        section.addValue("CPU per clone, ms", goal, measurement.getCpuMillisPerRequest());
+    }
+
+    /** Each of packtable's front ends has a cache and compiled code of its own. The other systems have one in all. */
+    private static void warmUpFrontends(Target target, RequestKind kind) throws IOException {
+        int cloneCount = target.server() instanceof PacktableHost
+                ? 3 * target.server().getEndpoints().size()
+                : 1;
+        cloneUpstream(target, kind, cloneCount, OpenLoop.CLONES_PER_BURST);
+    }
+
+    private static Measurement cloneUpstream(Target target, RequestKind kind, int cloneCount, int clientCount)
+            throws IOException {
+        HostedRepository upstream = target.population().getBigPool().getUpstream();
+        return ClosedLoop.sendToEach(target, kind, Collections.nCopies(cloneCount, upstream), clientCount);
     }
 
     /** Pushes to the default branch of {@code count} members, whose ranks are spread as the Zipf distribution's are. */

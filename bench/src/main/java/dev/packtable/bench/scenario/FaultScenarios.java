@@ -53,59 +53,61 @@ record FaultScenarios(Testbed testbed) {
 
     void measureOverload() throws IOException {
         double rate = new MixScenarios(testbed).findPeakRate();
-        Report report = testbed.getReport();
+        Report.Section section = testbed.getReport().getSubjectSection("3x overload");
         PacktableHost packtable = testbed.getPacktable();
         for (int repeat = 0; repeat < testbed.getSettings().faultRepeatCount; repeat++) {
             testbed.waitUntilIdle();
             MixResult overloaded = offerMix("overload", OVERLOAD_FACTOR * rate);
             for (RequestKind kind : MixResult.KINDS) {
-                report.addValue(
-                        "3x overload: " + kind.getLabel() + " goodput over peak",
-                        Goal.atLeast(0.8),
-                        Report.SUBJECT,
-                        overloaded.getGoodput(kind) / rate);
+                section.addValue(
+                        kind.getLabel() + " goodput over peak", Goal.atLeast(0.8), overloaded.getGoodput(kind) / rate);
             }
-            report.addValue(
-                    "3x overload: processes that exited",
+            section.addValue(
+                    "processes that exited",
                     Goal.atMost(0),
-                    Report.SUBJECT,
                     packtable.cluster().getNodes().size()
                             - packtable.getProcessIds().size());
-            report.addValue(
-                    "3x overload: runs at peak rate afterwards that exceed a limit",
+            section.addValue(
+                    "runs at peak rate afterwards that exceed a limit",
                     Goal.atMost(0),
-                    Report.SUBJECT,
                     offerUntilSustained("after overload", rate).size() - 1);
         }
     }
 
     private List<FaultRun> failBusiestNode(MixResult healthy) throws IOException {
         LocalCluster cluster = testbed.getPacktable().cluster();
-        Map<Long, Double> cpuSeconds = healthy.measurement().getCpuSecondsByPid();
-        LocalCluster.Node node = Collections.max(
-                cluster.getStorageNodes(), Comparator.comparing(each -> cpuSeconds.getOrDefault(each.pid(), 0.0)));
-        String id = node.id();
         double rate = healthy.unitsPerSecond();
         List<FaultRun> runs = new ArrayList<>();
+        String pausedId = findBusiestNode(healthy);
         try {
-            runs.add(measureFault("paused", id, rate, () -> cluster.pauseNode(id)));
+            runs.add(measureFault("paused", pausedId, rate, () -> cluster.pauseNode(pausedId)));
         } finally {
-            cluster.resumeNode(id);
+            cluster.resumeNode(pausedId);
         }
-        cluster.waitUntilReady(id);
+        cluster.waitUntilReady(pausedId);
+        // The paused node has lost its leaderships, so killing it would need no election.
+        String id = findBusiestNode(runs.getLast().result());
         runs.add(measureFault("killed", id, rate, () -> cluster.killNode(id)));
         runs.add(measureFault("stale", id, rate, () -> cluster.startNode(id)));
         cluster.waitUntilReady(id);
         long emptiedNanos = System.nanoTime();
         runs.add(measureFault("emptied", id, rate, () -> {
             cluster.killNode(id);
-            Directories.deleteRecursively(node.dataDirectory());
+            Directories.deleteRecursively(cluster.getNode(id).dataDirectory());
             cluster.startNode(id);
         }));
         cluster.waitUntilReady(id);
         testbed.getReport()
                 .addValue("one node emptied: ready within, s", Report.SUBJECT, Timing.getSecondsSince(emptiedNanos));
         return runs;
+    }
+
+    private String findBusiestNode(MixResult run) throws IOException {
+        Map<Long, Double> cpuSeconds = run.measurement().getCpuSecondsByPid();
+        return Collections.max(
+                        testbed.getPacktable().cluster().getStorageNodes(),
+                        Comparator.comparing(node -> cpuSeconds.getOrDefault(node.pid(), 0.0)))
+                .id();
     }
 
     private static double computeWorstRatio(MixResult run, List<MixResult> healthyRuns) {
@@ -154,21 +156,17 @@ record FaultScenarios(Testbed testbed) {
                 });
         MixResult during = results[0];
         MixResult after = results[1];
-        Report report = testbed.getReport();
-        String prefix = "one node " + name + ": ";
-        report.addNote(prefix + "first 3 s: " + during.formatSummary(testbed.getSettings().limits));
+        Report.Section section = testbed.getReport().getSubjectSection("one node " + name);
+        testbed.getReport()
+                .addNote(section.prefix() + ": first 3 s: " + during.formatSummary(testbed.getSettings().limits));
         long pid = testbed.getPacktable().cluster().getNode(nodeId).pid();
-        report.addValue(
-                prefix + "cores that it used",
-                Report.SUBJECT,
+        section.addValue(
+                "cores that it used",
                 after.measurement().getCpuSecondsByPid().getOrDefault(pid, 0.0)
                         / after.measurement().getSeconds());
-        report.addValue(
-                prefix + "slowest poll of the first 3 s, ms",
-                Goal.atMost(3000),
-                Report.SUBJECT,
-                during.getLatencyMillis(RequestKind.POLL, 100));
-        report.addValue(prefix + "failed requests", Goal.atMost(0), Report.SUBJECT, (double)
+        section.addValue(
+                "slowest poll of the first 3 s, ms", Goal.atMost(3000), during.getLatencyMillis(RequestKind.POLL, 100));
+        section.addValue("failed requests", Goal.atMost(0), (double)
                 (during.measurement().getFailureCount() + after.measurement().getFailureCount()));
         return new FaultRun(name, after);
     }

@@ -35,8 +35,8 @@ record ImportScenarios(Testbed testbed) {
 
     void measureImport() throws IOException {
         BaseHistory history = testbed.getHistories().loadBigHistory();
-        Report report = testbed.getReport();
         testbed.runAlternately(testbed.getHosts(), host -> {
+            Report.Section section = testbed.getReport().getSection("import", host.getName());
             Pool pool = Pool.createModel(Testbed.createOwnerName("import"), history, 0, 0);
             String name = pool.getUpstream().getName();
             host.createRepository(name, history.defaultBranch());
@@ -44,16 +44,13 @@ record ImportScenarios(Testbed testbed) {
                 history.pushAllRefs(host, name);
                 host.finishImport(name);
             });
-            report.addValue("import: time, s", Goal.atMostTimesPeer(0.5), host.getName(), measurement.getSeconds());
-            report.addValue("import: CPU, s", host.getName(), measurement.getServerCpuSeconds());
+            section.addValue("time, s", Goal.atMostTimesPeer(0.5), measurement.getSeconds());
+            section.addValue("CPU, s", measurement.getServerCpuSeconds());
             Measurement clone = ClosedLoop.sendToEach(
                     new Target(host, new Population(List.of(pool))), RequestKind.CLONE, pool.members(), 1);
-            report.addValue("import: first clone afterwards, ms", host.getName(), clone.getSeconds() * 1e3);
+            section.addValue("first clone afterwards, ms", clone.getSeconds() * 1e3);
             if (host instanceof PacktableHost packtable) {
-                report.addValue(
-                        "import: largest front-end peak RSS, MiB",
-                        host.getName(),
-                        packtable.readPeakFrontendMebibytes());
+                section.addValue("largest front-end peak RSS, MiB", packtable.readPeakFrontendMebibytes());
             }
             host.deleteRepository(name);
         });
@@ -66,24 +63,21 @@ record ImportScenarios(Testbed testbed) {
         host.createRepository(parent, history.defaultBranch());
         history.pushAllRefs(host, parent);
         pushTags(host, parent, history);
-        Report report = testbed.getReport();
+        Report.Section section = testbed.getReport().getSubjectSection("fork with 50,000 refs");
         testbed.runAlternately(List.of(host), _ -> {
             String owner = Testbed.createOwnerName("refs");
             long bytesBefore = host.getRestClient().getStoredBytes(parent);
             long fileBytesBefore = host.measureDiskBytes();
             double seconds = Timing.measureSeconds(
                     () -> Parallel.forEachIndex(1, FORK_COUNT, i -> host.forkRepository(parent, owner + "/fork-" + i)));
-            report.addValue(
-                    "fork with 50,000 refs: time, ms", Goal.atMost(50), host.getName(), seconds * 1e3 / FORK_COUNT);
-            report.addValue(
-                    "fork with 50,000 refs: growth of the pool's chunks, bytes",
+            section.addValue("time, ms", Goal.atMost(50), seconds * 1e3 / FORK_COUNT);
+            section.addValue(
+                    "growth of the pool's chunks, bytes",
                     Goal.atMost(4096),
-                    host.getName(),
                     (double) (host.getRestClient().getStoredBytes(parent) - bytesBefore) / FORK_COUNT);
-            report.addValue(
-                    "fork with 50,000 refs: growth of all files per replica, Raft log included, bytes",
+            section.addValue(
+                    "growth of all files per replica, Raft log included, bytes",
                     Goal.atMost(4096),
-                    host.getName(),
                     (double) (host.measureDiskBytes() - fileBytesBefore) / FORK_COUNT / PacktableHost.REPLICA_COUNT);
             try (GitClient original = host.connect(parent);
                     GitClient fork = host.connect(owner + "/fork-0")) {

@@ -45,19 +45,11 @@ record MaintenanceScenarios(Testbed testbed) {
             testbed.runAlternately(List.of(target), _ -> {
                 Measurement agedCost = measureWarmRequests("aged", target, kind, aged, entry.getValue());
                 Measurement freshCost = measureWarmRequests("fresh", target, kind, fresh, entry.getValue());
-                String prefix = "aged over fresh pool, " + kind.getLabel();
-                testbed.getReport()
-                        .addValue(
-                                prefix + ": time",
-                                Goal.atMost(1.25),
-                                target.getName(),
-                                agedCost.getSeconds() / freshCost.getSeconds());
-                testbed.getReport()
-                        .addValue(
-                                prefix + ": CPU",
-                                Goal.atMost(1.25),
-                                target.getName(),
-                                agedCost.getServerCpuSeconds() / freshCost.getServerCpuSeconds());
+                Report.Section section =
+                        testbed.getReport().getSubjectSection("aged over fresh pool, " + kind.getLabel());
+                Goal goal = Goal.atMost(1.25);
+                section.addValue("time", goal, agedCost.getSeconds() / freshCost.getSeconds());
+                section.addValue("CPU", goal, agedCost.getServerCpuSeconds() / freshCost.getServerCpuSeconds());
             });
         }
         deleteRepositories(fresh.members());
@@ -67,7 +59,7 @@ record MaintenanceScenarios(Testbed testbed) {
     void measureGarbageCollection() throws IOException {
         PacktableHost host = testbed.getPacktable();
         Settings settings = testbed.getSettings();
-        Report report = testbed.getReport();
+        Report.Section section = testbed.getReport().getSubjectSection("GC");
         Pool pool = Pool.createModel(
                 Testbed.createOwnerName("gc"),
                 testbed.getHistories().loadBigHistory(),
@@ -84,30 +76,26 @@ record MaintenanceScenarios(Testbed testbed) {
         Timing.sleep(settings.getGracePeriod().plusSeconds(settings.reclamationSeconds));
         long poolBytesBefore = host.getRestClient().getStoredBytes(survivorName);
         long diskBytesBefore = host.measureDiskBytes();
-        report.addValue("GC: pool before, MB", host.getName(), poolBytesBefore / 1e6);
-        report.addValue("GC: disk of all nodes before, MB", host.getName(), diskBytesBefore / 1e6);
+        section.addValue("pool before, MB", poolBytesBefore / 1e6);
+        section.addValue("disk of all nodes before, MB", diskBytesBefore / 1e6);
 
         Target target = new Target(host, new Population(List.of(new Pool(survivors))));
         runUnderLoad(target, () -> {
             deleteRepositories(pool.members().stream()
                     .filter(member -> !survivors.contains(member))
                     .toList());
-            report.addValue(
-                    "GC: time under load, s",
-                    host.getName(),
-                    Timing.measureSeconds(() -> runMaintenance(survivorName, "gc")));
+            section.addValue("time under load, s", Timing.measureSeconds(() -> runMaintenance(survivorName, "gc")));
         });
         long collectedBytes = host.getRestClient().getStoredBytes(survivorName);
-        report.addValue("GC: pool after, MB", host.getName(), collectedBytes / 1e6);
-        report.addValue("GC: disk of all nodes after, MB", host.getName(), host.measureDiskBytes() / 1e6);
+        section.addValue("pool after, MB", collectedBytes / 1e6);
+        section.addValue("disk of all nodes after, MB", host.measureDiskBytes() / 1e6);
         Parallel.runAll(() -> verifySurvivors(target, survivors), () -> {
             Timing.sleep(settings.getGracePeriod().plusSeconds(settings.reclamationSeconds));
             long diskBytes = host.measureDiskBytes();
-            report.addValue("GC: disk of all nodes after the grace period, MB", host.getName(), diskBytes / 1e6);
-            report.addValue(
-                    "GC: disk bytes freed per replica, over the bytes that the pool shrank by",
+            section.addValue("disk of all nodes after the grace period, MB", diskBytes / 1e6);
+            section.addValue(
+                    "disk bytes freed per replica, over the bytes that the pool shrank by",
                     Goal.atLeast(0.9),
-                    host.getName(),
                     collectedBytes >= poolBytesBefore
                             ? Double.NaN
                             : (double) (diskBytesBefore - diskBytes)
@@ -116,10 +104,9 @@ record MaintenanceScenarios(Testbed testbed) {
         });
 
         Pool fresh = importFreshCopy(survivors);
-        report.addValue(
-                "GC: pool over a fresh import of the survivors",
+        section.addValue(
+                "pool over a fresh import of the survivors",
                 Goal.atMost(1.1),
-                host.getName(),
                 (double) collectedBytes
                         / host.getRestClient()
                                 .getStoredBytes(fresh.getUpstream().getName()));
@@ -147,7 +134,7 @@ record MaintenanceScenarios(Testbed testbed) {
                                 settings.rates.isEmpty() ? 1 : settings.rates.getLast(),
                                 settings.getRunDuration());
                         testbed.getReport().addNote("during GC: " + result.formatSummary(settings.limits));
-                        testbed.getReport().addValue("GC: failed requests", Goal.atMost(0), host.getName(), (double)
+                        testbed.getReport().addValue("GC: failed requests", Goal.atMost(0), Report.SUBJECT, (double)
                                 result.measurement().getFailureCount());
                     }
                 },

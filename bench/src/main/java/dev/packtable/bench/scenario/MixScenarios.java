@@ -59,7 +59,7 @@ record MixScenarios(Testbed testbed) {
                             result.map(MixResult::unitsPerSecond).orElse(0.0));
             result.ifPresent(sustained -> {
                 startRates.put(target.getName(), sustained.unitsPerSecond());
-                reportRun("hosting mix: ", sustained);
+                reportRun("hosting mix", sustained);
             });
         }));
     }
@@ -82,7 +82,7 @@ record MixScenarios(Testbed testbed) {
                             target, offerMix(target, rate, LONG_RUN_UNIT_COUNT), LONG_RUN_UNIT_COUNT)
                     .orElseThrow(() -> new IOException("packtable sustains no rate for a long run"));
             testbed.getReport().addValue(LONG_RUN_RATE_METRIC, target.getName(), result.unitsPerSecond());
-            reportRun("long mix: ", result);
+            reportRun("long mix", result);
         });
     }
 
@@ -106,13 +106,12 @@ record MixScenarios(Testbed testbed) {
     }
 
     private void reportRun(String prefix, MixResult result) {
-        Report report = testbed.getReport();
-        report.addValue(prefix + "CPU per unit, s", result.system(), result.getCpuSecondsPerUnit());
+        Report.Section section = testbed.getReport().getSection(prefix, result.system());
+        section.addValue("CPU per unit, s", result.getCpuSecondsPerUnit());
         for (RequestKind kind : MixResult.KINDS) {
             for (int percentile : List.of(50, 99)) {
-                report.addValue(
-                        prefix + MixResult.getLatencyLabel(kind) + ", p" + percentile + ", ms",
-                        result.system(),
+                section.addValue(
+                        MixResult.getLatencyLabel(kind) + ", p" + percentile + ", ms",
                         result.getLatencyMillis(kind, percentile));
             }
         }
@@ -124,16 +123,16 @@ record MixScenarios(Testbed testbed) {
 
     void measureFixedRate(String label, Target target, double rate, int minUnitCount) throws IOException {
         MixResult result = offerMix(target, rate, minUnitCount);
-        String prefix = label + " at " + Report.formatNumber(rate) + "/s: ";
+        String prefix = label + " at " + Report.formatNumber(rate) + "/s";
         reportRun(prefix, result);
         if (target.getName().equals(Report.SUBJECT)) {
             LocalCluster cluster = testbed.getPacktable().cluster();
             reportBalance(
-                    prefix + "front ends",
+                    prefix + ", front ends",
                     cluster.getFrontends()
                             .subList(0, target.server().getEndpoints().size()),
                     result);
-            reportBalance(prefix + "storage nodes", cluster.getStorageNodes(), result);
+            reportBalance(prefix + ", storage nodes", cluster.getStorageNodes(), result);
         }
     }
 
@@ -143,16 +142,9 @@ record MixScenarios(Testbed testbed) {
                 .flatMap(node -> Stream.ofNullable(cpuSeconds.get(node.pid())))
                 .mapToDouble(Double::doubleValue)
                 .summaryStatistics();
-        testbed.getReport()
-                .addValue(
-                        label + ", cores used",
-                        Report.SUBJECT,
-                        seconds.getSum() / result.measurement().getSeconds());
-        testbed.getReport()
-                .addValue(
-                        label + ", CPU of the busiest over the mean",
-                        Report.SUBJECT,
-                        seconds.getMax() / seconds.getAverage());
+        Report.Section section = testbed.getReport().getSubjectSection(label);
+        section.addValue("cores used", seconds.getSum() / result.measurement().getSeconds());
+        section.addValue("CPU of the busiest over the mean", seconds.getMax() / seconds.getAverage());
     }
 
     private double measureClosedLoopRate(Target target) throws IOException {

@@ -29,35 +29,24 @@ record RequestScenarios(Testbed testbed) {
     private static final int PUSH_RATE_CLIENT_COUNT = 128;
 
     void measureSmallRequests() throws IOException {
-        Report report = testbed.getReport();
         for (RequestKind kind : List.of(RequestKind.POLL, RequestKind.FETCH, RequestKind.PUSH)) {
-            Goal goal = Goal.atMostTimesPeer(kind == RequestKind.FETCH ? 0.25 : 0.5);
             testbed.runAlternately(
                     kind.fetchesPack() ? testbed.addJGitTarget(testbed.loadWarmTargets()) : testbed.loadTargetPerHost(),
-                    target -> {
-                        Measurement measurement = ClosedLoop.sendToEach(
-                                target,
-                                kind,
-                                pickByPopularity(target.population().getBigPool(), SAMPLE_COUNT),
-                                CLIENT_COUNT);
-                        RequestStatistics statistics = measurement.getStatistics(kind);
-                        report.addValue(
-                                kind.getLabel() + ": p50, ms", goal, target.getName(), statistics.getLatencyMillis(50));
-                        report.addValue(
-                                kind.getLabel() + ": p99, ms", goal, target.getName(), statistics.getLatencyMillis(99));
-                        report.addValue(
-                                kind.getLabel() + ": CPU, ms",
-                                kind == RequestKind.FETCH ? goal : null,
-                                target.getName(),
-                                measurement.getCpuMillisPerRequest());
-                        if (kind == RequestKind.FETCH) {
-                            report.addValue(
-                                    kind.getLabel() + ": pack, kB",
-                                    CloneScenarios.PACK_SIZE_GOAL,
-                                    target.getName(),
-                                    statistics.getMeanPackBytes() / 1e3);
-                        }
-                    });
+                    target -> measureRequests(target, kind));
+        }
+    }
+
+    private void measureRequests(Target target, RequestKind kind) throws IOException {
+        Measurement measurement = ClosedLoop.sendToEach(
+                target, kind, pickByPopularity(target.population().getBigPool(), SAMPLE_COUNT), CLIENT_COUNT);
+        RequestStatistics statistics = measurement.getStatistics(kind);
+        Goal goal = Goal.atMostTimesPeer(kind.fetchesPack() ? 0.25 : 0.5);
+        Report.Section section = testbed.getReport().getSection(kind.getLabel(), target.getName());
+        section.addValue("p50, ms", goal, statistics.getLatencyMillis(50));
+        section.addValue("p99, ms", goal, statistics.getLatencyMillis(99));
+        section.addValue("CPU, ms", kind.fetchesPack() ? goal : null, measurement.getCpuMillisPerRequest());
+        if (kind.fetchesPack()) {
+            section.addValue("pack, kB", CloneScenarios.PACK_SIZE_GOAL, statistics.getMeanPackBytes() / 1e3);
         }
     }
 
@@ -93,20 +82,13 @@ record RequestScenarios(Testbed testbed) {
                 ClosedLoop.pickUniformly(target.population().getBigPool().members()),
                 PUSH_RATE_CLIENT_COUNT,
                 testbed.getSettings().getRunDuration());
-        Report report = testbed.getReport();
-        String prefix = "small pushes into one pool: ";
-        report.addValue(
-                prefix + "per second",
-                Goal.atLeast(2000),
-                target.getName(),
-                measurement.getSuccessCount() / measurement.getSeconds());
-        report.addValue(
-                prefix + "p99, ms",
-                target.getName(),
-                measurement.getStatistics(RequestKind.PUSH).getLatencyMillis(99));
-        report.addValue(prefix + "CPU, ms", target.getName(), measurement.getCpuMillisPerRequest());
-        report.addValue(prefix + "failed", target.getName(), (double) measurement.getFailureCount());
-        measurement.getErrorExamples().forEach(report::addNote);
+        Report.Section section = testbed.getReport().getSection("small pushes into one pool", target.getName());
+        section.addValue("per second", Goal.atLeast(2000), measurement.getSuccessCount() / measurement.getSeconds());
+        section.addValue("p99, ms", measurement.getStatistics(RequestKind.PUSH).getLatencyMillis(99));
+        section.addValue("CPU, ms", measurement.getCpuMillisPerRequest());
+        section.addValue("cores used by the clients", measurement.getClientCpuSeconds() / measurement.getSeconds());
+        section.addValue("failed", (double) measurement.getFailureCount());
+        measurement.getErrorExamples().forEach(testbed.getReport()::addNote);
     }
 
     /** Every call with the same {@code count} picks the same ranks. */

@@ -47,7 +47,7 @@ public enum Scenario {
             case FORK -> new ImportScenarios(testbed).measureFork();
             case REQUESTS -> new RequestScenarios(testbed).measureSmallRequests();
             case SMALL_REPOSITORIES -> new RequestScenarios(testbed).measureSmallRepositories();
-            case CLONES -> new CloneScenarios(testbed).measureSingleClones();
+            case CLONES -> new CloneScenarios(testbed).measureCloneKinds();
             case CONCURRENT_CLONES -> new CloneScenarios(testbed).measureConcurrentClones();
             case REPEATED_CLONE -> new CloneScenarios(testbed).measureRepeatedClone();
             case GIT_CLONE -> new StockClientScenarios(testbed).measureGitClone();

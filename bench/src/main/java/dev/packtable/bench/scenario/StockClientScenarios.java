@@ -91,7 +91,7 @@ record StockClientScenarios(Testbed testbed) {
 
     void verifySamplePacks() throws IOException {
         PackVerifier verifier = new PackVerifier(testbed.getSettings().getStockGit(), testbed.getScratchDirectory());
-        Parallel.forEach(testbed.loadTargets(), target -> {
+        Parallel.forEach(Testbed.selectTargetPerHost(testbed.loadTargets()), target -> {
             Parallel.forEach(PackVerifier.KINDS, kind -> verifier.verifyPack(kind, pickFork(target), target.server()));
             testbed.getReport()
                     .addNote(target.getName()

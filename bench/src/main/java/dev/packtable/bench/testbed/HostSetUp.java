@@ -60,26 +60,23 @@ record HostSetUp(Settings settings, Report report, GitHost host) {
             ageing.pushInBatches(host);
             return;
         }
+        Report.Section section = report.getSubjectSection("ageing");
         double chunkBytesBefore = packtable.readFrontendMetric(PacktableHost.WRITTEN_BYTES_METRIC);
         long diskBytesBefore = packtable.readDiskWrittenBytes();
         long startNanos = System.nanoTime();
         double pushedBytes = (double) ageing.pushIndividually(host);
-        addAgeingValue("pushes per second", settings.ageingPushCount / Timing.getSecondsSince(startNanos));
+        section.addValue("pushes per second", settings.ageingPushCount / Timing.getSecondsSince(startNanos));
         // The compactions that the last pushes triggered are part of their write amplification.
         ProcessUsage.waitUntilIdle(host.getProcessIds(), MAX_MAINTENANCE_WAIT);
-        addAgeingValue("pushed, MB", pushedBytes / 1e6);
-        addAgeingValue(
+        section.addValue("pushed, MB", pushedBytes / 1e6);
+        section.addValue(
                 "chunk bytes written per pushed byte, one replica",
                 (packtable.readFrontendMetric(PacktableHost.WRITTEN_BYTES_METRIC) - chunkBytesBefore) / pushedBytes);
-        addAgeingValue(
+        section.addValue(
                 "disk bytes written per pushed byte, one replica",
                 (double) (packtable.readDiskWrittenBytes() - diskBytesBefore)
                         / pushedBytes
                         / PacktableHost.REPLICA_COUNT);
-        addAgeingValue("disk of all nodes afterwards, MB", packtable.measureDiskBytes() / 1e6);
-    }
-
-    private void addAgeingValue(String metric, double value) {
-        report.addValue("Ageing: " + metric, host.getName(), value);
+        section.addValue("disk of all nodes afterwards, MB", packtable.measureDiskBytes() / 1e6);
     }
 }

@@ -144,8 +144,12 @@ public final class Testbed implements Closeable {
 
     /** Returns one of {@link #loadWarmTargets} per host, for requests that the peer's response cache cannot serve. */
     public List<Target> loadTargetPerHost() throws IOException {
+        return selectTargetPerHost(loadWarmTargets());
+    }
+
+    public static List<Target> selectTargetPerHost(List<Target> candidates) {
         Set<Population> seen = new HashSet<>();
-        return loadWarmTargets().stream()
+        return candidates.stream()
                 .filter(target -> seen.add(target.population()))
                 .toList();
     }
