@@ -26,7 +26,7 @@ record RequestScenarios(Testbed testbed) {
     /** Few enough that no request waits for a core on 16 server cores. */
     static final int CLIENT_COUNT = 8;
 
-    private static final int PUSH_RATE_CLIENT_COUNT = 128;
+    private static final int PUSH_RATE_CLIENT_COUNT = 256;
 
     void measureSmallRequests() throws IOException {
         for (RequestKind kind : List.of(RequestKind.POLL, RequestKind.FETCH, RequestKind.PUSH)) {
