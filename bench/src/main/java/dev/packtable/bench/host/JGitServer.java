@@ -17,6 +17,7 @@ import org.eclipse.jgit.http.server.GitServlet;
 import org.eclipse.jgit.storage.file.WindowCacheConfig;
 import org.eclipse.jgit.transport.UploadPack;
 import org.eclipse.jgit.transport.resolver.FileResolver;
+import org.eclipse.jgit.util.SystemReader;
 
 /** JGit's servlet on Jetty, in a process of its own. It serves reads from the peer's repositories. */
 public final class JGitServer implements GitServer, Closeable {
@@ -40,6 +41,8 @@ public final class JGitServer implements GitServer, Closeable {
 
     /** Serves the directory {@code arguments[0]} on the loopback port {@code arguments[1]}. */
     public static void main(String[] arguments) throws Exception {
+        // With the bitmap of a multi-pack index that git wrote, JGit 7.8 throws or omits objects from a pack.
+        SystemReader.getInstance().getUserConfig().setBoolean("core", null, "multiPackIndex", false);
         WindowCacheConfig cache = new WindowCacheConfig();
         cache.setPackedGitLimit(Runtime.getRuntime().maxMemory() / 4);
         cache.setPackedGitWindowSize(64 << 10);
