@@ -7,6 +7,7 @@ import dev.packtable.bench.load.Measurement;
 import dev.packtable.bench.load.OpenLoop;
 import dev.packtable.bench.load.RequestStatistics;
 import dev.packtable.bench.load.Target;
+import dev.packtable.bench.process.CompilerUsage;
 import dev.packtable.bench.process.Parallel;
 import dev.packtable.bench.report.Goal;
 import dev.packtable.bench.report.Report;
@@ -123,10 +124,14 @@ record CloneScenarios(Testbed testbed) {
 
     private void cloneConcurrently(String label, Goal goal, Target target, List<HostedRepository> forks)
             throws IOException {
+        List<Long> pids = target.server().getProcessIds();
+        CompilerUsage compilerUsage = CompilerUsage.readUsage(pids);
         Measurement measurement = ClosedLoop.sendToEach(target, RequestKind.CLONE, forks, forks.size());
+        double compilerSeconds = CompilerUsage.readUsage(pids).getSecondsSince(compilerUsage);
         Report.Section section = testbed.getReport().getSection(label, target.getName());
         section.addValue("time to last byte, ms", goal, measurement.getSeconds() * 1e3);
         section.addValue("CPU per clone, ms", goal, measurement.getCpuMillisPerRequest());
+        section.addValue("JIT compilation per clone, ms", compilerSeconds * 1e3 / forks.size());
     }
 
     /** Each of packtable's front ends has a cache and compiled code of its own. The other systems have one in all. */

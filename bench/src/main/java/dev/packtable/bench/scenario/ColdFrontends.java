@@ -33,7 +33,7 @@ record ColdFrontends(Testbed testbed, Target warmUpTarget) {
                 MixResult.KINDS,
                 warmUpTarget.population()::pickRepository,
                 OpenLoop.CLONES_PER_BURST,
-                testbed.getSettings().getWarmUpDuration().dividedBy(4));
+                testbed.getSettings().getWarmUpDuration().dividedBy(2));
         testbed.waitUntilIdle();
     }
 }
