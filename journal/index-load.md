@@ -42,3 +42,13 @@ spread perfectly, and CPU, which includes serving the local indexes, is within 3
 
 The test for a lost local index found an older bug: a tree walk filled its cache from the tip tree's local indexes and
 failed if one was lost, even after a push had replaced its objects. That blocked compaction of the pool for good.
+
+## With every read counted
+
+The row metric had missed the rows that index writes read. With those counted, and with 3 front ends instead of 8, six runs
+read 5,400 to 10,700 rows, and the busiest node had 30 to 60 times the mean. Any rows at all in one tablet give at least 20 on
+60 nodes. By bytes served, which include the local indexes, the ratio was 1.5 to 1.9, and by requests 1.2 to 1.4. A node cannot
+tell a local index from other chunks, so those were not counted alone.
+
+Reading no rows would take more scans: a thin pack's bases are needed before its objects' IDs are known. That would add work
+to improve a ratio whose numerator is 11,000 rows, so it was not built.

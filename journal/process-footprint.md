@@ -54,7 +54,7 @@ too few forks per millisecond to hit it.
 In the first comparison the launcher gave the two clusters' front ends different collectors and processor counts. The guess
 that this explained the push was wrong: the second used equal front ends. Storage requests per push are equal (11.6 and
 11.9). Idle work explains the clone's ratio, but only about 2 ms of the push's 8.6. The 60 nodes were still using half a core
-for C2 on average, and each gets a tenth of the writes, so fewer share an fsync or a wake-up. Those two were not separated.
+for C2 on average, and each gets a tenth of the writes, so fewer share an fsync or a wake-up. [request-cost.md](request-cost.md) separates them.
 
 ## Is a question left for many machines?
 
