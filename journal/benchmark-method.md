@@ -41,6 +41,9 @@ share of a long history. The committed parameters give 237.
 | An aged pool's full clone cost 0.31 times a fresh pool's | Probably that only the aged pool's trailers were cached by earlier scenarios | Both pools' tips move before the timed clones |
 | Ageing ran at 263 pushes per second with half of the cores idle, and uniform pushes at 884 | A fifteenth of the pushes go to one branch, one after another | None: spreading them would shorten the hottest branch, which is the hard case |
 | JGit took 14 s to start a clone of a rails/rails fork | `WindowCursor.getBitmapIndex` looks only at the repository's own packs, not at its alternates | JGit is also measured without forks |
+| JGit sent 2,000,264 objects where 2,001,283 were expected, and threw `ArrayIndexOutOfBoundsException` | It began after git's first geometric repack had written a multi-pack index with a bitmap. The exception is in JGit 7.8's reverse index for that file. | `core.multiPackIndex=false` for JGit |
+| Blobless clones took 206, 204 and 151 ms, and single-branch CPU ranged from 780 to 2,120 ms | The warm-up never sent these kinds, and a run of 3 clones lasted under a second | An untimed round of each kind, then 12 clones from 4 clients, which takes git no longer |
+| A killed node delayed no poll by over 0.1 s, and a paused one by 2 s | The same node had just been paused, and led no tablet | The kill hits the node that was busiest during the pause |
 | Servers could not bind their ports | The machine's ephemeral ports began at 16384 | `--base-port` below that range |
 
 With the second thread, a repeated clone of 483 MB takes 387 ms from packtable and 626 ms from git's cache. Before, on an
