@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** Finds the violations of every {@link Invariant} in one history. */
 public final class HistoryChecker {
     private static final Set<Outcome> ANSWERS_THAT_NEED_QUORUM =
-            EnumSet.of(Outcome.OK, Outcome.NOT_FOUND, Outcome.CONFLICT, Outcome.UNREACHABLE);
+            EnumSet.of(Outcome.OK, Outcome.NOT_FOUND, Outcome.NO_REFS, Outcome.CONFLICT, Outcome.UNREACHABLE);
 
     private final List<Operation> history;
     private final CommitGraph graph;

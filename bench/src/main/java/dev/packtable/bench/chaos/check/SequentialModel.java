@@ -48,6 +48,8 @@ final class SequentialModel {
         if (outcome == Outcome.NOT_FOUND) {
             String absentName = request instanceof Request.CopyRepository copy ? copy.source() : name;
             addRead(absentName, operation, Invariant.REFS_LINEARIZABLE, state -> !state.exists());
+        } else if (outcome == Outcome.NO_REFS) {
+            addRead(name, operation, Invariant.REFS_LINEARIZABLE, new RepositoryState(true, Map.of())::equals);
         } else if (outcome == Outcome.CONFLICT) {
             addRead(
                     name,

@@ -5,6 +5,8 @@ public enum Outcome {
     OK,
     /** The repository does not exist. */
     NOT_FOUND,
+    /** The repository advertised no refs, so git sent no request for objects. */
+    NO_REFS,
     /** The repository name is taken, or a ref does not have the expected value. */
     CONFLICT,
     /** The repository does not reach an object that the request names or relies on. */

@@ -82,6 +82,16 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void fetchSeesNoRefsOnlyWhileRepositoryIsEmpty() {
+        history.addOperation(10, 11, new Request.DeleteRepository(NAME), OK)
+                .addOperation(12, 13, new Request.CreateRepository(NAME), OK);
+        history.addFetch(9, 14, NAME, "a", Outcome.NO_REFS).assertViolations();
+        history.addPush(15, 16, ZERO_ID, "b", OK)
+                .addFetch(17, 18, NAME, "a", Outcome.NO_REFS)
+                .assertViolations(REFS_LINEARIZABLE);
+    }
+
+    @Test
     void unknownPushTakesEffectLateButIsNotUndone() {
         history.addPush(10, 11, "a", "b", Outcome.UNKNOWN)
                 .addListing(12, 13, "a")
