@@ -123,12 +123,64 @@ or detach on a 1 MiB cache. No document promises a duration.
 | `6dfc5f9` | `operations`; `attach` on 6 storage nodes and 9 front ends | 32 cores | Both passed |
 | `6dfc5f9` | The planted 20 ms cache | 2 cores | Caught, with 13 stale listings |
 | `ece233d` | Seed 21, on 3 storage nodes with 4 clients | 2 cores | Passed |
-| Before `f5b0043` | `attach` on 60 storage nodes and 200 front ends | 32 cores | **Failed**: endless moves. Fixed by `f5b0043`, and not repeated. Why `verify` had repaired 2 copies is not known; a move's destination may have lacked them. |
+| Before `f5b0043` | `attach` on 60 storage nodes and 200 front ends | 32 cores | **Failed**: endless moves. Fixed by `f5b0043`, and passed at `1088dcf`. `verify` had repaired 2 copies, as it does when a move's destination lacks them. |
 | `5c9b975` | 20 seeds, both replica scenarios, `push_steps`, power loss of 3 clusters | 32 cores | All passed. They started just before `f5b0043` existed, and the request to restart them on it was read too late. |
 | `5c9b975` | `operations` | 32 cores | **Failed**: `remove-node`. Fixed by `93ba01d`. |
 | `5c9b975` | Four planted bugs | 2 cores | All caught. A third seed of the 20 ms cache was ended by an outer `timeout` before it had a result. |
 | `93ba01d` | `operations` | 2 cores | Passed. An outer `timeout` ended it during the audit, after all 7 faults, so `resume` repeated the audit and checked the whole history. |
 | `93ba01d` | Seed 24 | 2 cores | Passed: 39,338 operations, 5,579 acknowledged pushes |
+| `1088dcf` | `attach` on 60 storage nodes and 200 front ends | 32 cores | Passed: 63,108 operations, 10,205 acknowledged pushes |
+| `ce6bf9c` | 20 seeds | 32 cores | **Seed 8 failed**, as described below. 489,840 operations, 59,641 acknowledged pushes |
+| `ce6bf9c` | Both replica scenarios, `push_steps`, `operations`, power loss of 3 clusters | 32 cores | All passed |
+| `ce6bf9c` | `transports`, 2 seeds | 32 cores | **Seed 2 failed**, through an error in the test |
 
 The believed "absent" and the unverified chunk gave only 3 and 2 violations, with 4 clients on a slow machine. A run that
 short could miss either.
+
+## Partial clones, SSH and TLS
+
+The checker covered none of the three. Reading the new thin-pack deltas showed a fourth gap: they start at 2 KiB, and the
+workload's text files have 1 KiB, so no seed would have checked such a delta.
+
+| Option | Outcome |
+| --- | --- |
+| More actions and larger files in the default workload | Rejected. It would change every seed's requests, and dilute the existing actions. |
+| TLS in the default run | Rejected. `CORRUPT_REPLIES` finds chunk bytes by a marker, so it would silently do nothing. |
+| A scenario of its own, `transports` | Chosen |
+
+git accepts a partial clone that lacks any tree or blob, since it may fetch them later. So each clone by stock git is
+compared with the exact set that its filter selects. A lazy fetch is recorded as a read, which makes it a probe of P6.
+
+Its first long run reported "no matching remote head" as an undocumented error. The repository had just been renamed, and
+its name reused for an empty one. With protocol v0, git gives up on an empty advertisement. Excusing the message, or taking
+it for "not our ref", would have hidden a wrongly empty advertisement. It is now the outcome `NO_REFS`, which needs an
+instant during the request at which the repository existed without refs. The run was not repeated: its history passed with
+that one outcome relabelled.
+
+## Seed 8 at `ce6bf9c`
+
+During `DEAD_NODE`, a `verify` was refused after 27.6 s: "chunk tablet 34 was unavailable for 15000 ms". The error named only
+the dead node, so both live replicas had answered that they lacked a chunk. The table reports a cell as lost only when all
+three say so, and only then does the store ask whether the chunk is still referenced.
+
+The chunk had probably been replaced and deleted. The logs do not name it, so the evidence is indirect:
+
+- The call began 12.7 s into the `verify`, and the grace period is 5 s.
+- A second `verify` failed in the same way after 7.2 s, on another tablet.
+- A detach read every object of that repository meanwhile, and no other request was refused during the fault.
+- Four other `verify` calls of that seed ended with "outlasted the grace period".
+
+If so, the request would have failed with all nodes up too, but at once and with the right reason. The checker was left
+alone: from outside, this refusal is the same as one for a referenced chunk that only the dead node holds.
+
+## Review of the changes from `5c9b975` to `ce6bf9c`
+
+All by reading. None was a wrong answer inside the fault model.
+
+| Finding | Outcome |
+| --- | --- |
+| Recovering a metadata tablet can undo a GC whose index cells the sweep has deleted. No index rebuild followed, so a push could number an object twice. | Fixed by `73229df` |
+| The rebuild skipped objects whose locator page was lost, although a full clone still sends them. | Fixed by `73229df` |
+| With over 250 ms between storage nodes, every leader probe would time out, and elections would repeat. | Fixed by `f055dbf` |
+| A push whose own lookup tells its front end of a recovery can be rejected once. After a recovery, each new pool runs one needless rebuild. | Left; both are safe |
+| A wrong guess: that `RoaringBitmap.contains` ignores the last value of a run, so that the rebuild would skip a segment | 6,000 random cases agreed with `andNot` |
