@@ -51,3 +51,36 @@ and 8 front ends on 16 cores, 1 GiB heaps and 128 MiB caches. Medians and ranges
 
 Only the storm's gain is outside the noise. The price is that a client's pack keeps the stored order only within a chunk.
 We did not measure what that costs the client's later reads.
+
+## What remains
+
+An uncached clone costs 3.9 CPU s per GB. Its floor is 2.2: SHA-256, SHA-1 and two socket hops
+([read-rooflines.md](read-rooflines.md)). The goal on 8 million objects needs about 3.3.
+
+The storm's clones take four times as long as the same clones alone, and that is not explained. Two things differ: 640 polls
+and pushes arrive each second, and the front ends were restarted 6 s earlier. On a pool of 500 forks, the storm took 10.6 s
+(9.6 to 10.9) on JVMs without a warm-up, and 5.9 s (5.5 to 6.1) after one of 9 s. So compilation is a large part. That run
+was meant to time fully compiled JVMs, but `clone-storm` by itself skips the main warm-up.
+
+Each front end also limits its streams as if it had all 16 cores, which eight of them share here. Nothing then keeps the
+clones from saturating the machine.
+
+## Warm requests
+
+e64ed95 against 2663fb9, which has the batches above, [new deltas](thin-pack-deltas.md), the first grouping by key, and
+hashes before it copies. Both had huge pages on. The pool had 500 forks and 8,000 pushes, with 3 GiB heaps, 1 GiB caches, 28 s
+of warm-up and 10 clones per measurement. Medians and ranges of 3 alternating runs:
+
+| ms, unless stated | Before | After |
+| --- | --- | --- |
+| Fetch, p99 | 20.8 (19.6 to 21.6) | 19.8 (19.0 to 21.3) |
+| Fetch, CPU | 9.4 (8.7 to 11.5) | 11.8 (9.2 to 12.2) |
+| Fetch, kB | 37.2 (36.6 to 37.4) | 35.1 (34.9 to 35.2) |
+| Full clone | 533 (519 to 542) | 503 (500 to 526) |
+| The same, CPU | 745 (674 to 748) | 713 (651 to 754) |
+| Depth-1 clone, CPU | 163 (127 to 175) | 155 (150 to 165) |
+| Blobless clone, CPU | 453 (402 to 516) | 439 (412 to 496) |
+
+The ranges overlap in every row but the bytes. Serial reads were a wrong guess for the fetch's p99, or too few were removed.
+The higher fetch CPU may be the new deltas or compilation; in one JVM, a fetch went from 1.45 to 1.70 ms, the second with a
+profiler attached.

@@ -37,6 +37,23 @@ Uncached chunks add SHA-256 and a socket hop, about 1.4 s per GB. Polls and fetc
 matter. The store's own work in a fetch is 0.9 ms; the rest is system calls and thread wake-ups, which are about a fifth
 of the front ends' CPU in the mix.
 
+## Blobless and depth-1 clones
+
+A warm blobless clone of git/git (117 MB) has a floor of 88 ms. On 2 cores it took 113 ms of the front end's CPU without
+compilation: SHA-1 42%, `writev` 20%, the copy 7.5%, CRC-32C 4% and planning 3.5%. The goal allows 224 ms. The run that
+missed it measured 193 to 270 for all processes, from the first nine blobless clones that they served.
+
+The copy was that slow because `DigestOutputStream` writes before it hashes, so the copy took the cache misses. 26d8e1b
+reverses the order. [cold-requests.md](cold-requests.md) has the result, which is within noise.
+
+A depth-1 clone adds work that follows the fork and not the pack. With a 5 MB tip, 150 members and 8 stores, it took 24 ms in
+the store: deflate 38%, inflate 20% and the tree walk 16%. Each front end repeats that for each fork. Spending the allowance
+for uncompressed entries per chunk, and not per object, would save an estimated 4 ms with a 58 MB tip. It was not built,
+because it would add several percent to the packs of a repository with large files.
+
+The test machines use BBR. In an earlier profile of the mix, 3% of the front ends' CPU was under a lock in `tcp_write_xmit`,
+probably for its pacing timers. On 2 cores, CUBIC was within noise of it.
+
 ## Ruled out
 
 | Design | Measured bound |
