@@ -23,6 +23,7 @@ public interface ContentTable {
      * enough, and a missing or corrupt copy that the read meets is rewritten.
      *
      * @throws DataLossException if every replica answered and none has a good copy of some cell
+     * @throws MissingCellException if only a quorum answered, with that result; {@link #repair} throws it too
      */
     List<byte[]> read(List<CellKey> keys, CellVerifier verifier);
 

@@ -8,6 +8,8 @@ import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.DataLossException;
+import dev.packtable.table.MissingCellException;
+import dev.packtable.table.RepairReport;
 import dev.packtable.table.UnavailableException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -67,11 +69,20 @@ public final class ChunkStore {
         return !(address instanceof ChunkAddress.Stored stored) || cache.contains(stored);
     }
 
+    /** Rewrites the missing and corrupt copies of chunks. */
+    public RepairReport repair(List<CellKey> keys) {
+        try {
+            return table.repair(keys);
+        } catch (MissingCellException e) {
+            throw classifyAbsence(e.getKey(), e);
+        }
+    }
+
     /** Returns once each chunk is intact on a write quorum, and throws like a read if one is lost. */
     public void confirmDurable(List<CellKey> keys) {
-        List<CellKey> lostKeys = table.repair(keys).lostKeys();
+        List<CellKey> lostKeys = repair(keys).lostKeys();
         if (!lostKeys.isEmpty()) {
-            throw classifyLoss(new DataLossException(lostKeys.getFirst()));
+            throw classifyAbsence(lostKeys.getFirst(), new DataLossException(lostKeys.getFirst()));
         }
     }
 
@@ -125,14 +136,17 @@ public final class ChunkStore {
         try {
             return table.read(keys, (key, value) -> computeId(value).equals(key.row()));
         } catch (DataLossException e) {
-            throw classifyLoss(e);
+            throw classifyAbsence(e.getKey(), e);
+        } catch (MissingCellException e) {
+            throw classifyAbsence(e.getKey(), e);
         }
     }
 
-    private RuntimeException classifyLoss(DataLossException loss) {
-        return isReferenced.test(OwnerId.parse(loss.getKey().column()))
-                ? loss
+    /** Returns {@code failure}, unless maintenance has deleted the chunk at {@code key}. */
+    private RuntimeException classifyAbsence(CellKey key, RuntimeException failure) {
+        return isReferenced.test(OwnerId.parse(key.column()))
+                ? failure
                 : new UnavailableException(
-                        "the request outlasted the grace period of data that maintenance has replaced", loss);
+                        "the request outlasted the grace period of data that maintenance has replaced", failure);
     }
 }

@@ -147,7 +147,7 @@ final class Verifier {
 
     private void repairChunks(List<CellKey> keys) {
         Parallel.forEachBatch(keys.size(), REPAIR_BATCH_SIZE, (start, end) -> {
-            RepairReport report = context.tables().chunks().repair(keys.subList(start, end));
+            RepairReport report = context.chunks().repair(keys.subList(start, end));
             repairedCopyCount.add(report.repairedCopyCount());
             if (!report.lostKeys().isEmpty()) {
                 hasLostChunks = true;

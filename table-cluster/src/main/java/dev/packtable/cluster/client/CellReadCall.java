@@ -18,6 +18,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,11 @@ final class CellReadCall extends ReplicaCall {
             throw new DataLossException(missing.getFirst().cellKey);
         }
         return missing.isEmpty();
+    }
+
+    @Override
+    Optional<CellKey> findMissingKey() {
+        return selectMissing(slots).stream().map(slot -> slot.cellKey).findFirst();
     }
 
     private void startRepairs() {

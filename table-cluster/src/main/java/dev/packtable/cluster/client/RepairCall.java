@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -91,6 +92,14 @@ final class RepairCall extends ReplicaCall {
                 || (attempt.tablet().isWriteQuorum(answeredIds)
                         && cells.stream().noneMatch(cell -> cell.holderIds.isEmpty())
                         && (timedOut || getSilentIds().stream().allMatch(attempt.cluster().health::isUnresponsive)));
+    }
+
+    @Override
+    Optional<CellKey> findMissingKey() {
+        return cells.stream()
+                .filter(cell -> cell.holderIds.isEmpty())
+                .map(cell -> ContentKeys.decode(cell.key))
+                .findFirst();
     }
 
     private CompletableFuture<Done> rewriteBadCopies() {

@@ -5,6 +5,9 @@ import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.runtime.Done;
+import dev.packtable.table.CellKey;
+import dev.packtable.table.MissingCellException;
+import dev.packtable.table.UnavailableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -12,6 +15,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +49,11 @@ abstract class ReplicaCall {
 
     /** May throw an unchecked exception to fail the call. */
     abstract boolean isSatisfied();
+
+    /** Returns a requested cell of which no replica has reported a good copy. */
+    Optional<CellKey> findMissingKey() {
+        return Optional.empty();
+    }
 
     final boolean haveAllAnswered() {
         return answeredIds.size() == attempt.tablet().getHosts().size();
@@ -157,12 +166,20 @@ abstract class ReplicaCall {
         }
     }
 
+    private UnavailableException createTimeoutError() {
+        UnavailableException timeout = attempt.deadline().createFailure(attempt.tablet(), errors);
+        return findMissingKey()
+                .filter(_ -> attempt.tablet().isWriteQuorum(answeredIds))
+                .<UnavailableException>map(key -> new MissingCellException(key, timeout))
+                .orElse(timeout);
+    }
+
     private void retry(String nodeId) {
         if (result.isDone()) {
             return;
         }
         if (attempt.deadline().isExpired()) {
-            result.completeExceptionally(attempt.deadline().createFailure(attempt.tablet(), errors));
+            result.completeExceptionally(createTimeoutError());
         } else if (!attempt.isTabletCurrent()) {
             result.completeExceptionally(RpcException.ofRefusal("the tablet map has changed"));
         } else {

@@ -16,6 +16,7 @@ import dev.packtable.cluster.runtime.Done;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.DataLossException;
+import dev.packtable.table.MissingCellException;
 import dev.packtable.table.RepairReport;
 import dev.packtable.table.TestCells;
 import dev.packtable.table.UnavailableException;
@@ -192,6 +193,23 @@ class ContentScenarioTest {
         second.start();
         client.await(write);
         assertThat(cells).allMatch(first::hasCell).allMatch(second::hasCell);
+    }
+
+    @Test
+    void failureNamesACellThatAQuorumLacks() {
+        List<Cell> cells = writeToAllReplicas(1);
+        List<CellKey> keys = TestCells.getKeys(cells);
+        first.kill();
+        client.await(client.content.delete(client.process, keys));
+
+        assertThatThrownBy(() -> client.assertCellsReadable(cells))
+                .isInstanceOf(MissingCellException.class)
+                .hasFieldOrPropertyWithValue("key", keys.getFirst());
+        assertThatThrownBy(() -> client.await(client.content.repair(client.process, keys)))
+                .isInstanceOf(MissingCellException.class)
+                .hasFieldOrPropertyWithValue("key", keys.getFirst());
+        second.kill();
+        assertThatThrownBy(() -> client.assertCellsReadable(cells)).isExactlyInstanceOf(UnavailableException.class);
     }
 
     @Test
