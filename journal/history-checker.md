@@ -155,7 +155,7 @@ Its first long run reported "no matching remote head" as an undocumented error. 
 its name reused for an empty one. With protocol v0, git gives up on an empty advertisement. Excusing the message, or taking
 it for "not our ref", would have hidden a wrongly empty advertisement. It is now the outcome `NO_REFS`, which needs an
 instant during the request at which the repository existed without refs. The run was not repeated: its history passed with
-that one outcome relabelled.
+that one outcome relabelled. A second model reviewed the change, and found it as strict.
 
 ## Seed 8 at `ce6bf9c`
 
@@ -172,6 +172,17 @@ The chunk had probably been replaced and deleted. The logs do not name it, so th
 
 If so, the request would have failed with all nodes up too, but at once and with the right reason. The checker was left
 alone: from outside, this refusal is the same as one for a referenced chunk that only the dead node holds.
+
+`4e23aca` makes the table name the cell that a quorum lacks, so that the store can ask whether it is referenced. To test the
+diagnosis, a script killed one of 3 storage nodes, paused a front end during a `verify` of 60 MB, compacted the pool through
+another, and resumed the first after the grace period. It ran once on each commit.
+
+| Servers | The paused `verify` | The next one |
+| --- | --- | --- |
+| `ce6bf9c` | "chunk tablet 26 was unavailable for 15000 ms". It also named a handshake with a live node, which the pause had probably interrupted. | Passed |
+| `4e23aca` | "the request outlasted the grace period" | Passed |
+
+The fix changes the reason, not the outcome: such a request still waits for the request timeout, and fails.
 
 ## Review of the changes from `5c9b975` to `ce6bf9c`
 
