@@ -9,6 +9,7 @@ Servers had 16 cores, and one storage node was down. Each row has several change
 | 508a02c | 1,000 forks, aged | 2.50 at 5.31 | 5.31, the highest tried | Front ends took 86% of the CPU: pack SHA-1 26%, `writev` 15%, re-encoding for depth-1 clones 13%, side-band copies 9% |
 | 3c58432 | the same | 2.27 at 7.09 | 7.09; 7.64 failed | Front ends share pack trailers |
 | f5b0043 | the same, from a new seed | 2.20 at 6.94; 1.82 at 8.75 | 6.94, 6.94 and 8.75 | The searches began 80 s after a restart, and CPU per unit was still falling in the third. git sustained 1.25 with runs of 48 units. |
+| ce6bf9c | the same, from a third seed | 2.00 at 7.12, over 1,000 units | 7.12, 8.30 and 7.69 | The lowest of them held for 1,000 units at the first attempt. No higher rate was tried for that long. |
 
 The estimated floor is 1.1 s per unit: 1.05 GB of SHA-1 and socket writes, plus 102 small requests.
 
@@ -33,6 +34,19 @@ The estimated floor is 1.1 s per unit: 1.05 GB of SHA-1 and socket writes, plus 
   cold-clone, TLS and small-cache runs still to come. The comparison was repeated on 500,000 objects. It needs 30 GB free,
   or should run last.
 - An emptied node took 180 s to be ready at 6dfc5f9, and 74 s at f5b0043 with more data.
+- At ce6bf9c git's searches gave 1.25, 0.85 and 0.85, and the ratio of the medians was 9.0. That is not the headline. The
+  hypervisor stole 2 to 5 cores during part of git's second search, which then stepped down five times. The third search
+  started from there, and ended at its first failure. With 48 clones the p99 is the slowest one, so a single late first byte
+  fails a run: that happened twice at 0.92, with little stolen.
+- A search rewards a JVM that is still compiling. With 128 MiB caches, the servers used 11 to 12 cores in every step from 2.8
+  to 3.8 units per second. The later searches gave 3.03, with other benchmarks busy on 8 neighbouring cores.
+- I expected 256 clients instead of 128 to raise the push rate by filling the idle cores. It was 1,200 per second, with 5
+  cores still idle and 3 stolen. The two client counts were not compared on one pool, and the idle time is not explained.
+- 12 concurrent clones took JGit 75 s and 36 CPU s each, with 8 GiB of heap on 6 cores, probably in garbage collection.
+  That one run was stopped and is not on the performance page.
+- My timeouts for the imports and duplicate pushes of the real repositories were too short, and cut off git's last runs.
+- The earlier misses of git/git's 12 clones (0.39 and, cold, 0.51 of git's time) came with 8 server cores. With 16, and the
+  batched cold reads, they are 0.23 and 0.30.
 
 ## Write amplification and freed space
 
