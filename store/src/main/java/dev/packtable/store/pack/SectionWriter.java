@@ -22,7 +22,7 @@ record SectionWriter(PackPlan plan, List<ChunkSelection> selections, WholeObject
         implements TrailerCache.Section {
     private static final int MIN_BATCH_BYTES = 512 << 10;
     private static final int MAX_BATCH_BYTES =
-            Math.clamp(Runtime.getRuntime().maxMemory() / 512, MIN_BATCH_BYTES, 3 * MIN_BATCH_BYTES);
+            Math.clamp(Runtime.getRuntime().maxMemory() / 2048, MIN_BATCH_BYTES, 3 * MIN_BATCH_BYTES);
     private static final int MAX_PREFETCHED_BATCH_COUNT = 6;
 
     /** What a pack that far exceeds the cache leaves of it to other requests. */
