@@ -133,6 +133,8 @@ or detach on a 1 MiB cache. No document promises a duration.
 | `ce6bf9c` | 20 seeds | 32 cores | **Seed 8 failed**, as described below. 489,840 operations, 59,641 acknowledged pushes |
 | `ce6bf9c` | Both replica scenarios, `push_steps`, `operations`, power loss of 3 clusters | 32 cores | All passed |
 | `ce6bf9c` | `transports`, 2 seeds | 32 cores | **Seed 2 failed**, through an error in the test |
+| `4e23aca` | 20 seeds, `transports` on 2 seeds, both replica scenarios, `push_steps`, power loss of 3 clusters | 32 cores | All passed. The seeds had 486,970 operations and 60,025 acknowledged pushes. |
+| `4e23aca` | `operations` | 32 cores | **Failed**: `remove-node` again, as described below |
 
 The believed "absent" and the unverified chunk gave only 3 and 2 violations, with 4 clients on a slow machine. A run that
 short could miss either.
@@ -184,7 +186,17 @@ another, and resumed the first after the grace period. It ran once on each commi
 
 The fix changes the reason, not the outcome: such a request still waits for the request timeout, and fails.
 
-## Review of the changes from `5c9b975` to `ce6bf9c`
+## `operations` at `4e23aca`
+
+`KILLS_DURING_MOVES` kills the next node without waiting for the last one to be ready, and restarts took 8 to 9 s on the
+saturated machine. Four kills in a row hit the three placement replicas, which left two of them up for only 3 to 5 s at a
+time. `remove-node` gave up after 15 s. `93ba01d` retries every request but the first, so it must have been the first. The
+three nodes were ready 14 s after the last of those kills.
+
+Neither the command nor the test was changed, and the run was not repeated. The request is idempotent, so the command could
+retry the first one too, once it has a tablet map.
+
+## Review of the changes from `5c9b975` to `eb67307`
 
 All by reading. None was a wrong answer inside the fault model.
 
