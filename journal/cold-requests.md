@@ -84,3 +84,20 @@ of warm-up and 10 clones per measurement. Medians and ranges of 3 alternating ru
 The ranges overlap in every row but the bytes. Serial reads were a wrong guess for the fetch's p99, or too few were removed.
 The higher fetch CPU may be the new deltas or compilation; in one JVM, a fetch went from 1.45 to 1.70 ms, the second with a
 profiler attached.
+
+## The larger prefetch was a mistake
+
+On 8 million objects, `clone-storm` sends 12 clones through one front end with a 256 MiB cache. 1088dcf has neither change,
+4e23aca has both, and eb67307 keeps the order but returns to batches of 0.5 MiB. Each pair of rows ran alternately.
+
+| Heap | Commit | Last byte, s | Poll p99, ms | Push p99, ms | Peak MiB |
+| --- | --- | --- | --- | --- | --- |
+| 1 GiB | 1088dcf, 6 runs | 6.2 to 8.7 | 16 to 25 | 160 to 191 | 1,100 to 1,280 |
+| | 4e23aca, 4 runs; 2 more on a busy host | 5.0 to 6.1; 9.4, 10.0 | 21 to 56; 58, 91 | 205 to 305; 521, 636 | 1,220 to 1,400 |
+| 768 MiB | 1088dcf, 3 runs | 6.9 to 8.0 | 22 to 37 | 131 to 172 | 1,050 to 1,130 |
+| | 4e23aca | 8.5 to 8.8 | 90 to 173 | 332 to 515 | 1,130 to 1,140 |
+| 768 MiB | 4e23aca, 3 runs | 8.3 to 9.2 | 101 to 102 | 317 to 439 | 1,130 to 1,140 |
+| | eb67307 | 6.2 to 6.4 | 21 to 31 | 135 to 148 | 1,020 to 1,080 |
+
+With a 1 GiB heap the larger batches exceed the memory goal of 1,280 MiB, and with a heap that meets it they lose on every
+count. The likely cause is that chunks in flight outlive young collections; we did not read a GC log. eb67307 stays.
