@@ -10,6 +10,7 @@ Servers had 16 cores, and one storage node was down. Each row has several change
 | 3c58432 | the same | 2.27 at 7.09 | 7.09; 7.64 failed | Front ends share pack trailers |
 | f5b0043 | the same, from a new seed | 2.20 at 6.94; 1.82 at 8.75 | 6.94, 6.94 and 8.75 | The searches began 80 s after a restart, and CPU per unit was still falling in the third. git sustained 1.25 with runs of 48 units. |
 | ce6bf9c | the same, from a third seed | 2.00 at 7.12, over 1,000 units | 7.12, 8.30 and 7.69 | The lowest of them held for 1,000 units at the first attempt. No higher rate was tried for that long. |
+| 4e23aca | the same, after all other scenarios | 1.85 at 7.12, over 1,000 units | 7.12, the only rate tried | Every p99 was about half as long, with 0.3 cores stolen instead of 2. |
 
 The estimated floor is 1.1 s per unit: 1.05 GB of SHA-1 and socket writes, plus 102 small requests.
 
