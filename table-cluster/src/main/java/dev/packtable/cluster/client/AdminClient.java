@@ -20,9 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Operator actions, asynchronously. Each is called and completes on the scheduler that it is given. */
 public final class AdminClient {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminClient.class);
     private static final Duration POLL_PERIOD = Duration.ofMillis(500);
 
     /** A tablet map, and the reports of its nodes. */
@@ -69,28 +72,29 @@ public final class AdminClient {
                 .thenApplyAsync(_ -> new ClusterSnapshot(map, new ClusterReports(reports)), scheduler);
     }
 
-    /** Completes when the node has no tablets left. The removal goes on if the caller stops waiting. */
+    /**
+     * Completes when the node has no tablets left. It waits through outages of the placement group, but fails if no node
+     * supplies a first map. An accepted removal goes on if the caller stops waiting.
+     */
     public CompletableFuture<Done> removeNode(Scheduler scheduler, String nodeId) {
-        return requestRemoval(scheduler, nodeId).thenCompose(state -> awaitRemoval(scheduler, nodeId, state));
-    }
-
-    private CompletableFuture<NodeState> requestRemoval(Scheduler scheduler, String nodeId) {
-        return updateMap(scheduler, Request.newBuilder().setRemoveNode(nodeId))
-                .thenApply(map -> requireNonNull(map.findNode(nodeId)).getState());
-    }
-
-    /** An accepted removal resumes when the placement group is available again, so an outage does not end the wait. */
-    private CompletableFuture<Done> awaitRemoval(Scheduler scheduler, String nodeId, NodeState lastState) {
-        if (lastState == NodeState.REMOVED) {
-            return Done.asFuture();
-        }
-        return scheduler
-                .sleep(POLL_PERIOD)
+        return cluster.awaitMap(cluster.startDeadline(scheduler))
                 .thenCompose(_ -> requestRemoval(scheduler, nodeId))
-                .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof UnavailableException
-                        ? CompletableFuture.completedFuture(lastState)
-                        : CompletableFuture.failedFuture(failure))
-                .thenCompose(state -> awaitRemoval(scheduler, nodeId, state));
+                .thenCompose(isRemoved -> isRemoved
+                        ? Done.asFuture()
+                        : scheduler.sleep(POLL_PERIOD).thenCompose(_ -> removeNode(scheduler, nodeId)));
+    }
+
+    /** Returns whether the removal has completed. The request is idempotent. */
+    private CompletableFuture<Boolean> requestRemoval(Scheduler scheduler, String nodeId) {
+        return updateMap(scheduler, Request.newBuilder().setRemoveNode(nodeId))
+                .thenApply(map -> requireNonNull(map.findNode(nodeId)).getState() == NodeState.REMOVED)
+                .exceptionallyCompose(failure -> {
+                    if (Futures.unwrap(failure) instanceof UnavailableException e) {
+                        LOG.warn("retrying the removal of node {}: {}", nodeId, e.getMessage());
+                        return CompletableFuture.completedFuture(false);
+                    }
+                    return CompletableFuture.failedFuture(failure);
+                });
     }
 
     /** Makes the best reachable replica the only one. Refuses a tablet that still has a quorum. */

@@ -167,6 +167,7 @@ abstract class ReplicaCall {
     }
 
     private UnavailableException createTimeoutError() {
+        errors.keySet().removeAll(answeredIds);
         UnavailableException timeout = attempt.deadline().createFailure(attempt.tablet(), errors);
         return findMissingKey()
                 .filter(_ -> attempt.tablet().isWriteQuorum(answeredIds))

@@ -186,13 +186,29 @@ class PlacementScenarioTest {
     }
 
     @Test
+    void removalRequestedWithoutPlacementQuorumWaitsForIt() {
+        SimulatedCluster fourNodes = new SimulatedCluster(1, 4);
+        SimulatedClient operator = new SimulatedClient(fourNodes, "operator");
+        var killedNodes = fourNodes.nodes.subList(1, 4);
+        killedNodes.forEach(SimulatedNode::kill);
+        CompletableFuture<Done> removal = operator.admin.removeNode(operator.process, "node-3");
+        fourNodes.simulation.runFor(SimulatedClient.DEADLINE.multipliedBy(2));
+        assertThat(removal).isNotDone();
+        killedNodes.forEach(SimulatedNode::start);
+        operator.await(removal);
+        assertThat(operator.collectNodeReports().map().getHostedTablets("node-3"))
+                .isEmpty();
+    }
+
+    @Test
     void acceptedRemovalWaitsThroughLossOfPlacementQuorum() {
         SimulatedCluster fourNodes = new SimulatedCluster(1, 4);
         SimulatedClient operator = fourNodes.client;
         CompletableFuture<Done> removal = operator.admin.removeNode(operator.process, "node-3");
         fourNodes.simulation.runFor(Duration.ofMillis(200));
         fourNodes.nodes.forEach(SimulatedNode::kill);
-        assertThatThrownBy(() -> operator.await(operator.admin.removeNode(operator.process, "node-3")))
+        SimulatedClient withoutMap = new SimulatedClient(fourNodes, "without-map");
+        assertThatThrownBy(() -> withoutMap.await(withoutMap.admin.removeNode(withoutMap.process, "node-3")))
                 .isInstanceOf(UnavailableException.class);
         fourNodes.simulation.runFor(SimulatedClient.DEADLINE);
         assertThat(removal).isNotDone();
