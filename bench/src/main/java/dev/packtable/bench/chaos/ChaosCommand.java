@@ -87,7 +87,8 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(
             names = "--min-pushes",
             description =
-                    "A seed with faults fails with fewer acknowledged pushes, or with under a tenth as many races or clones.")
+                    "A seed with faults fails with fewer acknowledged pushes, or with under a tenth as many races or clones."
+                            + " For ACCESS, also with fewer access checks.")
     private int minPushCount = 500;
 
     @Option(names = "--base-port", description = "Each seed uses the next " + PORTS_PER_SEED + " loopback ports.")
@@ -124,7 +125,7 @@ public final class ChaosCommand implements Callable<Integer> {
         return scenario == ChaosScenario.ATTACH ? directory : directory.resolve("seed-" + seed, "cluster");
     }
 
-    List<String> listLauncherOptions(long seed) {
+    List<String> listLauncherOptions(long seed, String preReceiveUrl) {
         int defaultNodeCount = scenario.getDefaultStorageNodeCount(seed);
         List<String> options = new ArrayList<>(List.of(
                 "--storage-nodes=" + Objects.requireNonNullElse(storageNodeCount, defaultNodeCount),
@@ -132,6 +133,8 @@ public final class ChaosCommand implements Callable<Integer> {
                 "--base-port=" + (basePort + (seed - firstSeed) * PORTS_PER_SEED)));
         if (scenario == ChaosScenario.TRANSPORTS) {
             options.addAll(List.of("--tls", "--mutual-tls", "--ssh"));
+        } else if (scenario == ChaosScenario.ACCESS) {
+            options.addAll(List.of("--ssh", "--frontend-setting=pre_receive_url=" + preReceiveUrl));
         }
         Stream.concat(Stream.of("-Xms64m", "-Xmx512m"), jvmOptions.stream())
                 .forEach(option -> options.add("--jvm-option=" + option));
@@ -196,6 +199,9 @@ public final class ChaosCommand implements Callable<Integer> {
                 && Math.min(coverage.pushCount(), 10 * Math.min(coverage.raceCount(), coverage.cloneCount()))
                         < minPushCount) {
             problems.add("too few pushes, races or clones for --min-pushes " + minPushCount);
+        }
+        if (scenario == ChaosScenario.ACCESS && coverage.accessCheckCount() < minPushCount) {
+            problems.add("too few access checks for --min-pushes " + minPushCount);
         }
         problems.addAll(describeViolations(HistoryChecker.findViolations(history)));
         String report = "seed " + seed + (problems.isEmpty() ? " passed: " : " FAILED: ") + coverage + "\n"

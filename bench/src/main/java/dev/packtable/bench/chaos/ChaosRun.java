@@ -8,6 +8,7 @@ import dev.packtable.bench.chaos.record.Invariant;
 import dev.packtable.bench.chaos.record.Outcome;
 import dev.packtable.bench.chaos.record.Request;
 import dev.packtable.bench.chaos.record.Response;
+import dev.packtable.bench.chaos.workload.PreReceiveServer;
 import dev.packtable.bench.chaos.workload.Probes;
 import dev.packtable.bench.chaos.workload.Workload;
 import dev.packtable.bench.process.Parallel;
@@ -64,9 +65,10 @@ final class ChaosRun {
         // A resumed run must not generate the commits of the killed run again.
         SplittableRandom random = new SplittableRandom(options.scenario == ChaosScenario.RESUME ? ~seed : seed);
         try (HistoryFile history = new HistoryFile(options.getHistoryFile(seed));
+                PreReceiveServer callback = new PreReceiveServer();
                 ChaosCluster cluster =
                         new ChaosCluster(options.getClusterDirectory(seed), options.scenario == ChaosScenario.ATTACH)) {
-            cluster.startCluster(options.listLauncherOptions(seed));
+            cluster.startCluster(options.listLauncherOptions(seed, callback.getUrl()));
             try (Workload workload = new Workload(
                     cluster.getFrontends(), history, random.split(), options.scenario.getTextBlobBytes())) {
                 ChaosRun run = new ChaosRun(options, seed, cluster, history, workload, random);
@@ -90,6 +92,10 @@ final class ChaosRun {
             case FAULTS, OPERATIONS, ATTACH -> injectFaults();
             case TRANSPORTS -> {
                 workload.startStockGitClients(options.getClusterDirectory(seed).resolve("ssh-client-key"));
+                injectFaults();
+            }
+            case ACCESS -> {
+                workload.startAccessClients(options.getClusterDirectory(seed));
                 injectFaults();
             }
             case STALE_REPLICA -> restoreStaleReplica();

@@ -15,6 +15,8 @@ enum ChaosScenario {
     ATTACH,
     /** Like {@link #FAULTS}, with HTTPS, mutual TLS, larger text files, and stock git's partial clones and SSH. */
     TRANSPORTS,
+    /** Like {@link #FAULTS}, with scoped tokens, SSH keys, hidden and protected refs, and a pre-receive callback. */
+    ACCESS,
     /** A replica misses 100,000 objects, and returns. */
     STALE_REPLICA,
     /** A replica of 100,000 objects is corrupted. */
@@ -31,7 +33,7 @@ enum ChaosScenario {
     /** Returns an empty list if the scenario has no schedule of faults. */
     List<Fault> listDefaultFaults() {
         return switch (this) {
-            case FAULTS -> List.copyOf(EnumSet.range(Fault.KILL_NODE, Fault.SPLIT_TABLETS));
+            case FAULTS, ACCESS -> List.copyOf(EnumSet.range(Fault.KILL_NODE, Fault.SPLIT_TABLETS));
             case OPERATIONS -> List.copyOf(EnumSet.range(Fault.SPLIT_TABLETS, Fault.ROLLING_RESTART));
             // CORRUPT_REPLIES cannot find chunk bytes in encrypted traffic.
             case TRANSPORTS ->

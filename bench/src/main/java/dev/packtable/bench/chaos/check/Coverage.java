@@ -1,5 +1,6 @@
 package dev.packtable.bench.chaos.check;
 
+import dev.packtable.bench.chaos.record.Invariant;
 import dev.packtable.bench.chaos.record.Operation;
 import dev.packtable.bench.chaos.record.Outcome;
 import dev.packtable.bench.chaos.record.RefChange;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -18,6 +20,7 @@ import java.util.function.Predicate;
  * @param raceCount updates that lost to an acknowledged, concurrent update of the same ref from the same value
  * @param cloneCount full clones whose objects were all hashed and connected
  * @param isolationProbeCount requests that were denied because the repository did not reach an object
+ * @param accessCheckCount requests that a grant, a ref restriction or the callback denied or filtered as expected
  * @param copyCount forks and renames
  * @param failureCount requests that were refused or whose outcome is unknown
  */
@@ -27,11 +30,15 @@ public record Coverage(
         long raceCount,
         long cloneCount,
         long isolationProbeCount,
+        long accessCheckCount,
         long copyCount,
         long deleteCount,
         long maintenanceCount,
         long faultCount,
         long failureCount) {
+    private static final Set<Invariant> ACCESS_INVARIANTS =
+            Set.of(Invariant.GRANTS_ENFORCED, Invariant.REF_RESTRICTIONS_ENFORCED, Invariant.CALLBACK_FAILS_CLOSED);
+
     private record RaceKey(String repository, String refName, String oldId) {}
 
     public static Coverage measureHistory(List<Operation> history) {
@@ -47,6 +54,10 @@ public record Coverage(
                 countRaces(history),
                 countSuccesses(history, request -> request instanceof Request.ReadObjects read && read.fullClone()),
                 countOutcomes(operations, Outcome.UNREACHABLE),
+                countSuccesses(
+                        history,
+                        request -> request instanceof Request.Assertion assertion
+                                && ACCESS_INVARIANTS.contains(assertion.invariant())),
                 countSuccesses(history, Request.CopyRepository.class::isInstance),
                 countSuccesses(history, Request.DeleteRepository.class::isInstance),
                 countSuccesses(history, Request.RunMaintenance.class::isInstance),
@@ -59,13 +70,14 @@ public record Coverage(
         return String.format(
                 Locale.ROOT,
                 "%d operations, %d acknowledged pushes, %d same-ref races, %d verified clones, %d denied probes,"
-                        + " %d forks and renames, %d deletes, %d maintenance runs, %d faults,"
+                        + " %d access checks, %d forks and renames, %d deletes, %d maintenance runs, %d faults,"
                         + " %d refused or unknown",
                 operationCount,
                 pushCount,
                 raceCount,
                 cloneCount,
                 isolationProbeCount,
+                accessCheckCount,
                 copyCount,
                 deleteCount,
                 maintenanceCount,

@@ -16,6 +16,7 @@ record RepositoryState(boolean exists, Map<String, String> refs) {
     Map<String, String> selectInheritedRefs() {
         Map<String, String> inherited = new HashMap<>(refs);
         inherited.keySet().removeIf(name -> !name.startsWith(R_HEADS) && !name.startsWith(R_TAGS));
+        inherited.remove(RefChange.HIDDEN_BRANCH);
         return inherited;
     }
 

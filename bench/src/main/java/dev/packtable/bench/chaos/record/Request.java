@@ -20,6 +20,8 @@ public sealed interface Request {
 
     record DeleteRepository(String repository) implements OnRepository {}
 
+    record UpdateSettings(String repository, Map<String, Object> settings) implements OnRepository {}
+
     record ListRefs(String repository) implements OnRepository {}
 
     /**

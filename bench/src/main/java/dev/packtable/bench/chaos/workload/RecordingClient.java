@@ -33,6 +33,7 @@ import java.util.function.Consumer;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to one front end, and records each in the history. Thread-safe. No method retries. */
 final class RecordingClient {
@@ -54,12 +55,29 @@ final class RecordingClient {
     private final Endpoint endpoint;
     private final RestClient rest;
     private final HistoryFile history;
+    private final @Nullable Expectation expectation;
 
     RecordingClient(String frontendId, Endpoint endpoint, HistoryFile history) {
+        this(frontendId, endpoint, history, null);
+    }
+
+    private RecordingClient(
+            String frontendId, Endpoint endpoint, HistoryFile history, @Nullable Expectation expectation) {
         this.frontendId = frontendId;
         this.endpoint = endpoint;
         this.rest = new RestClient(endpoint);
         this.history = history;
+        this.expectation = expectation;
+    }
+
+    RecordingClient withToken(String token) {
+        Endpoint scoped = new Endpoint(endpoint.url(), token, endpoint.socketFactory(), endpoint.timeout());
+        return new RecordingClient(frontendId, scoped, history, expectation);
+    }
+
+    /** Returns a client that records each request on a repository as an assertion of {@code newExpectation}. */
+    RecordingClient withExpectation(Expectation newExpectation) {
+        return new RecordingClient(frontendId, endpoint, history, newExpectation);
     }
 
     String getFrontendId() {
@@ -84,6 +102,10 @@ final class RecordingClient {
         return recordRest(
                 new Request.CopyRepository(name, source, true),
                 () -> rest.updateRepository(source, Map.of("name", name)));
+    }
+
+    Response updateSettings(String name, Map<String, Object> settings) {
+        return recordRest(new Request.UpdateSettings(name, settings), () -> rest.updateRepository(name, settings));
     }
 
     Response deleteRepository(String name) {
@@ -231,22 +253,29 @@ final class RecordingClient {
     }
 
     Response recordCall(String protocol, Request request, Call call) {
-        return history.recordOperation(frontendId + " " + protocol, request, () -> {
-            try {
-                return call.sendRequest();
-            } catch (IOException e) {
-                return ErrorClassifier.classifyException(e);
-            } catch (WrongAnswerException e) {
-                return Response.of(Outcome.CORRUPT_OBJECTS, String.valueOf(e.getMessage()));
-            }
-        });
+        String channel = frontendId + " " + protocol;
+        if (expectation != null && request instanceof Request.OnRepository) {
+            return history.recordOperation(
+                    channel, expectation.toAssertion(request), () -> expectation.checkResponse(runCall(call)));
+        }
+        return history.recordOperation(channel, request, () -> runCall(call));
     }
 
-    private Response recordRest(Request request, Parallel.Task call) {
+    Response recordRest(Request request, Parallel.Task call) {
         return recordCall("rest", request, () -> {
             call.run();
             return Response.OK;
         });
+    }
+
+    private static Response runCall(Call call) {
+        try {
+            return call.sendRequest();
+        } catch (IOException e) {
+            return ErrorClassifier.classifyException(e);
+        } catch (WrongAnswerException e) {
+            return Response.of(Outcome.CORRUPT_OBJECTS, String.valueOf(e.getMessage()));
+        }
     }
 
     private void postRepository(ObjectNode body, String name) throws IOException {

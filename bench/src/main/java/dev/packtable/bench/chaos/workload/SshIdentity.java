@@ -1,5 +1,6 @@
 package dev.packtable.bench.chaos.workload;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.packtable.bench.client.Endpoint;
 import dev.packtable.bench.cluster.RestClient;
 import dev.packtable.bench.process.Subprocess;
@@ -12,16 +13,22 @@ import org.eclipse.jgit.util.QuotedString;
 
 /** An SSH key that may write to every repository of a local cluster. */
 record SshIdentity(Path privateKeyFile) {
-    /** Generates a key pair in {@code privateKeyFile}, and registers it through {@code frontend}. */
-    static SshIdentity registerKey(Endpoint frontend, Path privateKeyFile) throws IOException {
+    static final String API_PATH = "/api/v1/ssh-keys";
+
+    static SshIdentity generateKey(Path privateKeyFile) throws IOException {
         Subprocess.of("ssh-keygen").run("-q", "-t", "ed25519", "-N", "", "-f", privateKeyFile);
+        return new SshIdentity(privateKeyFile);
+    }
+
+    /** Returns the key's ID. */
+    String registerKey(Endpoint frontend) throws IOException {
         Map<String, Object> body = Map.ofEntries(
                 Map.entry("subject", "chaos"),
                 Map.entry("permission", "write"),
                 Map.entry("repositories", List.of("*")),
                 Map.entry("public_key", Files.readString(Path.of(privateKeyFile + ".pub"))));
-        new RestClient(frontend).sendRequest("POST", "/api/v1/ssh-keys", body);
-        return new SshIdentity(privateKeyFile);
+        String response = new RestClient(frontend).sendRequest("POST", API_PATH, body);
+        return new ObjectMapper().readTree(response).required("id").asText();
     }
 
     /** In a local cluster, a front end serves SSH on the port after its HTTP port. */

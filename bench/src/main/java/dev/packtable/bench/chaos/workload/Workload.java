@@ -5,6 +5,7 @@ import dev.packtable.bench.cluster.LocalCluster;
 import dev.packtable.bench.process.Parallel;
 import dev.packtable.bench.process.Timing;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -79,8 +80,17 @@ public final class Workload implements AutoCloseable {
 
     /** Adds one client per group that uses only stock git. Requires {@link Probes#createRepositories} and SSH. */
     public void startStockGitClients(Path privateKeyFile) throws IOException {
-        SshIdentity identity = SshIdentity.registerKey(clients.getFirst().getEndpoint(), privateKeyFile);
+        SshIdentity identity = SshIdentity.generateKey(privateKeyFile);
+        identity.registerKey(clients.getFirst().getEndpoint());
         startClients(1, new StockGitRound(state, identity)::runRound);
+    }
+
+    /** Adds three clients per group that check access control. Requires SSH, and a {@link PreReceiveServer} as the callback. */
+    public void startAccessClients(Path clusterDirectory) throws IOException {
+        AccessTokens tokens = AccessTokens.createTokens(clusterDirectory);
+        Path keyDirectory = Files.createDirectory(clusterDirectory.resolve("ssh-client-keys"));
+        startClients(2, (client, random) -> new AccessRound(clients, tokens, random).runRound(client));
+        startClients(1, new KeyRevocationRound(state, clients, keyDirectory)::runRound);
     }
 
     static List<List<RecordingClient>> groupFrontends(List<RecordingClient> clients) {

@@ -37,7 +37,8 @@ class HistoryCheckerTest {
                 .addListing(14, 15, "b")
                 .addFetch(16, 17, NAME, "a", OK)
                 .assertViolations();
-        assertThat(Coverage.measureHistory(history.operations)).isEqualTo(new Coverage(8, 2, 1, 1, 0, 0, 0, 0, 0, 0));
+        assertThat(Coverage.measureHistory(history.operations))
+                .isEqualTo(new Coverage(8, 2, 1, 1, 0, 0, 0, 0, 0, 0, 0));
     }
 
     @Test
