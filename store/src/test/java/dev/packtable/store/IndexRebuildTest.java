@@ -31,7 +31,7 @@ class IndexRebuildTest {
         ObjectId base = history.createCommit(Map.of("a", TestHistory.createText(1)));
         ObjectId tip = history.createCommit(Map.of("a", TestHistory.createText(1) + "edit"), base);
         fixture.push(UPSTREAM, MAIN, base);
-        fixture.objectIndex.recoverWithout(_ -> true);
+        fixture.objectIndex.recoverFromEmptyReplica();
 
         assertThat(StoreFixture.pushPack(
                         fixture.createColdStore().open(UPSTREAM),
@@ -52,7 +52,7 @@ class IndexRebuildTest {
         for (int step = 0; hasMoreSteps; step++) {
             StoreFixture fixture = new StoreFixture(directory, history);
             try (var firstPush = new PausedOperation(fixture, step, store -> pushWholeHistory(store, MAIN, first))) {
-                fixture.objectIndex.recoverWithout(_ -> true);
+                fixture.objectIndex.recoverFromEmptyReplica();
                 pushWholeHistory(fixture.store, TOPIC, second);
                 firstPush.finish();
                 hasMoreSteps = firstPush.wasPaused();
@@ -70,7 +70,7 @@ class IndexRebuildTest {
             StoreFixture fixture = new StoreFixture(directory, history);
             fixture.push(UPSTREAM, MAIN, first);
             try (var push = new PausedOperation(fixture, step, store -> pushWholeHistory(store, TOPIC, second))) {
-                fixture.objectIndex.recoverWithout(_ -> true);
+                fixture.objectIndex.recoverFromEmptyReplica();
                 push.finish();
                 hasMoreSteps = push.wasPaused();
             }
@@ -94,7 +94,7 @@ class IndexRebuildTest {
                         .removeIf(chunk -> ObjectInfo.parseAll(chunk)
                                 .anyMatch(object -> object.id().equals(blob))))
                 .isTrue();
-        fixture.objectIndex.recoverWithout(_ -> true);
+        fixture.objectIndex.recoverFromEmptyReplica();
 
         pushWholeHistory(fixture.createColdStore(), TOPIC, second);
 

@@ -30,19 +30,6 @@ final class LostData {
         }
     }
 
-    /** Bisects {@code objects} around lost locator pages, so that each costs only its own objects. */
-    static List<ChunkSelection> selectLocatable(Segment segment, RoaringBitmap objects) {
-        return tryRead(() -> segment.selectEntries(objects)).orElseGet(() -> {
-            if (segment.getLocatorPage(objects.first()).equals(segment.getLocatorPage(objects.last()))) {
-                return List.of();
-            }
-            RoaringBitmap firstHalf = objects.limit(objects.getCardinality() / 2);
-            return Stream.of(firstHalf, RoaringBitmap.andNot(objects, firstHalf))
-                    .flatMap(half -> selectLocatable(segment, half).stream())
-                    .toList();
-        });
-    }
-
     static boolean isLost(Pool pool, StoredValue value) {
         return tryRead(() -> pool.getContext().chunks().readValue(value)).isEmpty();
     }

@@ -1,5 +1,6 @@
 package dev.packtable.store.maintenance;
 
+import java.util.stream.Stream;
 import static dev.packtable.store.maintenance.LostData.tryRead;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
@@ -109,10 +110,23 @@ final class Verifier {
         repairChunks(segment.listAllKeys());
         RoaringBitmap objects = RoaringBitmap.andNot(segment.getNumbers(), pool.getDead());
         ProgressCounter progress = new ProgressCounter(listener, "Verifying objects", objects.getCardinality());
-        List<ChunkSelection> selections = LostData.selectLocatable(segment, objects);
+        List<ChunkSelection> selections = selectLocatable(segment, objects);
         Parallel.forEachIndex(selections.size(), 1, () -> {
             ContentReader reader = new PoolObjects(pool).createReader();
             return i -> verifyChunk(pool, selections.get(i), reader, progress);
+        });
+    }
+
+    /** Bisects {@code objects} around lost locator pages, so that each costs only its own objects. */
+    private static List<ChunkSelection> selectLocatable(Segment segment, RoaringBitmap objects) {
+        return tryRead(() -> segment.selectEntries(objects)).orElseGet(() -> {
+            if (segment.getLocatorPage(objects.first()).equals(segment.getLocatorPage(objects.last()))) {
+                return List.of();
+            }
+            RoaringBitmap firstHalf = objects.limit(objects.getCardinality() / 2);
+            return Stream.of(firstHalf, RoaringBitmap.andNot(objects, firstHalf))
+                    .flatMap(half -> selectLocatable(segment, half).stream())
+                    .toList();
         });
     }
 

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link ContentTable} with one replica, in memory, for tests of the layers above the table. */
@@ -26,10 +25,10 @@ public class InMemoryContentTable implements ContentTable {
         return values;
     }
 
-    /** Loses the cells that {@code isLost} selects, like a recovery from a stale replica. */
-    public void recoverWithout(Predicate<CellKey> isLost) {
+    /** Loses every cell, like a recovery from an empty replica. */
+    public void recoverFromEmptyReplica() {
         generation.incrementAndGet();
-        values.keySet().removeIf(isLost);
+        values.clear();
     }
 
     @Override
