@@ -108,7 +108,7 @@ final class NodeInstance implements AutoCloseable {
             throws IOException {
         Path directory = Directories.create(config.dataDirectory().resolve(name));
         RocksStore rocks = new RocksStore(directory, memoryBytes, beforeCommit, failure -> {
-            if (failure.isCorruption()) {
+            if (failure.getKind() == StorageException.Kind.CORRUPTION) {
                 corruptDirectories.add(directory);
             }
             reportFailure(failure);
@@ -124,8 +124,8 @@ final class NodeInstance implements AutoCloseable {
     }
 
     void reportFailure(Throwable failure) {
-        boolean ioError =
-                Futures.unwrap(failure) instanceof StorageException storageFailure && storageFailure.getCause() != null;
+        boolean ioError = Futures.unwrap(failure) instanceof StorageException storageFailure
+                && storageFailure.getKind() != StorageException.Kind.INVALID_STATE;
         if (!ioError) {
             mustStop = true;
         }

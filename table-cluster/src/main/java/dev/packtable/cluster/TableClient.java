@@ -33,7 +33,7 @@ public final class TableClient implements AutoCloseable {
                 config.seeds().stream().map(Member::toRecord).toList(),
                 new ClientTransport(config.network().createTransport(loops, credentials)),
                 System::nanoTime,
-                config.deadline(),
+                config.requestTimeout(),
                 random.nextLong(),
                 meters);
         metadataTable = new BlockingMetadataTable(new MetadataClient(cluster, random.nextLong()));
@@ -43,7 +43,7 @@ public final class TableClient implements AutoCloseable {
     /** Returns at once, even if no node is reachable. */
     public static TableClient connect(TableClientConfig config, MeterRegistry meters) {
         TableClient client = new TableClient(config, meters);
-        client.cluster.checkMapAvailable();
+        client.cluster.hasMapOrStartFetch();
         return client;
     }
 
@@ -58,7 +58,7 @@ public final class TableClient implements AutoCloseable {
 
     /** Returns, without blocking, whether the client has a tablet map. */
     public boolean isReady() {
-        return cluster.checkMapAvailable();
+        return cluster.hasMapOrStartFetch();
     }
 
     public ClusterStatus getStatus() {

@@ -14,17 +14,17 @@ import javax.net.ssl.SSLException;
  */
 public record TlsConfig(Path certificateChain, Path privateKey, Path trustedCertificates) {
     SslContext createClientContext() throws SSLException {
-        return finish(SslContextBuilder.forClient()
+        return buildContext(SslContextBuilder.forClient()
                 .keyManager(certificateChain.toFile(), privateKey.toFile())
                 .endpointIdentificationAlgorithm("HTTPS"));
     }
 
     SslContext createServerContext() throws SSLException {
-        return finish(SslContextBuilder.forServer(certificateChain.toFile(), privateKey.toFile())
+        return buildContext(SslContextBuilder.forServer(certificateChain.toFile(), privateKey.toFile())
                 .clientAuth(ClientAuth.REQUIRE));
     }
 
-    private SslContext finish(SslContextBuilder builder) throws SSLException {
+    private SslContext buildContext(SslContextBuilder builder) throws SSLException {
         return builder.trustManager(trustedCertificates.toFile())
                 .protocols("TLSv1.3")
                 .build();

@@ -34,7 +34,7 @@ public record ClusterSettings(
 
     public TableClientConfig toClientConfig() {
         return new TableClientConfig(
-                initialMembers, requestTimeout.orElse(TableClientConfig.DEFAULT_DEADLINE), toNetworkConfig());
+                initialMembers, requestTimeout.orElse(TableClientConfig.DEFAULT_REQUEST_TIMEOUT), toNetworkConfig());
     }
 
     NetworkConfig toNetworkConfig() {

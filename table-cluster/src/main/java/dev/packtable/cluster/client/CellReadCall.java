@@ -53,7 +53,7 @@ final class CellReadCall extends ReplicaCall {
 
     /** A key prefers the same replica from every client, so that only one node's page cache needs to hold it. */
     private CompletableFuture<Done> start() {
-        return askWithHedging(1, slots.getFirst().key.hashCode(), slots.size());
+        return sendWithHedging(1, slots.getFirst().key.hashCode(), slots.size());
     }
 
     static CompletableFuture<Done> read(Attempt attempt, List<Slot> slots) {

@@ -48,7 +48,7 @@ public final class ClusterConnection implements NodeCaller {
     private final List<NodeRecord> seeds;
     private final Transport transport;
     private final LongSupplier nanoClock;
-    private final Duration deadline;
+    private final Duration requestTimeout;
     private final AtomicLong nextId;
     private final AtomicReference<@Nullable TabletMap> map = new AtomicReference<>();
     private final AtomicLong lastMapFetchNanos;
@@ -61,13 +61,13 @@ public final class ClusterConnection implements NodeCaller {
             List<NodeRecord> seeds,
             Transport transport,
             LongSupplier nanoClock,
-            Duration deadline,
+            Duration requestTimeout,
             long firstId,
             MeterRegistry meters) {
         this.seeds = seeds;
         this.transport = transport;
         this.nanoClock = nanoClock;
-        this.deadline = deadline;
+        this.requestTimeout = requestTimeout;
         this.health = new NodeHealth(nanoClock, nodeId -> pingInBackground(requireNonNull(getMap().findNode(nodeId))));
         this.nextId = new AtomicLong(firstId);
         this.requests = meters.counter("packtable.storage.requests");
@@ -81,11 +81,11 @@ public final class ClusterConnection implements NodeCaller {
     }
 
     Deadline startDeadline(Scheduler scheduler) {
-        return new Deadline(scheduler, deadline);
+        return new Deadline(scheduler, requestTimeout);
     }
 
     /** Returns whether a map is cached. If not, starts to fetch one. */
-    public boolean checkMapAvailable() {
+    public boolean hasMapOrStartFetch() {
         if (map.get() == null) {
             searchForNewerMap();
         }
@@ -97,14 +97,14 @@ public final class ClusterConnection implements NodeCaller {
         return requireNonNull(map.get());
     }
 
-    CompletableFuture<TabletMap> awaitMap(Deadline limit) {
-        if (checkMapAvailable()) {
+    CompletableFuture<TabletMap> awaitMap(Deadline deadline) {
+        if (hasMapOrStartFetch()) {
             return CompletableFuture.completedFuture(getMap());
         }
-        if (limit.isExpired()) {
-            return CompletableFuture.failedFuture(limit.createFailure("the tablet map", lastPingError));
+        if (deadline.isExpired()) {
+            return CompletableFuture.failedFuture(deadline.createFailure("the tablet map", lastPingError));
         }
-        return limit.getScheduler().sleep(limit.getRetryDelay()).thenCompose(_ -> awaitMap(limit));
+        return deadline.getScheduler().sleep(deadline.getRetryDelay()).thenCompose(_ -> awaitMap(deadline));
     }
 
     /** Asks a few nodes for their map, in case a tablet has left all the nodes that the cached map names. */

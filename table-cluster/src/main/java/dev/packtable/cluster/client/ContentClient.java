@@ -42,7 +42,7 @@ public final class ContentClient {
     }
 
     public long getGeneration() {
-        return cluster.checkMapAvailable() ? cluster.getMap().getRecoveryEpoch(tableName) : 0;
+        return cluster.hasMapOrStartFetch() ? cluster.getMap().getRecoveryEpoch(tableName) : 0;
     }
 
     public CompletableFuture<Done> write(Scheduler scheduler, List<Cell> cells) {
@@ -180,7 +180,7 @@ public final class ContentClient {
                 attempt.tablet()
                         .newRequest()
                         .setScanKeys(remaining.clone().setEndKey(endKey).setLimit(pageSize)));
-        return call.askQuorum(remaining.getStartKey(), pageSize).thenApply(done -> {
+        return call.sendToQuorum(remaining.getStartKey(), pageSize).thenApply(done -> {
             List<ByteString> page = call.responses.values().stream()
                     .flatMap(response -> response.getKeys().getKeysList().stream())
                     .distinct()

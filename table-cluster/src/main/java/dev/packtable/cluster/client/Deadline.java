@@ -10,12 +10,12 @@ final class Deadline {
     private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(150);
 
     private final Scheduler scheduler;
-    private final Duration limit;
+    private final Duration timeout;
     private final long startNanos;
 
-    Deadline(Scheduler scheduler, Duration limit) {
+    Deadline(Scheduler scheduler, Duration timeout) {
         this.scheduler = scheduler;
-        this.limit = limit;
+        this.timeout = timeout;
         this.startNanos = scheduler.getNanoTime();
     }
 
@@ -28,12 +28,12 @@ final class Deadline {
     }
 
     boolean isExpired() {
-        return scheduler.hasElapsed(startNanos, limit);
+        return scheduler.hasElapsed(startNanos, timeout);
     }
 
     /** A call gets all the time that is left. Sending it again to a node that is only slow would add to the overload. */
     Duration getCallTimeout() {
-        return limit.minusNanos(getElapsedNanos());
+        return timeout.minusNanos(getElapsedNanos());
     }
 
     /** Half of the time spent so far. Operations that began at different times therefore retry at different times. */
@@ -43,6 +43,6 @@ final class Deadline {
     }
 
     UnavailableException createFailure(Object subject, Object reasons) {
-        return new UnavailableException(subject + " was unavailable for " + limit.toMillis() + " ms: " + reasons);
+        return new UnavailableException(subject + " was unavailable for " + timeout.toMillis() + " ms: " + reasons);
     }
 }

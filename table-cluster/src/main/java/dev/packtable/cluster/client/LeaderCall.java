@@ -44,7 +44,7 @@ final class LeaderCall {
 
     /** Fails with {@link UnavailableException} at the deadline, or {@link IllegalArgumentException} if rejected. */
     CompletableFuture<Response> start() {
-        ask(selectFirstNode());
+        sendRequest(selectFirstNode());
         return result;
     }
 
@@ -52,7 +52,7 @@ final class LeaderCall {
     private String selectFirstNode() {
         List<String> hosts = cluster.getMap().getTablet(request.getTabletId()).getHosts();
         String leaderId = cluster.leaderIds.getOrDefault(request.getTabletId(), hosts.getFirst());
-        Predicate<String> isAnswering = nodeId -> cluster.health.checkRank(nodeId) != NodeHealth.Rank.SILENT;
+        Predicate<String> isAnswering = nodeId -> cluster.health.getRankAndPingIfDue(nodeId) != NodeHealth.Rank.SILENT;
         return isAnswering.test(leaderId)
                 ? leaderId
                 : hosts.stream().filter(isAnswering).findFirst().orElse(leaderId);
@@ -63,7 +63,7 @@ final class LeaderCall {
         return indeterminate || !outstandingIds.isEmpty();
     }
 
-    private void ask(@Nullable String presumedLeaderId) {
+    private void sendRequest(@Nullable String presumedLeaderId) {
         Tablet group = cluster.getMap().getTablet(request.getTabletId());
         if (deadline.isExpired()) {
             outstandingIds.forEach(nodeId -> errors.put(nodeId, "no response"));
@@ -78,7 +78,7 @@ final class LeaderCall {
                             cluster.call(nodeId, request, deadline.getCallTimeout()),
                             reply -> handleReply(nodeId, reply));
         });
-        scheduleAsk(request.hasMetadataRead() ? READ_HEDGE_DELAY : WRITE_HEDGE_DELAY, null);
+        scheduleRequest(request.hasMetadataRead() ? READ_HEDGE_DELAY : WRITE_HEDGE_DELAY, null);
     }
 
     private Optional<String> selectNode(List<String> hosts, @Nullable String presumedLeaderId) {
@@ -96,9 +96,9 @@ final class LeaderCall {
         return Optional.empty();
     }
 
-    private void scheduleAsk(Duration delay, @Nullable String presumedLeaderId) {
+    private void scheduleRequest(Duration delay, @Nullable String presumedLeaderId) {
         timer.cancel();
-        timer = deadline.getScheduler().schedule(delay, () -> ask(presumedLeaderId));
+        timer = deadline.getScheduler().schedule(delay, () -> sendRequest(presumedLeaderId));
     }
 
     private void handleReply(String nodeId, Reply reply) {
@@ -122,9 +122,10 @@ final class LeaderCall {
             String leaderId = reply.response().getLeaderId();
             boolean newLeader = !leaderId.isEmpty() && hintedIds.add(leaderId);
             // Followers name a failed leader until the election, so it only takes its turn among the replicas.
-            boolean followHint =
-                    newLeader || leaderId.equals(nodeId) || cluster.health.checkRank(leaderId) == NodeHealth.Rank.GOOD;
-            scheduleAsk(
+            boolean followHint = newLeader
+                    || leaderId.equals(nodeId)
+                    || cluster.health.getRankAndPingIfDue(leaderId) == NodeHealth.Rank.GOOD;
+            scheduleRequest(
                     firstFailure || newLeader ? Duration.ZERO : deadline.getRetryDelay(), followHint ? leaderId : null);
         }
     }

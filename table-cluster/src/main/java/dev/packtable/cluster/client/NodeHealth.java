@@ -62,7 +62,7 @@ final class NodeHealth {
     }
 
     /** Also pings a suspected node from time to time, so that no user's request has to find out that it is back. */
-    Rank checkRank(String nodeId) {
+    Rank getRankAndPingIfDue(String nodeId) {
         Suspicion suspicion = suspicions.get(nodeId);
         if (suspicion == null) {
             return Rank.GOOD;
@@ -77,7 +77,7 @@ final class NodeHealth {
 
     /** Returns whether a node has left pings unanswered for {@link #UNRESPONSIVE_NANOS}. */
     boolean isUnresponsive(String nodeId) {
-        Suspicion suspicion = checkRank(nodeId) == Rank.SILENT ? suspicions.get(nodeId) : null;
+        Suspicion suspicion = getRankAndPingIfDue(nodeId) == Rank.SILENT ? suspicions.get(nodeId) : null;
         return suspicion != null && suspicion.getSilenceNanos(nanoClock.getAsLong()) >= UNRESPONSIVE_NANOS;
     }
 }

@@ -21,9 +21,11 @@ class QuorumReadCall extends ReplicaCall {
     }
 
     /** A repeated read goes to the same replicas, whose caches then hold its blocks. */
-    final CompletableFuture<Done> askQuorum(ByteString firstKey, int keyCount) {
+    final CompletableFuture<Done> sendToQuorum(ByteString firstKey, int keyCount) {
         Tablet tablet = attempt.tablet();
-        return tablet.isMoving() ? askAll() : askWithHedging(tablet.getQuorumSize(), firstKey.hashCode(), keyCount);
+        return tablet.isMoving()
+                ? sendToAllReplicas()
+                : sendWithHedging(tablet.getQuorumSize(), firstKey.hashCode(), keyCount);
     }
 
     @Override

@@ -60,7 +60,7 @@ final class RepairCall extends ReplicaCall {
     static CompletableFuture<Done> run(Attempt attempt, List<ByteString> keys, Totals totals) {
         RepairCall call = new RepairCall(attempt, keys, totals);
         attempt.getScheduler().schedule(RESPONSE_TIMEOUT, call::handleTimeout);
-        return call.askAll().thenCompose(_ -> call.rewriteBadCopies());
+        return call.sendToAllReplicas().thenCompose(_ -> call.rewriteBadCopies());
     }
 
     private void handleTimeout() {

@@ -33,7 +33,7 @@ abstract class ReplicaCall {
     final Set<String> answeredIds = new LinkedHashSet<>();
 
     private final CompletableFuture<Done> result = new CompletableFuture<>();
-    private final Deque<String> unaskedIds = new ArrayDeque<>();
+    private final Deque<String> remainingIds = new ArrayDeque<>();
     private final Set<String> outstandingIds = new LinkedHashSet<>();
     private final Map<String, String> errors = new TreeMap<>();
     private int hedgedKeyCount;
@@ -66,51 +66,51 @@ abstract class ReplicaCall {
                 .toList();
     }
 
-    final CompletableFuture<Done> askAll() {
-        attempt.tablet().getHosts().forEach(this::ask);
+    final CompletableFuture<Done> sendToAllReplicas() {
+        attempt.tablet().getHosts().forEach(this::sendRequest);
         return result;
     }
 
     /** Starts with {@code initialCount} replicas. Equal values of {@code affinity} select the same ones. */
-    final CompletableFuture<Done> askWithHedging(int initialCount, int affinity, int keyCount) {
+    final CompletableFuture<Done> sendWithHedging(int initialCount, int affinity, int keyCount) {
         List<String> replicas = attempt.tablet().getReplicas();
         Map<NodeHealth.Rank, List<String>> idsByRank = new EnumMap<>(NodeHealth.Rank.class);
         for (int index = 1; index <= replicas.size(); index++) {
             String nodeId = replicas.get(Math.floorMod((long) affinity - index, replicas.size()));
             idsByRank
-                    .computeIfAbsent(attempt.cluster().health.checkRank(nodeId), _ -> new ArrayList<>())
+                    .computeIfAbsent(attempt.cluster().health.getRankAndPingIfDue(nodeId), _ -> new ArrayList<>())
                     .add(nodeId);
         }
-        idsByRank.values().forEach(unaskedIds::addAll);
-        attempt.tablet().findDestination().ifPresent(unaskedIds::addLast);
+        idsByRank.values().forEach(remainingIds::addAll);
+        attempt.tablet().findDestination().ifPresent(remainingIds::addLast);
         hedgedKeyCount = keyCount;
         for (int count = 0; count < initialCount; count++) {
-            askNext();
+            sendToNextReplica();
         }
         scheduleHedge();
         return result;
     }
 
     private void scheduleHedge() {
-        if (unaskedIds.isEmpty()) {
+        if (remainingIds.isEmpty()) {
             return;
         }
         attempt.getScheduler().schedule(attempt.cluster().hedgeDelays.getDelay(hedgedKeyCount), () -> {
             if (!result.isDone()) {
                 outstandingIds.forEach(attempt.cluster().health::markSlow);
-                askNext();
+                sendToNextReplica();
                 scheduleHedge();
             }
         });
     }
 
-    private void askNext() {
-        if (!unaskedIds.isEmpty()) {
-            ask(unaskedIds.remove());
+    private void sendToNextReplica() {
+        if (!remainingIds.isEmpty()) {
+            sendRequest(remainingIds.remove());
         }
     }
 
-    private void ask(String nodeId) {
+    private void sendRequest(String nodeId) {
         Request request = createRequest();
         long startNanos = attempt.getScheduler().getNanoTime();
         outstandingIds.add(nodeId);
@@ -152,7 +152,7 @@ abstract class ReplicaCall {
         }
         completeIfSatisfied();
         if (!result.isDone() && (!answered || outstandingIds.isEmpty())) {
-            askNext();
+            sendToNextReplica();
         }
     }
 
@@ -187,7 +187,7 @@ abstract class ReplicaCall {
             if (errors.size() >= attempt.tablet().getCatchUpSourceCount()) {
                 attempt.cluster().searchForNewerMap();
             }
-            ask(nodeId);
+            sendRequest(nodeId);
         }
     }
 }

@@ -63,7 +63,7 @@ final class RowReadCall extends QuorumReadCall {
 
     static CompletableFuture<Done> readFromQuorum(Attempt attempt, List<Slot> slots) {
         RowReadCall call = createRead(attempt, slots, true);
-        return call.askQuorum(slots.getFirst().prefix, slots.size()).thenApply(_ -> {
+        return call.sendToQuorum(slots.getFirst().prefix, slots.size()).thenApply(_ -> {
             call.startRepairs();
             return call.fillSlots();
         });
@@ -71,7 +71,7 @@ final class RowReadCall extends QuorumReadCall {
 
     static CompletableFuture<Done> readFromAny(Attempt attempt, List<Slot> slots) {
         RowReadCall call = createRead(attempt, slots, false);
-        return call.askWithHedging(1, slots.getFirst().prefix.hashCode(), slots.size())
+        return call.sendWithHedging(1, slots.getFirst().prefix.hashCode(), slots.size())
                 .thenApply(_ -> call.fillSlots());
     }
 
@@ -83,7 +83,7 @@ final class RowReadCall extends QuorumReadCall {
         List<Slot> slots = written.stream().map(WrittenCell::slot).toList();
         RowReadCall call =
                 new RowReadCall(attempt, attempt.tablet().newRequest().setWriteCells(write), slots, true);
-        return call.askAll().thenApply(_ -> {
+        return call.sendToAllReplicas().thenApply(_ -> {
             // A retry finds its own cells.
             written.forEach(item ->
                     call.goodCells.remove(new SlotKey(item.slot(), item.cell().getKey())));

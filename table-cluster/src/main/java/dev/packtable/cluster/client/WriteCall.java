@@ -19,7 +19,7 @@ final class WriteCall extends ReplicaCall {
     }
 
     static CompletableFuture<Done> run(Attempt attempt, WriteCells.Builder write) {
-        return new WriteCall(attempt, write).askAll();
+        return new WriteCall(attempt, write).sendToAllReplicas();
     }
 
     @Override

@@ -49,6 +49,7 @@ public final class ContentService {
     private final long budgetBytes;
     private final Counter readRowCounter;
     private final Counter readByteCounter;
+    private final Counter refusalCounter;
     private final AtomicLong admittedBytes = new AtomicLong();
     private final PendingCells pendingCells = new PendingCells();
 
@@ -68,11 +69,12 @@ public final class ContentService {
         this.budgetBytes = budgetBytes;
         this.readRowCounter = meters.counter("packtable.node.read.rows");
         this.readByteCounter = meters.counter("packtable.node.read.bytes");
+        this.refusalCounter = meters.counter("packtable.node.refused.requests");
     }
 
     public CompletableFuture<Reply> handle(Request request) {
         if (admittedBytes.get() > (request.getBackground() ? budgetBytes / 4 : budgetBytes)) {
-            throw RpcException.ofRefusal("the node is overloaded");
+            throw createOverloadRefusal();
         }
         long costBytes = (long) REQUEST_OVERHEAD_BYTES + request.getSerializedSize();
         admittedBytes.addAndGet(costBytes);
@@ -80,6 +82,11 @@ public final class ContentService {
         return Done.asFuture()
                 .thenComposeAsync(_ -> execute(request, arrivalNanos), isSmall(request) ? Runnable::run : workers)
                 .whenComplete((_, _) -> admittedBytes.addAndGet(-costBytes));
+    }
+
+    private RpcException createOverloadRefusal() {
+        refusalCounter.increment();
+        return RpcException.ofRefusal("the node is overloaded");
     }
 
     private static boolean isSmall(Request request) {
@@ -96,7 +103,7 @@ public final class ContentService {
 
     private CompletableFuture<Reply> execute(Request request, long arrivalNanos) {
         if (scheduler.hasElapsed(arrivalNanos, MAX_QUEUE_DELAY)) {
-            throw RpcException.ofRefusal("the node is overloaded");
+            throw createOverloadRefusal();
         }
         return switch (request.getBodyCase()) {
             case WRITE_CELLS ->

@@ -94,7 +94,7 @@ public final class Node {
         return lastReport;
     }
 
-    private void admit() {
+    private void startReplicas() {
         admitted = true;
         try {
             content.activate();
@@ -124,7 +124,7 @@ public final class Node {
         reconcileTimer = context.scheduler().schedule(steady ? TICK_PERIOD : BUSY_TICK_PERIOD, this::reconcile);
         Set<String> peerIds = selectPeerIds();
         if (!admitted && peers.isAdmittedBy(peerIds)) {
-            admit();
+            startReplicas();
         }
         if (controller.isLeader()) {
             peerIds.forEach(peerId -> peers.ping(peerId, true));
@@ -222,7 +222,7 @@ public final class Node {
     /** Makes this node the only member of the placement group, which has lost its quorum and cannot decide that. */
     void recoverPlacementGroup() {
         if (!admitted) {
-            admit();
+            startReplicas();
         }
         MapEditor editor = new MapEditor(content.getMap(), content.getMap().getEpoch() + RECOVERY_EPOCH_GAP);
         editor.recoverTablet(TabletMap.PLACEMENT_GROUP_ID, nodeId);

@@ -178,7 +178,9 @@ final class PeerMonitor implements RaftNetwork {
                     .recordPeerWatermark(pong.getLostSequences().getContent());
             context.failureListener()
                     .accept(new StorageException(
-                            "node " + nodeId + " remembers writes that this node has lost", false, null));
+                            StorageException.Kind.INVALID_STATE,
+                            "node " + nodeId + " remembers writes that this node has lost",
+                            null));
             return;
         }
         peer.attempted = true;

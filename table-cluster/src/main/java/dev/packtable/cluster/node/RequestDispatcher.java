@@ -33,7 +33,6 @@ public final class RequestDispatcher implements RequestHandler {
     private final Node node;
     private final ContentService contentService;
     private final Map<Request.BodyCase, Counter> requestCounters = new EnumMap<>(Request.BodyCase.class);
-    private final Counter refusalCounter;
 
     public RequestDispatcher(Node node) {
         this.node = node;
@@ -54,7 +53,6 @@ public final class RequestDispatcher implements RequestHandler {
                                     "kind",
                                     kind.name().toLowerCase(Locale.ROOT)));
         }
-        refusalCounter = context.meters().counter("packtable.node.refused.requests");
     }
 
     @Override
@@ -124,7 +122,6 @@ public final class RequestDispatcher implements RequestHandler {
 
     /** The reply has what the caller needs to route its retry: this node's map epoch and the group's leader. */
     private Reply createErrorReply(Request request, Throwable failure) {
-        refusalCounter.increment();
         Status status = switch (failure) {
             case RpcException expected -> expected.getStatus();
             case IllegalArgumentException _ -> Status.INVALID;

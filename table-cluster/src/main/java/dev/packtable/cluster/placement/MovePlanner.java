@@ -125,7 +125,7 @@ final class MovePlanner {
             List<NodeRecord> peers = getPeers(tablet, sourceId);
             // Selecting a node costs a pass over all of them, which a balanced cluster should not pay for each replica.
             if (NodeLoads.countInZone(peers, getNode(sourceId).getZone()) == 0
-                    && !evensLoad(tablet, sourceId, getLowestLoad(table))) {
+                    && !reducesImbalance(tablet, sourceId, getLowestLoad(table))) {
                 continue;
             }
             Optional<NodeRecord> destination = loads.selectNode(tablet, peers, usableNodes);
@@ -146,7 +146,7 @@ final class MovePlanner {
     }
 
     /** Sizes are estimates, so a move must gain a clear margin, or tablets would move back and forth. */
-    private boolean evensLoad(Tablet tablet, String sourceId, long destinationLoad) {
+    private boolean reducesImbalance(Tablet tablet, String sourceId, long destinationLoad) {
         long sourceLoad = loads.get(tablet.getTableName(), sourceId);
         return sourceLoad - destinationLoad > Math.max(getLoad(tablet) * 3 / 2, sourceLoad / 5);
     }
@@ -156,7 +156,8 @@ final class MovePlanner {
                 NodeLoads.countInZone(peers, source.getZone()) - NodeLoads.countInZone(peers, destination.getZone());
         return zoneGain > 0
                 || (zoneGain == 0
-                        && evensLoad(tablet, source.getId(), loads.get(tablet.getTableName(), destination.getId())));
+                        && reducesImbalance(
+                                tablet, source.getId(), loads.get(tablet.getTableName(), destination.getId())));
     }
 
     private List<NodeRecord> getPeers(Tablet tablet, @Nullable String sourceId) {

@@ -63,8 +63,8 @@ final class LeadershipCheck {
     private final class Round {
         private final CompletableFuture<Done> result;
         private final int term = replica.getTerm();
-        private final Deque<Endpoint> unasked = new ArrayDeque<>(replica.getVoters());
-        private int missingCount = unasked.size() / 2 + 1;
+        private final Deque<Endpoint> remainingFollowers = new ArrayDeque<>(replica.getVoters());
+        private int missingCount = remainingFollowers.size() / 2 + 1;
         private int outstandingCount;
         private Scheduler.Timer hedgeTimer = Scheduler.Timer.NONE;
 
@@ -73,20 +73,22 @@ final class LeadershipCheck {
         }
 
         void start() {
-            if (!replica.isEstablishedLeader() || !unasked.remove(replica.getEndpoint()) || --missingCount == 0) {
+            if (!replica.isEstablishedLeader()
+                    || !remainingFollowers.remove(replica.getEndpoint())
+                    || --missingCount == 0) {
                 finish();
                 return;
             }
-            if (fastestFollower != null && unasked.remove(fastestFollower)) {
-                unasked.addFirst(fastestFollower);
+            if (fastestFollower != null && remainingFollowers.remove(fastestFollower)) {
+                remainingFollowers.addFirst(fastestFollower);
             }
-            askFollowers(missingCount);
-            hedgeTimer = scheduler.schedule(HEDGE_DELAY, () -> askFollowers(unasked.size()));
+            requestConfirmations(missingCount);
+            hedgeTimer = scheduler.schedule(HEDGE_DELAY, () -> requestConfirmations(remainingFollowers.size()));
         }
 
-        private void askFollowers(int count) {
+        private void requestConfirmations(int count) {
             for (int index = 0; index < count; index++) {
-                Endpoint follower = unasked.remove();
+                Endpoint follower = remainingFollowers.remove();
                 Request request = replica.createConfirmRequest(follower, term);
                 outstandingCount++;
                 scheduler.onSuccess(
@@ -103,7 +105,7 @@ final class LeadershipCheck {
                 missingCount--;
                 fastestFollower = follower;
             } else {
-                askFollowers(unasked.size());
+                requestConfirmations(remainingFollowers.size());
             }
             if (missingCount == 0 || outstandingCount == 0) {
                 finish();

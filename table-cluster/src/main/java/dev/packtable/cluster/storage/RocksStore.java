@@ -219,7 +219,10 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
         // RocksDB reports a file that its manifest names but that is missing as an I/O error.
         boolean corruption = (cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption)
                 || message.contains("No such file or directory");
-        StorageException failure = new StorageException("RocksDB in " + directory + ": " + message, corruption, cause);
+        StorageException failure = new StorageException(
+                corruption ? StorageException.Kind.CORRUPTION : StorageException.Kind.IO_ERROR,
+                "RocksDB in " + directory + ": " + message,
+                cause);
         failureListener.accept(failure);
         return failure;
     }

@@ -66,13 +66,17 @@ public final class SequencedStore implements KeyValueStore {
         int version = fields.getInt();
         if (version != FORMAT_VERSION) {
             throw new StorageException(
-                    "the store has format version " + version + ", expected " + FORMAT_VERSION, false, null);
+                    StorageException.Kind.INVALID_STATE,
+                    "the store has format version " + version + ", expected " + FORMAT_VERSION,
+                    null);
         }
         long sequence = fields.getLong();
         String ownerId = UTF_8.decode(fields).toString();
         if (!ownerId.equals(nodeId)) {
             throw new StorageException(
-                    "the store belongs to node '" + ownerId + "', not '" + nodeId + "'", false, null);
+                    StorageException.Kind.INVALID_STATE,
+                    "the store belongs to node '" + ownerId + "', not '" + nodeId + "'",
+                    null);
         }
         return sequence;
     }

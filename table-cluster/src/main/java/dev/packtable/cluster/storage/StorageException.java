@@ -6,23 +6,31 @@ import org.jspecify.annotations.Nullable;
 
 /** A local store cannot be read or written. */
 public final class StorageException extends RuntimeException {
-    private final boolean corruption;
-
-    public StorageException(String message, boolean corruption, @Nullable Throwable cause) {
-        super(message, cause);
-        this.corruption = corruption;
+    public enum Kind {
+        /** Reopening the store may help, as after a full disk. */
+        IO_ERROR,
+        /** The store must be rebuilt. */
+        CORRUPTION,
+        /** The store is readable, but has another format or owner, or has lost writes. */
+        INVALID_STATE
     }
 
-    /** Returns whether the store must be rebuilt, as opposed to reopened. */
-    public boolean isCorruption() {
-        return corruption;
+    private final Kind kind;
+
+    public StorageException(Kind kind, String message, @Nullable Throwable cause) {
+        super(message, cause);
+        this.kind = kind;
+    }
+
+    public Kind getKind() {
+        return kind;
     }
 
     public static <T> T parseOrThrow(Parser<T> parser, byte[] storedRecord) {
         try {
             return parser.parseFrom(storedRecord);
         } catch (InvalidProtocolBufferException e) {
-            throw new StorageException("a stored record is malformed", true, e);
+            throw new StorageException(Kind.CORRUPTION, "a stored record is malformed", e);
         }
     }
 }

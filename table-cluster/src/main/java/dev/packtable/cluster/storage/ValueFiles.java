@@ -95,7 +95,8 @@ public final class ValueFiles implements AutoCloseable {
             return location;
         } catch (IOException e) {
             // Nothing refers to the partial value, and the next append overwrites it, so the node can go on.
-            throw new StorageException("cannot append to " + directory + ": " + e.getMessage(), false, e);
+            throw new StorageException(
+                    StorageException.Kind.IO_ERROR, "cannot append to " + directory + ": " + e.getMessage(), e);
         }
     }
 
@@ -113,8 +114,8 @@ public final class ValueFiles implements AutoCloseable {
                 openChannel(fileId).force(false);
             }
         } catch (IOException e) {
-            StorageException failure =
-                    new StorageException("cannot sync " + directory + ": " + e.getMessage(), false, e);
+            StorageException failure = new StorageException(
+                    StorageException.Kind.IO_ERROR, "cannot sync " + directory + ": " + e.getMessage(), e);
             failureListener.accept(failure);
             throw failure;
         }
@@ -128,7 +129,7 @@ public final class ValueFiles implements AutoCloseable {
         } catch (NoSuchFileException _) {
             return null;
         } catch (IOException e) {
-            throw new StorageException("cannot open " + getPath(location.fileId()), false, e);
+            throw new StorageException(StorageException.Kind.IO_ERROR, "cannot open " + getPath(location.fileId()), e);
         }
     }
 
@@ -166,7 +167,7 @@ public final class ValueFiles implements AutoCloseable {
             Files.deleteIfExists(getPath(fileId));
             fileSizes.remove(fileId);
         } catch (IOException e) {
-            throw new StorageException("cannot delete " + getPath(fileId), false, e);
+            throw new StorageException(StorageException.Kind.IO_ERROR, "cannot delete " + getPath(fileId), e);
         }
     }
 

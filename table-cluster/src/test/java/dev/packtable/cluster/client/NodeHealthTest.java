@@ -16,18 +16,18 @@ class NodeHealthTest {
     private final NodeHealth health =
             new NodeHealth(() -> TimeUnit.MILLISECONDS.toNanos(nowMillis.get()), pingedIds::add);
 
-    private NodeHealth.Rank checkRankAfter(int delayMillis) {
+    private NodeHealth.Rank getRankAndPingIfDueAfter(int delayMillis) {
         nowMillis.addAndGet(delayMillis);
-        return health.checkRank(NODE_ID);
+        return health.getRankAndPingIfDue(NODE_ID);
     }
 
     @Test
     void slowNodeIsSilentOnlyOnceItsPingIsOverdue() {
         health.markSlow(NODE_ID);
 
-        assertThat(checkRankAfter(500)).isEqualTo(NodeHealth.Rank.SLOW);
-        assertThat(checkRankAfter(100)).isEqualTo(NodeHealth.Rank.SLOW);
-        assertThat(checkRankAfter(200)).isEqualTo(NodeHealth.Rank.SILENT);
+        assertThat(getRankAndPingIfDueAfter(500)).isEqualTo(NodeHealth.Rank.SLOW);
+        assertThat(getRankAndPingIfDueAfter(100)).isEqualTo(NodeHealth.Rank.SLOW);
+        assertThat(getRankAndPingIfDueAfter(200)).isEqualTo(NodeHealth.Rank.SILENT);
         assertThat(pingedIds).containsExactly(NODE_ID);
     }
 
@@ -36,9 +36,9 @@ class NodeHealthTest {
         health.markSlow(NODE_ID);
         health.recordPong(NODE_ID, false);
         health.markSlow(NODE_ID);
-        assertThat(checkRankAfter(0)).isGreaterThan(NodeHealth.Rank.SLOW);
+        assertThat(getRankAndPingIfDueAfter(0)).isGreaterThan(NodeHealth.Rank.SLOW);
 
         health.recordPong(NODE_ID, true);
-        assertThat(checkRankAfter(0)).isEqualTo(NodeHealth.Rank.GOOD);
+        assertThat(getRankAndPingIfDueAfter(0)).isEqualTo(NodeHealth.Rank.GOOD);
     }
 }
