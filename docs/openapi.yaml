@@ -174,6 +174,12 @@ paths:
                   entries: {type: array, items: {$ref: "#/components/schemas/RefLogEntry"}}
                   next_cursor: {type: string}
         default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: clear_ref_log
+      summary: Delete every entry. Needs admin permission on *.
+      responses:
+        "204": {description: Cleared.}
+        default: {$ref: "#/components/responses/Problem"}
 
   /api/v1/repositories/{owner}/{name}/-/commit:
     parameters:

@@ -108,9 +108,25 @@ final class ReadApiTest extends FrontendTestBase {
         read("log?revision=v1");
     }
 
+    @Test
+    void refusesQueryParameterThatItWouldIgnore() throws Exception {
+        assertThat(frontend.callApi("GET", APP + "/-/log?path=README", "")
+                        .assertStatus(400)
+                        .getText())
+                .contains("unknown query parameter 'path'");
+    }
+
     @ParameterizedTest
     @CsvSource({"tar,tar -xf", "tar.gz,tar -xzf", "zip,unzip -q"})
     void archivesSameTree(String format, String extractCommand) throws Exception {
+        if (!format.equals("zip")) {
+            // Latin-1 and UTF-8 bytes, in names that do and do not fit in a tar header.
+            String script = "cd work; for length in 1 120; do name=$(printf \"\\351\\303\\251%0${length}d\" 0);"
+                    + " echo text > $name && ln -s $name link-$name || exit; done";
+            assertThat(runProcess("sh", "-c", script).exitCode()).isZero();
+            commitFile("last", "last");
+            runGit("-C work push " + frontend.getGitUrl() + " main");
+        }
         Files.write(
                 directory.resolve("archive"),
                 read("archive?format=" + format).http().body());

@@ -38,6 +38,17 @@ final class RefApiTest extends FrontendTestBase {
     }
 
     @Test
+    void onlyClusterAdminClearsTheLog() throws Exception {
+        frontend.callApi(createToken(Permission.ADMIN, "acme/*"), "DELETE", APP + "/-/ref-log", "")
+                .assertStatus(403);
+        assertThat(readLog("").get("entries")).hasSize(1);
+
+        frontend.callApi("DELETE", APP + "/-/ref-log", "").assertStatus(204);
+
+        assertThat(readLog("").get("entries")).isEmpty();
+    }
+
+    @Test
     void copiesCommitOnlyFromReadableFork() throws Exception {
         frontend.callApi("POST", "/repositories", "{'name':'user/app','fork_of':'acme/app'}")
                 .assertStatus(201);
@@ -99,6 +110,8 @@ final class RefApiTest extends FrontendTestBase {
 
     @Test
     void onlyAdminUpdatesProtectedRefs() throws Exception {
+        frontend.callApi("PATCH", APP, "{'protected_ref_prefixes':['refs/heads/*']}")
+                .assertStatus(400);
         frontend.callApi("PATCH", APP, "{'protected_ref_prefixes':['refs/heads/main']}")
                 .assertStatus(200);
         String writerUrl = frontend.getGitUrl(writeToken, "acme/app");

@@ -1,11 +1,13 @@
 package dev.packtable.frontend;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.ssh.HostKeys;
 import dev.packtable.table.UnavailableException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.eclipse.jgit.transport.PacketLineIn;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,6 +119,30 @@ final class SshTransportTest extends TransportTestBase {
 
         assertThat(result.output()).contains("runs only git-upload-pack and git-receive-pack");
         assertThat(result.exitCode()).isOne();
+    }
+
+    @Test
+    void deletedKeyGetsNoAnswerInARunningCommand() throws Exception {
+        String commandLine = environment.get("GIT_SSH_COMMAND") + " -o SetEnv=GIT_PROTOCOL=version=2 -p "
+                + frontend.server.getSshPort().orElseThrow() + " git@127.0.0.1 git-upload-pack acme/app.git";
+        Process client = new ProcessBuilder(commandLine.split(" ")).start();
+        try {
+            PacketLineIn packets = new PacketLineIn(client.getInputStream());
+            assertThat(packets.readString()).isEqualTo("version 2");
+            frontend.callApi("DELETE", "/ssh-keys/" + keyId, "").assertStatus(204);
+
+            try (OutputStream input = client.getOutputStream()) {
+                input.write(TestFrontend.encodeLines("command=ls-refs", "0001", "symrefs", "unborn", "0000")
+                        .getBytes(UTF_8));
+            }
+
+            assertThat(client.getInputStream())
+                    .asString(UTF_8)
+                    .contains("not registered")
+                    .doesNotContain("HEAD");
+        } finally {
+            client.destroyForcibly();
+        }
     }
 
     @Test

@@ -79,6 +79,15 @@ final class WireProtocolTest extends FrontendTestBase {
     }
 
     @Test
+    void refusesCommandsWhoseCopiesExceedTheRequestMemory() throws Exception {
+        String commands =
+                encodeLines(tipId + " " + ZERO_ID + " refs/heads/topic").repeat(5_000);
+
+        assertThat(frontend.callService("receive-pack", 0, commands + "0000").getText())
+                .contains("limit of 1048576 bytes");
+    }
+
+    @Test
     void servesVersion0ClientWithoutCapabilities() throws Exception {
         assertThat(frontend.callService("upload-pack", 0, encodeLines("want " + tipId, "0000", "done"))
                         .getText())
@@ -137,7 +146,10 @@ final class WireProtocolTest extends FrontendTestBase {
                 .toList();
         frontend.store
                 .open(new RepositoryName("acme/app"))
-                .push(new PushRequest(commands, true, PushPolicy.ALLOW_ALL, "test"), null, ProgressListener.NONE);
+                .push(
+                        new PushRequest(commands, true, /* isAdmin= */ true, PushPolicy.ALLOW_ALL, "test"),
+                        null,
+                        ProgressListener.NONE);
         String expected =
                 encodeLines(names.stream().map(name -> tipId + " " + name).toArray(String[]::new)) + "0000";
 

@@ -7,7 +7,7 @@ import org.eclipse.jgit.lib.ObjectId;
  * The result of maintenance.
  *
  * @param lostObjectIds a sample of the objects that cannot be read
- * @param affectedRepositories the repositories that reach a lost object
+ * @param affectedRepositories the repositories that reach a lost object, or have lost a part of their ref log
  */
 public record MaintenanceReport(
         long removedObjectCount,

@@ -7,6 +7,8 @@ import java.util.List;
  * the default branch. A shallow client needs no special handling: its history is either complete here or refused.
  *
  * @param isAtomic whether one rejected command rejects all
- * @param actor who pushes, for the ref log
+ * @param isAdmin whether the client may update hidden and protected refs
+ * @param subject who pushes, for the ref log
  */
-public record PushRequest(List<RefCommand> commands, boolean isAtomic, PushPolicy policy, String actor) {}
+public record PushRequest(
+        List<RefCommand> commands, boolean isAtomic, boolean isAdmin, PushPolicy policy, String subject) {}

@@ -9,4 +9,4 @@ import java.util.List;
  * @param sequence positive, and rising in the order in which the repository's pushes took effect; not consecutive
  * @param time the clock of the front end that took the push
  */
-public record RefLogEntry(long sequence, Instant time, String actor, List<RefCommand> commands) {}
+public record RefLogEntry(long sequence, Instant time, String subject, List<RefCommand> commands) {}

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,15 @@ public interface Repository {
     /** Returns a page of a commit and its ancestors in the order of {@code git log}; empty for any other object. */
     List<ObjectId> listAncestors(ObjectId commitId, int skipCount, int limit);
 
-    /** Returns, in order, the first {@code limit} entries of the ref log that follow {@code afterSequence}. */
-    List<RefLogEntry> readRefLog(long afterSequence, int limit);
+    /**
+     * Returns, in order, up to {@code limit} entries of the ref log that follow {@code afterSequence}. Only an empty result
+     * means that there are no more.
+     *
+     * @param memoryReserver is told the size in bytes of each stored page before it is read, and throws to refuse it
+     * @throws InvalidRequestException if this log cannot have issued {@code afterSequence} yet
+     */
+    List<RefLogEntry> readRefLog(long afterSequence, int limit, IntConsumer memoryReserver);
+
+    /** Deletes every entry of the ref log. Later entries have higher sequences than the deleted ones. */
+    void clearRefLog();
 }

@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param defaultBranch the branch that HEAD names, as a byte string without {@code refs/heads/}
  * @param hiddenRefPrefixes the store leaves these refs out of forks; the front end hides them from clients
- * @param protectedRefPrefixes the front end restricts who may update these refs
+ * @param protectedRefPrefixes only an admin may update these refs, or hidden ones
  */
 public record RepositorySettings(
         RepositoryName name,
@@ -24,6 +24,11 @@ public record RepositorySettings(
 
     public String getHeadTarget() {
         return R_HEADS + defaultBranch;
+    }
+
+    /** Returns whether only an admin may update {@code refName}. */
+    public boolean isRestricted(String refName) {
+        return isHidden(refName) || protectedRefPrefixes.stream().anyMatch(refName::startsWith);
     }
 
     public boolean isHidden(String refName) {

@@ -2,6 +2,7 @@ package dev.packtable.store;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** All repositories of a cluster. Thread-safe. Each change is visible to every instance once its method returns. */
@@ -22,11 +23,19 @@ public interface RepositoryStore extends AutoCloseable {
 
     /** Creates a private repository in the pool of {@code parent}, with its branches, tags and default branch. */
     default Repository fork(RepositoryName parent, RepositoryName name) {
-        return fork(parent, name, settings -> settings);
+        return fork(parent, name, _ -> {}, settings -> settings);
     }
 
-    /** Forks, and applies {@code change} to the fork's initial settings in the same write. */
-    Repository fork(RepositoryName parent, RepositoryName name, UnaryOperator<RepositorySettings> change);
+    /**
+     * Forks, and applies {@code change} to the fork's initial settings in the same write.
+     *
+     * @param parentCheck gets the settings that the parent has at that write, and throws to refuse the fork
+     */
+    Repository fork(
+            RepositoryName parent,
+            RepositoryName name,
+            Consumer<RepositorySettings> parentCheck,
+            UnaryOperator<RepositorySettings> change);
 
     /** Changes settings, the name included. {@code change} runs again after a conflict. */
     Repository updateSettings(RepositoryName name, UnaryOperator<RepositorySettings> change);

@@ -141,8 +141,8 @@ class RefsTest {
         List<RefCommand> commands = List.of(
                 new RefCommand("refs/heads/release/1", base, ObjectId.zeroId()),
                 new RefCommand("refs/heads/release", ObjectId.zeroId(), base));
-        PushRequest request =
-                new PushRequest(commands, false, _ -> Map.of("refs/heads/release/1", "protected"), "test");
+        PushRequest request = new PushRequest(
+                commands, false, /* isAdmin= */ true, _ -> Map.of("refs/heads/release/1", "protected"), "test");
         assertThat(fixture.store.open(UPSTREAM).push(request, null, ProgressListener.NONE))
                 .hasSize(2)
                 .doesNotContain(UPDATED);
@@ -167,9 +167,9 @@ class RefsTest {
     private List<String> readLoggedRefNames(RepositoryName name) {
         Repository repository = fixture.store.open(name);
         List<String> names = new ArrayList<>();
-        for (var page = repository.readRefLog(0, 7);
+        for (var page = repository.readRefLog(0, 7, _ -> {});
                 !page.isEmpty();
-                page = repository.readRefLog(page.getLast().sequence(), 7)) {
+                page = repository.readRefLog(page.getLast().sequence(), 7, _ -> {})) {
             page.forEach(entry -> names.add(entry.commands().getFirst().name()));
         }
         return names;

@@ -87,7 +87,7 @@ public final class StoreFixture {
 
     public static List<RefResult> pushCommands(Repository repository, List<RefCommand> commands, byte[] pack)
             throws IOException {
-        PushRequest request = new PushRequest(commands, false, PushPolicy.ALLOW_ALL, "test");
+        PushRequest request = new PushRequest(commands, false, /* isAdmin= */ true, PushPolicy.ALLOW_ALL, "test");
         return repository.push(request, pack == null ? null : new ByteArrayInputStream(pack), ProgressListener.NONE);
     }
 

@@ -4,6 +4,7 @@ import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositorySettings;
 import java.util.List;
 import java.util.Locale;
 
@@ -36,8 +37,12 @@ public record Grant(String subject, Permission permission, List<String> reposito
                 && repositories.stream().anyMatch(pattern -> matchesPattern(pattern, name.value()));
     }
 
+    public boolean canRead(RepositorySettings repository) {
+        return repository.isPublic() || allows(Permission.READ, repository.name());
+    }
+
     /** Throws unless {@link #allows}. The error does not depend on whether the repository exists. */
-    public void require(Permission required, RepositoryName name) {
+    public void requirePermission(Permission required, RepositoryName name) {
         if (!allows(required, name)) {
             throw createDenial(required.name().toLowerCase(Locale.ROOT) + " permission on " + name);
         }

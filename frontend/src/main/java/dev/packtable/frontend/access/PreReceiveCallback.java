@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 final class PreReceiveCallback implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(PreReceiveCallback.class);
+    private static final Logger LOG = LoggerFactory.getLogger(PreReceiveCallback.class);
     /** Proves to the forge that a front end is calling, and grants nothing. */
     private static final Grant CALLER = new Grant("packtable-pre-receive", Permission.READ, List.of());
 
@@ -66,7 +66,7 @@ final class PreReceiveCallback implements AutoCloseable {
                 }
             }
         } catch (IOException | RuntimeException e) {
-            LOGGER.warn("the pre-receive callback failed: {}", e.toString());
+            LOG.warn("the pre-receive callback failed: {}", e.toString());
             commands.forEach(command -> rejections.put(command.name(), "pre-receive callback failed, retry later"));
         }
         return rejections;

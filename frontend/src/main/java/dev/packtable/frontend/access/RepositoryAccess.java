@@ -17,7 +17,7 @@ public final class RepositoryAccess {
     public Repository openReadable(Grant grant, RepositoryName name) {
         try {
             Repository repository = store.open(name);
-            if (repository.getSettings().isPublic() || grant.allows(Permission.READ, name)) {
+            if (grant.canRead(repository.getSettings())) {
                 return repository;
             }
         } catch (RepositoryNotFoundException _) {

@@ -21,7 +21,7 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit) {
     /** Returns the repository name in the path, or throws if the caller lacks {@code permission} on it. */
     RepositoryName authorize(Permission permission) {
         RepositoryName name = getRepositoryName();
-        grant.require(permission, name);
+        grant.requirePermission(permission, name);
         return name;
     }
 

@@ -29,6 +29,7 @@ import java.util.Locale;
 /** The endpoints of the REST API. Each request is authenticated and admitted here, and authorized by its endpoint. */
 public final class ApiRoutes {
     private static final String REPOSITORY = "/repositories/{owner}/{name}";
+    private static final String PAGING = "page_size&page_token";
 
     @FunctionalInterface
     private interface Endpoint {
@@ -56,34 +57,52 @@ public final class ApiRoutes {
         SshKeyEndpoints keys = new SshKeyEndpoints(keyStore);
         return List.of(
                 createRoute(POST, "/repositories", "create_repository", repositories::createRepository),
-                createRoute(GET, "/repositories", "list_repositories", repositories::listRepositories),
+                createRoute(GET, "/repositories?prefix&" + PAGING, "list_repositories", repositories::listRepositories),
                 createRoute(GET, REPOSITORY, "get_repository", repositories::getRepository),
                 createRoute(PATCH, REPOSITORY, "update_repository", repositories::updateRepository),
                 createRoute(DELETE, REPOSITORY, "delete_repository", repositories::deleteRepository),
                 createRoute(POST, REPOSITORY + "/-/maintenance", "run_maintenance", maintenance::runMaintenance),
-                createRoute(GET, REPOSITORY + "/-/refs", "list_refs", refs::listRefs),
+                createRoute(GET, REPOSITORY + "/-/refs?prefix&" + PAGING, "list_refs", refs::listRefs),
                 createRoute(POST, REPOSITORY + "/-/refs", "update_refs", refs::updateRefs),
-                createRoute(GET, REPOSITORY + "/-/ref-log", "read_ref_log", refs::readRefLog),
-                createRoute(GET, REPOSITORY + "/-/commit", "get_commit", browse::getCommit),
-                createRoute(GET, REPOSITORY + "/-/log", "list_commits", makePreemptible(browse::listCommits)),
-                createRoute(GET, REPOSITORY + "/-/tree", "list_tree", browse::listTree),
-                createRoute(GET, REPOSITORY + "/-/raw", "get_blob", makePreemptible(browse::getBlob)),
-                createRoute(GET, REPOSITORY + "/-/diff", "get_diff", makePreemptible(browse::getDiff)),
-                createRoute(GET, REPOSITORY + "/-/archive", "get_archive", makePreemptible(browse::getArchive)),
+                createRoute(
+                        GET,
+                        REPOSITORY + "/-/ref-log?cursor&page_size",
+                        "read_ref_log",
+                        makePreemptible(refs::readRefLog)),
+                createRoute(DELETE, REPOSITORY + "/-/ref-log", "clear_ref_log", refs::clearRefLog),
+                createRoute(GET, REPOSITORY + "/-/commit?revision", "get_commit", browse::getCommit),
+                createRoute(
+                        GET,
+                        REPOSITORY + "/-/log?revision&" + PAGING,
+                        "list_commits",
+                        makePreemptible(browse::listCommits)),
+                createRoute(GET, REPOSITORY + "/-/tree?revision&path&" + PAGING, "list_tree", browse::listTree),
+                createRoute(GET, REPOSITORY + "/-/raw?revision&path", "get_blob", makePreemptible(browse::getBlob)),
+                createRoute(GET, REPOSITORY + "/-/diff?revision&base", "get_diff", makePreemptible(browse::getDiff)),
+                createRoute(
+                        GET,
+                        REPOSITORY + "/-/archive?revision&format",
+                        "get_archive",
+                        makePreemptible(browse::getArchive)),
                 createRoute(POST, "/ssh-keys", "add_ssh_key", keys::addKey),
-                createRoute(GET, "/ssh-keys", "list_ssh_keys", keys::listKeys),
+                createRoute(GET, "/ssh-keys?" + PAGING, "list_ssh_keys", keys::listKeys),
                 createRoute(GET, "/ssh-keys/{id}", "get_ssh_key", keys::getKey),
                 createRoute(PATCH, "/ssh-keys/{id}", "update_ssh_key", keys::updateKey),
                 createRoute(DELETE, "/ssh-keys/{id}", "delete_ssh_key", keys::deleteKey));
     }
 
-    private Route createRoute(HttpMethod method, String path, String kind, Endpoint endpoint) {
+    /** {@code template} is a path and the names of its query parameters, as in {@code /path?first&second}. */
+    private Route createRoute(HttpMethod method, String template, String kind, Endpoint endpoint) {
+        List<String> parts = List.of(template.split("[?&]"));
+        String path = parts.getFirst();
+        List<String> parameterNames = parts.subList(1, parts.size());
         return new Route(method, "/api/v1" + path, kind, exchange -> {
             Grant grant = authenticator.authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
             if (!method.equals(GET)) {
                 grant.requireAuthenticated();
                 refuseBrowserCredentials(exchange);
             }
+            exchange.checkQueryParameters(parameterNames);
             String fairnessKey = path.startsWith(REPOSITORY)
                     ? exchange.getPathParameter("owner") + "/" + exchange.getPathParameter("name")
                     : kind;

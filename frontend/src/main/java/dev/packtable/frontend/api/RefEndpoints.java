@@ -12,14 +12,17 @@ import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.frontend.request.RefUpdateJson;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.PushRequest;
 import dev.packtable.store.Ref;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -43,16 +46,17 @@ final class RefEndpoints {
     record UpdateBody(
             @Nullable List<RefUpdateJson> updates, @Nullable String source) {}
 
-    record LogEntryJson(String cursor, String time, String subject, List<RefUpdateJson> updates) {
+    /** {@code updates} is lazy, since one push can have a million. */
+    record LogEntryJson(String cursor, String time, String subject, Iterator<RefUpdateJson> updates) {
         static LogEntryJson from(RefLogEntry entry, VisibleRefs refs) {
             return new LogEntryJson(
                     Long.toString(entry.sequence()),
                     entry.time().toString(),
-                    entry.actor(),
+                    entry.subject(),
                     entry.commands().stream()
                             .filter(command -> refs.isVisible(command.name()))
                             .map(RefUpdateJson::from)
-                            .toList());
+                            .iterator());
         }
     }
 
@@ -84,13 +88,11 @@ final class RefEndpoints {
         Repository source =
                 body.source() == null ? null : access.openReadable(call.grant(), new RepositoryName(body.source()));
         Repository repository = access.openReadable(call.grant(), name);
-        List<RefResult> results = pushAuthorizer.runPush(
-                repository.getSettings(),
-                call.grant(),
-                new PushAuthorizer.Proposal(commands, true, List.of()),
-                request -> source == null
-                        ? repository.push(request, null, ProgressListener.NONE)
-                        : repository.pushFrom(source, request));
+        PushRequest request = pushAuthorizer.createRequest(
+                name, call.grant(), new PushAuthorizer.Proposal(commands, true, List.of()));
+        List<RefResult> results = source == null
+                ? repository.push(request, null, ProgressListener.NONE)
+                : repository.pushFrom(source, request);
         requireUpdated(commands, results);
         call.sendJson(
                 Map.of("updates", commands.stream().map(RefUpdateJson::from).toList()));
@@ -104,12 +106,20 @@ final class RefEndpoints {
             throw new InvalidRequestException("cursor must be the cursor or next_cursor of an earlier response");
         }
         VisibleRefs refs = new VisibleRefs(repository, call.grant());
-        List<LogEntryJson> entries = repository.readRefLog(Long.parseLong(cursor), call.getPageSize()).stream()
-                .map(entry -> LogEntryJson.from(entry, refs))
-                .toList();
+        List<LogEntryJson> entries =
+                repository.readRefLog(Long.parseLong(cursor), call.getPageSize(), call.permit()::reserveMemory).stream()
+                        .map(entry -> LogEntryJson.from(entry, refs))
+                        .toList();
         call.sendJson(new LogJson(
-                entries.stream().filter(entry -> !entry.updates().isEmpty()).toList(),
+                entries.stream().filter(entry -> entry.updates().hasNext()).toList(),
                 entries.isEmpty() ? cursor : entries.getLast().cursor()));
+    }
+
+    /** The log is an audit record, so a repository's own admin cannot clear it. */
+    void clearRefLog(ApiCall call) {
+        call.grant().requireClusterAdmin();
+        access.openReadable(call.grant(), call.getRepositoryName()).clearRefLog();
+        call.exchange().setStatus(HttpResponseStatus.NO_CONTENT.code());
     }
 
     private static void requireUpdated(List<RefCommand> commands, List<RefResult> results) {

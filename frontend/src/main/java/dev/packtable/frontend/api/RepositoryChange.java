@@ -41,13 +41,22 @@ record RepositoryChange(
             throw new InvalidRequestException("a list may have " + MAX_PREFIX_COUNT
                     + " ref prefixes; each starts with refs/ and has at most " + MAX_PREFIX_LENGTH + " characters");
         }
+        for (String prefix : prefixes) {
+            // A pattern such as refs/heads/release/* would match nothing, and so protect nothing.
+            if (!org.eclipse.jgit.lib.Repository.isValidRefName(prefix + "x")) {
+                throw new InvalidRequestException(
+                        "no ref name can start with '" + prefix + "'; a prefix has no wildcards");
+            }
+        }
         return prefixes.stream().map(Latin1Strings::fromText).toList();
     }
 
     private static String parseBranch(String branch) {
-        if (branch.length() > MAX_BRANCH_LENGTH || !org.eclipse.jgit.lib.Repository.isValidRefName(R_HEADS + branch)) {
-            throw new InvalidRequestException(
-                    "default_branch must be a valid branch name of at most " + MAX_BRANCH_LENGTH + " characters");
+        if (branch.length() > MAX_BRANCH_LENGTH
+                || branch.startsWith(R_HEADS)
+                || !org.eclipse.jgit.lib.Repository.isValidRefName(R_HEADS + branch)) {
+            throw new InvalidRequestException("default_branch must be a valid branch name of at most "
+                    + MAX_BRANCH_LENGTH + " characters, without " + R_HEADS);
         }
         return Latin1Strings.fromText(branch);
     }

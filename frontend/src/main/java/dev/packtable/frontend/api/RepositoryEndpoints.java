@@ -7,12 +7,14 @@ import dev.packtable.frontend.request.Json;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Creates, forks, lists, configures and deletes repositories. */
@@ -28,7 +30,7 @@ final class RepositoryEndpoints {
     void createRepository(ApiCall call) throws IOException {
         RepositoryChange change = call.readBody(RepositoryChange.class);
         RepositoryName name = new RepositoryName(Json.requireField(change.name(), "name"));
-        call.grant().require(Permission.ADMIN, name);
+        call.grant().requirePermission(Permission.ADMIN, name);
         // Computed for a fork too, so that an invalid field is refused before the fork exists.
         RepositorySettings settings = change.applyTo(RepositorySettings.createDefault(name));
         Repository repository = change.forkOf() == null
@@ -66,7 +68,7 @@ final class RepositoryEndpoints {
             throw new InvalidRequestException("fork_of cannot be changed");
         }
         if (change.name() != null) {
-            call.grant().require(Permission.ADMIN, new RepositoryName(change.name()));
+            call.grant().requirePermission(Permission.ADMIN, new RepositoryName(change.name()));
         }
         call.sendJson(RepositoryJson.from(store.updateSettings(name, change::applyTo)));
     }
@@ -78,10 +80,12 @@ final class RepositoryEndpoints {
 
     private Repository forkRepository(
             Grant grant, RepositoryName parent, RepositoryName name, RepositoryChange change) {
-        if (!grant.allows(Permission.READ, parent)) {
-            access.openReadable(grant, parent);
-        }
-        return store.fork(parent, name, change::applyTo);
+        Consumer<RepositorySettings> parentCheck = settings -> {
+            if (!grant.canRead(settings)) {
+                throw new RepositoryNotFoundException(parent);
+            }
+        };
+        return store.fork(parent, name, parentCheck, change::applyTo);
     }
 
     private List<RepositorySettings> listMatches(String pattern, String prefix, String after, int limit) {

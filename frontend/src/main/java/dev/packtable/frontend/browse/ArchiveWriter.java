@@ -1,6 +1,6 @@
 package dev.packtable.frontend.browse;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
@@ -22,6 +22,7 @@ import org.apache.commons.compress.archivers.zip.ZipArchiveOutputStream;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.util.RawParseUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Streams one commit's files as an archive. A submodule is an empty directory. After a failure there is no trailer. */
@@ -64,8 +65,9 @@ final class ArchiveWriter {
     }
 
     private void writeTar(OutputStream output) throws IOException {
-        TarArchiveOutputStream tar = new TarArchiveOutputStream(output, UTF_8.name());
-        tar.setLongFileMode(TarArchiveOutputStream.LONGFILE_POSIX);
+        // A pax header would re-encode a long name as UTF-8. The GNU extension keeps its bytes.
+        TarArchiveOutputStream tar = new TarArchiveOutputStream(output, ISO_8859_1.name());
+        tar.setLongFileMode(TarArchiveOutputStream.LONGFILE_GNU);
         tar.setBigNumberMode(TarArchiveOutputStream.BIGNUMBER_POSIX);
         walkEntries((path, mode, content) -> {
             boolean isSymlink = mode == SYMLINK_MODE;
@@ -87,7 +89,7 @@ final class ArchiveWriter {
         ZipArchiveOutputStream zip = new ZipArchiveOutputStream(output);
         walkEntries((path, mode, content) -> {
             reader.reserveMemory(ZIP_ENTRY_BYTES + path.length());
-            ZipArchiveEntry entry = new ZipArchiveEntry(path);
+            ZipArchiveEntry entry = new ZipArchiveEntry(RawParseUtils.decode(path.getBytes(ISO_8859_1)));
             entry.setUnixMode(mode);
             entry.setTime(time);
             entry.setSize(content == null ? 0 : content.getSize());
@@ -120,7 +122,7 @@ final class ArchiveWriter {
         }
         ByteArrayOutputStream target = new ByteArrayOutputStream();
         copyContent(link, target);
-        return target.toString(UTF_8);
+        return target.toString(ISO_8859_1);
     }
 
     private static void copyContent(@Nullable GitObject content, OutputStream output) throws IOException {

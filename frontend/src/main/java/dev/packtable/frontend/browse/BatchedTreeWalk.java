@@ -1,5 +1,6 @@
 package dev.packtable.frontend.browse;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
@@ -25,7 +26,7 @@ final class BatchedTreeWalk {
     private static final int BATCH_SIZE = 512;
     private static final int ENTRY_OVERHEAD_BYTES = 128;
 
-    /** {@code object} is null for a submodule, and inside this class also before the lookup. */
+    /** {@code path} is a byte string. {@code object} is null for a submodule, and inside this class also before the lookup. */
     record Entry(
             String path,
             FileMode mode,
@@ -91,7 +92,7 @@ final class BatchedTreeWalk {
         List<Entry> children = new ArrayList<>();
         for (; !parser.eof(); parser.next(1)) {
             children.add(new Entry(
-                    path + "/" + parser.getEntryPathString(),
+                    path + "/" + new String(parser.getEntryPathBuffer(), 0, parser.getEntryPathLength(), ISO_8859_1),
                     parser.getEntryFileMode(),
                     parser.getEntryObjectId(),
                     null));

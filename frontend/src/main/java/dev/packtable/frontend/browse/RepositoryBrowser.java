@@ -50,7 +50,7 @@ public final class RepositoryBrowser {
         if (id.isPresent() && walk.peel(walk.parseAny(id.get())) instanceof RevCommit commit) {
             return commit;
         }
-        throw createNotFound("commit", revision);
+        throw createNotFound(ObjectId.isId(revision) || id.isPresent() ? "commit" : "ref", revision);
     }
 
     public CommitInfo describeCommit(ObjectId id) throws IOException {

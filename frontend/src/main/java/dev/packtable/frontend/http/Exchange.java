@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.packtable.frontend.request.ActiveRequest;
+import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.frontend.request.ResponseStream;
@@ -81,6 +82,18 @@ public final class Exchange {
     public String getQueryParameter(String name, String defaultValue) {
         List<String> values = decodeUri(uri::parameters).get(name);
         return values == null || values.getLast().isEmpty() ? defaultValue : values.getLast();
+    }
+
+    /** Throws if the query has a parameter that is not among {@code knownNames}. */
+    public void checkQueryParameters(List<String> knownNames) {
+        for (String name : decodeUri(uri::parameters).keySet()) {
+            if (!knownNames.contains(name)) {
+                throw new ProblemException(
+                        Problem.BAD_REQUEST,
+                        "unknown query parameter '" + Latin1Strings.toText(name) + "'; this endpoint takes "
+                                + knownNames);
+            }
+        }
     }
 
     public RequestBody getRequestBody() {

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // channelInactive observes each close.
 final class HttpConnection extends ChannelInboundHandlerAdapter implements ClientConnection {
-    private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
+    private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     /** Longer than the 60 s for which common load balancers reuse an idle connection. */
     private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(75);
 
@@ -82,7 +82,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOGGER.debug("closing the connection from {}", channel.remoteAddress(), cause);
+        LOG.debug("closing the connection from {}", channel.remoteAddress(), cause);
         disconnect();
     }
 

@@ -28,7 +28,7 @@ public final class Router {
     }
 
     void serve(Exchange exchange) {
-        tracker.track(exchange.getRequest(), exchange.getRawPath(), () -> {
+        tracker.trackRequest(exchange.getRequest(), exchange.getRawPath(), () -> {
             try {
                 Route route = findRoute(exchange);
                 exchange.getRequest().setKind(route.kind());

@@ -14,13 +14,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** Collects the arguments of a fetch, which both protocol versions spell alike. Not thread-safe. */
 final class FetchArguments {
     private static final int MAX_DEEPEN_NOT_COUNT = 1_000;
 
-    private final Grant grant;
+    private final Supplier<Grant> grantSupplier;
     private final Set<String> flags = new HashSet<>();
     private final List<ObjectId> wants = new ArrayList<>();
     private final List<ObjectId> shallowIds = new ArrayList<>();
@@ -29,8 +30,8 @@ final class FetchArguments {
     private int depth;
     private OptionalLong sinceEpochSeconds = OptionalLong.empty();
 
-    FetchArguments(Grant grant) {
-        this.grant = grant;
+    FetchArguments(Supplier<Grant> grantSupplier) {
+        this.grantSupplier = grantSupplier;
     }
 
     void parseLine(String line) {
@@ -106,7 +107,7 @@ final class FetchArguments {
     }
 
     private ObjectId resolveExcludedRef(Repository repository, String name) {
-        List<Ref> matches = new VisibleRefs(repository, grant).expandName(name);
+        List<Ref> matches = new VisibleRefs(repository, grantSupplier.get()).expandName(name);
         if (matches.size() != 1) {
             throw ProtocolLines.createSyntaxError(
                     matches.isEmpty() ? "deepen-not is not a ref:" : "ambiguous deepen-not", name);

@@ -1,21 +1,33 @@
 package dev.packtable.frontend.protocol;
 
 import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.Permission;
 import dev.packtable.store.RepositoryName;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a client asked for.
  *
+ * @param grantReader returns the client's current grant, which can change during an SSH command
  * @param protocolParameters the {@code Git-Protocol} header or {@code GIT_PROTOCOL} variable
  * @param isStateless whether each round of the conversation is a request of its own, as on HTTP
  */
 public record GitCall(
         GitService service,
         RepositoryName repositoryName,
-        Grant grant,
+        Supplier<Grant> grantReader,
         @Nullable String protocolParameters,
         boolean isStateless) {
+    /** Returns the current grant, or throws if the call is a push that it does not allow. */
+    Grant authorize() {
+        Grant grant = grantReader.get();
+        if (service == GitService.RECEIVE_PACK) {
+            grant.requirePermission(Permission.WRITE, repositoryName);
+        }
+        return grant;
+    }
+
     /** Version 2 defines no push. A client that asks for version 1 accepts version 0. */
     boolean isVersion2() {
         return service == GitService.UPLOAD_PACK && (":" + protocolParameters + ":").contains(":version=2:");

@@ -1,6 +1,5 @@
 package dev.packtable.frontend.protocol;
 
-import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.AdmissionController;
@@ -34,9 +33,6 @@ public final class GitProtocol {
     }
 
     public GitSession openSession(ActiveRequest request, GitCall call, GitStreams streams) {
-        if (call.service() == GitService.RECEIVE_PACK) {
-            call.grant().require(Permission.WRITE, call.repositoryName());
-        }
         return new GitSession(
                 this,
                 request,

@@ -1,5 +1,6 @@
 package dev.packtable.frontend.protocol;
 
+import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.VisibleRefs;
 import dev.packtable.frontend.admission.AdmissionPermit;
@@ -23,6 +24,7 @@ public final class GitSession implements AutoCloseable {
     private final GitStreams streams;
     private final AdmissionPermit permit;
     private final PacketWriter writer;
+    private Grant grant;
 
     GitSession(GitProtocol protocol, ActiveRequest request, GitCall call, GitStreams streams, AdmissionPermit permit) {
         this.protocol = protocol;
@@ -31,13 +33,14 @@ public final class GitSession implements AutoCloseable {
         this.streams = streams;
         this.permit = permit;
         this.writer = new PacketWriter(streams.output());
+        this.grant = call.authorize();
     }
 
     /** Writes the server's first message: its capabilities, and in protocol v0 its refs. Does not flush. */
     public void writeAdvertisement() throws IOException {
         if (call.isVersion2()) {
             // Capabilities say nothing of the repository, so only the decision to ask for credentials needs a read.
-            if (!call.grant().allows(Permission.READ, call.repositoryName())) {
+            if (!grant.allows(Permission.READ, call.repositoryName())) {
                 openRepository(Workload.SMALL);
             }
             UploadPackV2.writeCapabilities(writer);
@@ -80,10 +83,11 @@ public final class GitSession implements AutoCloseable {
         permit.close();
     }
 
-    /** Waits for a slot, and then reads the repository's current state. */
+    /** Waits for a slot, and then reads the current grant and repository: a client can idle between commands. */
     Repository openRepository(Workload workload) {
         permit.acquireSlot(workload);
-        Repository repository = protocol.getAccess().openReadable(call.grant(), call.repositoryName());
+        grant = call.authorize();
+        Repository repository = protocol.getAccess().openReadable(grant, call.repositoryName());
         permit.recordPool(repository.getVersion().poolId());
         return repository;
     }
@@ -94,7 +98,7 @@ public final class GitSession implements AutoCloseable {
     }
 
     void writeRefs(Repository repository, RefFormat format) throws IOException {
-        protocol.getAdvertiser().writeRefs(new VisibleRefs(repository, call.grant()), format, streams.output());
+        protocol.getAdvertiser().writeRefs(new VisibleRefs(repository, grant), format, streams.output());
         writer.writeFlushPacket();
     }
 
@@ -114,6 +118,10 @@ public final class GitSession implements AutoCloseable {
 
     ActiveRequest getRequest() {
         return request;
+    }
+
+    Grant getGrant() {
+        return grant;
     }
 
     GitCall getCall() {

@@ -93,7 +93,7 @@ final class PacketWriter {
     }
 
     void writeError(String message) throws IOException {
-        String text = ProtocolLines.sanitize(message, MAX_MESSAGE_LENGTH);
+        String text = ProtocolLines.sanitizeMessage(message, MAX_MESSAGE_LENGTH);
         writePacket(hasSideBand() ? ERROR_BAND + "error: " + text : "ERR " + text + "\n");
     }
 

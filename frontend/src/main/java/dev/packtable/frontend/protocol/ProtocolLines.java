@@ -57,11 +57,11 @@ final class ProtocolLines {
 
     static InvalidRequestException createSyntaxError(String description, String input) {
         return new InvalidRequestException(
-                "protocol error: " + description + " '" + sanitize(input, MAX_QUOTED_LENGTH) + "'");
+                "protocol error: " + description + " '" + sanitizeMessage(input, MAX_QUOTED_LENGTH) + "'");
     }
 
     /** Returns one line without terminal escapes, truncated to {@code maxLength}. */
-    static String sanitize(String text, int maxLength) {
+    static String sanitizeMessage(String text, int maxLength) {
         String truncated = text.length() > maxLength ? text.substring(0, maxLength - 3) + "..." : text;
         return CONTROL_CHARACTER.matcher(truncated).replaceAll(" ");
     }

@@ -7,10 +7,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 
 /** Collects what a client sends to receive-pack before the pack. Not thread-safe. */
 final class PushArguments {
     private static final int MAX_OPTION_COUNT = 1_000;
+    /** A push of this many refs succeeds even while large requests hold all request memory. */
+    private static final int UNRESERVED_COMMAND_COUNT = 100;
     /** Leaves room for a reason in the ref's report line. The store has its own, lower limit. */
     private static final int MAX_COMMAND_LENGTH = 60_000;
 
@@ -19,11 +22,15 @@ final class PushArguments {
     private Set<String> capabilities = Set.of();
 
     /** After a failure, the getters return what preceded it. */
-    void parse(PacketReader reader) throws IOException {
+    void parse(PacketReader reader, IntConsumer memoryReserver) throws IOException {
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
             // The store accepts a shallow client's push exactly if its history is complete here.
             if (!line.startsWith("shallow ")) {
                 parseCommand(line);
+                if (commands.size() > UNRESERVED_COMMAND_COUNT) {
+                    // The reader has reserved the line. The store copies it into a ref layer and the ref log.
+                    memoryReserver.accept(2 * line.length());
+                }
             }
         }
         if (commands.isEmpty()) {

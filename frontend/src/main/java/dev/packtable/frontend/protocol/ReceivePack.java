@@ -6,6 +6,7 @@ import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.request.LatestProgress;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryNotFoundException;
@@ -40,7 +41,7 @@ final class ReceivePack {
 
     void serve() throws IOException {
         try {
-            arguments.parse(session.createReader());
+            arguments.parse(session.createReader(), session.getPermit()::reserveMemory);
         } finally {
             // A client that asked for a side band expects even a syntax error on it.
             writer.startSideBand(arguments.getCapabilities());
@@ -83,11 +84,11 @@ final class ReceivePack {
             Repository repository = session.openRepository(Workload.PUSH);
             boolean isAtomic = arguments.getCapabilities().contains("atomic");
             InputStream pack = arguments.hasPack() ? session.getInput() : null;
-            return authorizer.runPush(
-                    repository.getSettings(),
-                    session.getCall().grant(),
-                    new PushAuthorizer.Proposal(arguments.getCommands(), isAtomic, arguments.getOptions()),
-                    request -> repository.push(request, pack, progress));
+            PushRequest request = authorizer.createRequest(
+                    session.getCall().repositoryName(),
+                    session.getGrant(),
+                    new PushAuthorizer.Proposal(arguments.getCommands(), isAtomic, arguments.getOptions()));
+            return repository.push(request, pack, progress);
         }
     }
 
@@ -104,14 +105,14 @@ final class ReceivePack {
     }
 
     private void writeReport(List<RefResult> results) throws IOException {
-        writeReportLine("unpack " + ProtocolLines.sanitize(unpackStatus, PacketWriter.MAX_MESSAGE_LENGTH));
+        writeReportLine("unpack " + ProtocolLines.sanitizeMessage(unpackStatus, PacketWriter.MAX_MESSAGE_LENGTH));
         for (int i = 0; i < results.size(); i++) {
             String name = arguments.getCommands().get(i).name();
             writeReportLine(
                     switch (results.get(i)) {
                         case RefResult.Updated _ -> "ok " + name;
                         case RefResult.Rejected(String reason) ->
-                            "ng " + name + " " + ProtocolLines.sanitize(reason, PacketWriter.MAX_MESSAGE_LENGTH);
+                            "ng " + name + " " + ProtocolLines.sanitizeMessage(reason, PacketWriter.MAX_MESSAGE_LENGTH);
                     });
         }
         writer.getDataStream().write("0000".getBytes(ISO_8859_1));

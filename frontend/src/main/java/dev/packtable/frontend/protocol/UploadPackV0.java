@@ -27,7 +27,7 @@ final class UploadPackV0 {
         this.session = session;
         this.reader = session.createReader();
         this.writer = session.getWriter();
-        this.arguments = new FetchArguments(session.getCall().grant());
+        this.arguments = new FetchArguments(session::getGrant);
     }
 
     static RefFormat getRefFormat(boolean isStateless) {

@@ -31,7 +31,7 @@ final class UploadPackV2 {
         this.session = session;
         this.reader = session.createReader();
         this.writer = session.getWriter();
-        this.arguments = new FetchArguments(session.getCall().grant());
+        this.arguments = new FetchArguments(session::getGrant);
     }
 
     static void writeCapabilities(PacketWriter writer) throws IOException {

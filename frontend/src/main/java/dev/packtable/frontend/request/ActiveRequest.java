@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /** One request in progress. Its own thread changes it; any thread may ask how long it has waited for its client. */
 public final class ActiveRequest {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ActiveRequest.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ActiveRequest.class);
     private static final long NOT_STALLED = Long.MIN_VALUE;
 
     /** A read from or write to the client. */
@@ -74,9 +74,9 @@ public final class ActiveRequest {
                 : new Problem(Problem.CLIENT_DISCONNECTED, "connection closed: " + failure);
         if (failure instanceof DataLossException) {
             // Every read of the cell fails alike, so a stack trace for each would only fill the disk.
-            LOGGER.error("request {} failed: {}", id, failure.getMessage());
+            LOG.error("request {} failed: {}", id, failure.getMessage());
         } else if (problem.status() == Problem.INTERNAL_ERROR) {
-            LOGGER.error("request {} failed", id, failure);
+            LOG.error("request {} failed", id, failure);
         }
         status = problem.status();
         detail = problem.detail();

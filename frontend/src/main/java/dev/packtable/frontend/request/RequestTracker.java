@@ -20,7 +20,7 @@ public final class RequestTracker {
 
     static final String REQUEST_ID_KEY = "request_id";
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(RequestTracker.class);
+    private static final Logger LOG = LoggerFactory.getLogger(RequestTracker.class);
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cntrl}");
     private static final Duration[] LATENCY_BUCKETS = IntStream.of(
                     1, 2, 5, 10, 20, 50, 100, 200, 500, 1_000, 2_000, 5_000, 20_000, 60_000, 600_000)
@@ -40,7 +40,7 @@ public final class RequestTracker {
     }
 
     /** Runs {@code handler} with the request's ID in the logging context. {@code target} names the request in logs. */
-    public void track(ActiveRequest request, String target, Runnable handler) {
+    public void trackRequest(ActiveRequest request, String target, Runnable handler) {
         long startNanos = System.nanoTime();
         lastStartNanos = startNanos;
         activeCount.incrementAndGet();
@@ -73,11 +73,11 @@ public final class RequestTracker {
     private static void logRequest(ActiveRequest request, String target, long elapsedNanos) {
         int status = request.getStatus();
         Level level = status < Problem.BAD_REQUEST || status == Problem.UNAUTHORIZED ? Level.DEBUG : Level.INFO;
-        if (LOGGER.isEnabledForLevel(level)) {
+        if (LOG.isEnabledForLevel(level)) {
             String text = CONTROL_CHARACTER
                     .matcher(target + " " + request.getDetail())
                     .replaceAll("?");
-            LOGGER.atLevel(level)
+            LOG.atLevel(level)
                     .log(
                             "kind={} status={} duration_ms={} {}",
                             request.getKind(),

@@ -96,7 +96,7 @@ public final class SmartHttpRoutes {
         Grant grant = authenticator.authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
         RepositoryName name =
                 new RepositoryName(exchange.getPathParameter("owner") + "/" + exchange.getPathParameter("name"));
-        return new GitCall(service, name, grant, exchange.getHeader("git-protocol"), true);
+        return new GitCall(service, name, () -> grant, exchange.getHeader("git-protocol"), true);
     }
 
     private GitSession openSession(Exchange exchange, GitCall call, InputStream input, String responseKind) {

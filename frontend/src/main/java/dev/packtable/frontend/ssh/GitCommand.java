@@ -23,7 +23,7 @@ record GitCommand(String commandLine, Supplier<Grant> grantReader, GitProtocol p
             Pattern.compile("git[- ](upload-pack|receive-pack) '?/?([^']{1,300}?)(?:\\.git)?/?'?");
 
     void run(SshChannel channel, ActiveRequest request, @Nullable String protocolParameters) {
-        tracker.track(request, "ssh " + commandLine, () -> {
+        tracker.trackRequest(request, "ssh " + commandLine, () -> {
             try {
                 serveOrRefuse(channel, request, protocolParameters);
             } catch (IOException | RuntimeException | Error e) {
@@ -53,16 +53,16 @@ record GitCommand(String commandLine, Supplier<Grant> grantReader, GitProtocol p
     }
 
     private GitCall parseCall(@Nullable String protocolParameters) {
-        Grant grant = grantReader.get();
         Matcher match = SYNTAX.matcher(commandLine);
         if (!match.matches()) {
+            grantReader.get().requireAuthenticated();
             throw new InvalidRequestException(
                     "the key is accepted, but this server runs only git-upload-pack and git-receive-pack");
         }
         return new GitCall(
                 GitService.fromProgramName("git-" + match.group(1)),
                 new RepositoryName(match.group(2)),
-                grant,
+                grantReader,
                 protocolParameters,
                 false);
     }

@@ -71,7 +71,7 @@ public final class ProtocolFuzzTest {
         GitCall call = new GitCall(
                 (flags & PUSH_FLAG) != 0 ? GitService.RECEIVE_PACK : GitService.UPLOAD_PACK,
                 NAME,
-                GRANT,
+                () -> GRANT,
                 (flags & VERSION_2_FLAG) != 0 ? "version=2" : null,
                 (flags & STATELESS_FLAG) != 0);
         GitStreams streams = new GitStreams(

@@ -3,6 +3,7 @@ package dev.packtable.store.ingest;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefResult;
+import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.refs.RefNames;
 import dev.packtable.store.refs.RefSet;
 import dev.packtable.store.refs.RepositoryState;
@@ -47,7 +48,12 @@ final class CommandSet {
     /** Rejects the commands that do not fit the repository's current refs and settings. */
     void checkAgainst(RepositoryState state) {
         RefSet refs = state.getRefs();
-        String headTarget = state.getSettings().getHeadTarget();
+        RepositorySettings settings = state.getSettings();
+        String headTarget = settings.getHeadTarget();
+        // This rule is first, since any later one would show whether a hidden ref exists.
+        rejectIf(
+                command -> !request.isAdmin() && settings.isRestricted(command.name()),
+                "updating a hidden or protected ref needs admin permission");
         rejectIf(
                 command -> !refs.getIdOrZero(command.name()).equals(command.oldId()),
                 "failed to update ref: it has changed, fetch first");

@@ -51,7 +51,7 @@ public final class PushProcessor {
     private final ProgressListener progress;
     private final CommandSet commands;
     private final RefTransaction refTransaction = new RefTransaction();
-    private final Set<String> rewoundRefs = new HashSet<>();
+    private final Set<String> nonFastForwardRefs = new HashSet<>();
     private RepositoryState state;
     private boolean needsCollisionCheck = true;
 
@@ -109,7 +109,7 @@ public final class PushProcessor {
         PreparedObjects prepared = null;
         for (Backoff backoff = new Backoff("the push"); ; backoff.awaitRetry(), refreshState(packIndex.getPack())) {
             commands.checkAgainst(state);
-            rejectForbiddenRewinds();
+            rejectNonFastForwards();
             if (!commands.getPending().isEmpty() && (prepared == null || !prepared.isPublishable(state.getPool()))) {
                 prepared = prepareObjects(packIndex, prepared == null);
             }
@@ -188,8 +188,8 @@ public final class PushProcessor {
         while (!commands.getPending().isEmpty()) {
             int pendingCount = commands.getPending().size();
             NumberedHistory numbered = new NumberedHistory(visible, packIndex.getPack(), match, history, listTipIds());
-            findRewinds(numbered);
-            rejectForbiddenRewinds();
+            recordNonFastForwards(numbered);
+            rejectNonFastForwards();
             commands.applyPolicy();
             if (commands.getPending().size() < request.commands().size()) {
                 // A creation can depend on a rejected deletion.
@@ -218,26 +218,26 @@ public final class PushProcessor {
                 .toList();
     }
 
-    private void findRewinds(NumberedHistory numbered) {
+    private void recordNonFastForwards(NumberedHistory numbered) {
         for (RefCommand command : commands.getPending()) {
             state.getRefs()
                     .find(command.name())
                     .filter(old -> !command.isDelete()
                             && !numbered.isReachableFrom(
                                     command.newId(), old.record().getNumber()))
-                    .ifPresent(old -> rewoundRefs.add(old.name()));
+                    .ifPresent(old -> nonFastForwardRefs.add(old.name()));
         }
     }
 
-    private void rejectForbiddenRewinds() {
+    private void rejectNonFastForwards() {
         if (!state.getRecord().getAllowForcePush()) {
-            commands.rejectIf(command -> rewoundRefs.contains(command.name()), "non-fast-forward");
+            commands.rejectIf(command -> nonFastForwardRefs.contains(command.name()), "non-fast-forward");
         }
     }
 
     private boolean hasDroppedHistory() {
         return commands.getPending().stream()
-                .anyMatch(command -> command.isDelete() || rewoundRefs.contains(command.name()));
+                .anyMatch(command -> command.isDelete() || nonFastForwardRefs.contains(command.name()));
     }
 
     private boolean tryPublish(PreparedObjects prepared) {
@@ -248,7 +248,7 @@ public final class PushProcessor {
                 .toList();
         PoolWrite write = state.startWrite().rescue(prepared.history()::computeReachable);
         refTransaction.addTo(write, state, updates, prepared.history().getGraph());
-        RefLog.append(write, state, commands.getPending(), request.actor());
+        RefLog.append(write, state, commands.getPending(), request.subject());
         prepared.segment().ifPresent(segment -> segment.addTo(write, state.getPool()));
         if (hasDroppedHistory()) {
             write.put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY);

@@ -1,16 +1,11 @@
 package dev.packtable.store.maintenance;
 
-import dev.packtable.store.pool.MissingObjectException;
+import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.StoredValue;
-import dev.packtable.store.segment.ChunkSelection;
-import dev.packtable.store.segment.Segment;
 import dev.packtable.table.DataLossException;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +19,7 @@ final class LostData {
     static <T> Optional<T> tryRead(Supplier<T> reader) {
         try {
             return Optional.of(reader.get());
-        } catch (DataLossException | MissingObjectException e) {
+        } catch (DataLossException | DanglingReferenceException e) {
             LOG.debug("a read needs lost data", e);
             return Optional.empty();
         }

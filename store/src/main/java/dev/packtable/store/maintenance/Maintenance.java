@@ -90,12 +90,12 @@ public final class Maintenance implements AutoCloseable {
                             .ifPresent(current -> RefLog.read(current).archiveCells()));
         }
         if (hasDroppedHistory) {
-            onGarbage(id.pool());
+            scheduleGarbageCollection(id.pool());
         }
     }
 
     /** Schedules one GC for all the deletions of a grace period. */
-    public void onGarbage(PoolId pool) {
+    public void scheduleGarbageCollection(PoolId pool) {
         scheduleAutomatic(
                 "gc",
                 pool,

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.RefCommand;
-import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.SalvagedRepository.Loss;
 import dev.packtable.store.graph.Graph;
@@ -44,7 +43,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** One attempt to make every ref of a repository, and its ref log, readable in full. Not thread-safe. */
 final class MemberSalvage {
-    private static final String ACTOR = "packtable salvage";
+    private static final String SUBJECT = "packtable salvage";
 
     private final RepositoryState state;
     private final Pool pool;
@@ -150,12 +149,13 @@ final class MemberSalvage {
     /** Returns the values that each ref has had since it was last created, the oldest first. */
     private Map<String, List<ObjectId>> readLoggedValues() {
         Map<String, List<ObjectId>> values = new TreeMap<>();
-        for (RefLogEntry entry : RefLog.read(state).list(0, Integer.MAX_VALUE)) {
-            for (RefCommand command : entry.commands()) {
-                addValue(values, command.name(), command.oldId());
-                addValue(values, command.name(), command.newId());
-            }
-        }
+        RefLog.read(state)
+                .streamEntries(0, _ -> {})
+                .flatMap(entry -> entry.commands().stream())
+                .forEach(command -> {
+                    addValue(values, command.name(), command.oldId());
+                    addValue(values, command.name(), command.newId());
+                });
         return values;
     }
 
@@ -191,7 +191,7 @@ final class MemberSalvage {
                         pool.readBitmap(fold.record().getSharedRefs().getReachable()),
                         pool.readBitmap(fold.record().getPrivateRefs().getReachable())));
         if (!commands.isEmpty()) {
-            RefLog.append(write, state, commands, ACTOR);
+            RefLog.append(write, state, commands, SUBJECT);
         }
         return write;
     }

@@ -69,7 +69,7 @@ final class PoolSalvage {
                 }
                 saveObjects(pool, history.listUnreferenced());
             }
-            maintenance.runOnRequest(true, false, ProgressListener.NONE);
+            maintenance.runOnRequest(/* shouldCollect= */ true, /* shouldCompact= */ false, ProgressListener.NONE);
         } while (repairCount > previousRepairCount);
     }
 

@@ -1,6 +1,5 @@
 package dev.packtable.store.maintenance;
 
-import java.util.stream.Stream;
 import static dev.packtable.store.maintenance.LostData.tryRead;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
@@ -20,6 +19,8 @@ import dev.packtable.store.pool.PoolReferences;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.refs.RefLog;
+import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.segment.Segment;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -62,7 +64,9 @@ final class Verifier {
     }
 
     MaintenanceReport verify(long removedObjectCount) {
-        verifyNewSegments(PoolRead.executeOrThrow(context, poolId).pool());
+        Pool pool = PoolRead.executeOrThrow(context, poolId).pool();
+        repairValue(pool.getManifest().getEpoch().getDead());
+        verifyNewSegments(pool);
         RoaringBitmap lost = new RoaringBitmap();
         List<RepositoryName> affected = new ArrayList<>();
         Set<StoredValue> repairedSnapshots = new HashSet<>();
@@ -70,10 +74,10 @@ final class Verifier {
             verifyNewSegments(member.getPool());
             PoolReferences.listSnapshotValues(member.getRecord())
                     .filter(repairedSnapshots::add)
-                    .forEach(value -> repairChunks(ChunkAddress.listKeys(ChunkAddress.listParts(value))));
+                    .forEach(this::repairValue);
             Optional<RoaringBitmap> missing = tryRead(() -> RoaringBitmap.andNot(member.getReachable(), verified));
             missing.ifPresent(numbers -> lost.or(numbers));
-            if (missing.filter(RoaringBitmap::isEmpty).isEmpty()) {
+            if (!repairRefLog(member) || missing.filter(RoaringBitmap::isEmpty).isEmpty()) {
                 affected.add(member.getSettings().name());
             }
         });
@@ -157,6 +161,17 @@ final class Verifier {
         } else if (unreadableSample.size() < MAX_REPORTED_ID_COUNT) {
             unreadableSample.add(object);
         }
+    }
+
+    /** Returns whether the whole log is readable. */
+    private boolean repairRefLog(RepositoryState member) {
+        List<StoredValue> values = RefLog.read(member).listStoredValues();
+        values.forEach(this::repairValue);
+        return !hasLostChunks || values.stream().noneMatch(value -> LostData.isLost(member.getPool(), value));
+    }
+
+    private void repairValue(StoredValue value) {
+        repairChunks(ChunkAddress.listKeys(ChunkAddress.listParts(value)));
     }
 
     private void repairChunks(List<CellKey> keys) {

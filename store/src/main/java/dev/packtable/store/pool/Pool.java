@@ -249,8 +249,8 @@ public final class Pool {
                 .toList();
     }
 
-    private MissingObjectException createMissingNumberError(int number) {
-        return new MissingObjectException("no segment of pool " + id + " holds object number " + number);
+    private DanglingReferenceException createMissingNumberError(int number) {
+        return new DanglingReferenceException("no segment of pool " + id + " holds object number " + number);
     }
 
     private record BitmapKey(StoredValue value) implements BitmapCacheKey {}

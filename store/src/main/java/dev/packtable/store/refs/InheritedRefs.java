@@ -18,7 +18,7 @@ public record InheritedRefs(RefSnapshot snapshot, List<RefEntry> overlay) {
                 .flatMap(prefix -> parent.getRefs().list(prefix, ""))
                 .map(entry -> RefEntry.ofDeletion(entry.name()))
                 .toList();
-        RefNamespace shared = parent.getNamespace(true, hiddenRefs);
+        RefNamespace shared = parent.getSharedNamespace(hiddenRefs);
         if (hiddenRefs.isEmpty() && shared.changes().size() <= 2 * RefFold.MAX_OVERLAY_SIZE) {
             return new InheritedRefs(shared.snapshot(), shared.changes());
         }

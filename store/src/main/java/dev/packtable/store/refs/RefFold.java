@@ -23,8 +23,8 @@ public record RefFold(RepositoryState base, RepositoryRecord record, Set<String>
     public static RefFold write(RepositoryState base, List<RefEntry> updates, Graph graph) {
         ChunkWriter writer = base.getPool().createChunkWriter();
         RepositoryRecord record = base.getRecord().toBuilder()
-                .setSharedRefs(base.getNamespace(true, updates).writeSnapshot(graph, writer))
-                .setPrivateRefs(base.getNamespace(false, updates).writeSnapshot(graph, writer))
+                .setSharedRefs(base.getSharedNamespace(updates).writeSnapshot(graph, writer))
+                .setPrivateRefs(base.getPrivateNamespace(updates).writeSnapshot(graph, writer))
                 .build();
         writer.flush();
         return new RefFold(base, record, updates.stream().map(RefEntry::name).collect(Collectors.toSet()));

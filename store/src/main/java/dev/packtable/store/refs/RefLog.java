@@ -1,6 +1,7 @@
 package dev.packtable.store.refs;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.chunk.ChunkStore;
@@ -19,11 +20,14 @@ import dev.packtable.table.Mutation;
 import dev.packtable.table.ReadResult;
 import dev.packtable.table.VersionedCell;
 import java.time.Instant;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A repository's log of ref updates, as one read returned it. Immutable.
@@ -34,18 +38,33 @@ public final class RefLog {
     private static final int MAX_CELL_BYTES = 4 << 10;
     private static final int FULL_PAGE_BYTES = 128 << 10;
 
+    /** A listing ends with the entry that takes it past this many updates. */
+    private static final int MAX_LISTED_UPDATE_COUNT = 10_000;
+
     private final RepositoryState state;
     private final ChunkStore chunks;
-    private final ReadResult cells;
+    private final long readVersion;
+    private final long archiveVersion;
     private final RefLogArchive archive;
+    private final List<RecentCell> recentCells;
 
-    private RefLog(RepositoryState state, ReadResult cells) {
+    /** A record that is in no page yet. {@code largeValue} is null if the cell itself holds it. */
+    private record RecentCell(VersionedCell cell, @Nullable StoredValue largeValue) {}
+
+    private RefLog(RepositoryState state, ReadResult read) {
         this.state = state;
-        this.cells = cells;
         chunks = state.getPool().getContext().chunks();
+        readVersion = read.version();
+        archiveVersion = read.findFirst(0).map(VersionedCell::version).orElse(0L);
         archive = Codecs.parseRecord(
                 RefLogArchive.parser(),
-                cells.findFirst(0).map(VersionedCell::value).orElse(ByteString.EMPTY));
+                read.findFirst(0).map(VersionedCell::value).orElse(ByteString.EMPTY));
+        Stream<RecentCell> inlineCells = read.cells().get(1).stream().map(cell -> new RecentCell(cell, null));
+        Stream<RecentCell> largeCells = read.cells().get(2).stream()
+                .map(cell -> new RecentCell(cell, Codecs.parseRecord(StoredValue.parser(), cell.value())));
+        recentCells = Stream.concat(inlineCells, largeCells)
+                .sorted(Comparator.comparingLong(recent -> recent.cell().version()))
+                .toList();
     }
 
     public static RefLog read(RepositoryState state) {
@@ -62,15 +81,17 @@ public final class RefLog {
     }
 
     /** Adds a record of {@code commands} to {@code write}. */
-    public static void append(PoolWrite write, RepositoryState state, List<RefCommand> commands, String actor) {
+    public static void append(PoolWrite write, RepositoryState state, List<RefCommand> commands, String subject) {
         RefLogRecord.Builder record = RefLogRecord.newBuilder()
                 .setEpochMillis(System.currentTimeMillis())
-                .setActor(actor);
+                .setSubject(subject);
         for (RefCommand command : commands) {
             record.addUpdates(RefLogRecord.Update.newBuilder()
                     .setName(Codecs.encodeRefName(command.name()))
                     .setOldId(Codecs.encodeId(command.oldId()))
-                    .setNewId(Codecs.encodeId(command.newId())));
+                    .setNewId(Codecs.encodeId(command.newId()))
+                    .build()
+                    .toByteString());
         }
         ByteString value = record.build().toByteString();
         PoolCell kind = PoolCell.REF_LOG;
@@ -81,36 +102,68 @@ public final class RefLog {
         write.put(kind.getKey(state.getId().member(), Nonces.createNonce()), value);
     }
 
-    /** Returns the first {@code limit} entries after {@code afterSequence}. Reads only the pages that hold them. */
-    public List<RefLogEntry> list(long afterSequence, int limit) {
-        Stream<Supplier<List<RefLogRecord>>> pages = archive.getPagesList().stream()
+    /** Returns false after a conflict. Rewriting the record fences a concurrent {@link #archiveCells} or detach. */
+    public static boolean tryClear(RepositoryState state) {
+        long member = state.getId().member();
+        return state.startWrite()
+                .add(state.replaceRecord(state.getRecord()))
+                .add(Mutation.deleteRange(PoolCell.REF_LOG.getRange(member)))
+                .add(Mutation.deleteRange(PoolCell.LARGE_REF_LOG.getRange(member)))
+                .add(Mutation.deleteKey(PoolCell.REF_LOG_ARCHIVE.getKey(member)))
+                .tryCommit();
+    }
+
+    /** See {@link dev.packtable.store.Repository#readRefLog}. */
+    public List<RefLogEntry> listEntries(long afterSequence, int limit, IntConsumer memoryReserver) {
+        if (afterSequence > toSequence(readVersion)) {
+            throw new InvalidRequestException(
+                    "cursor " + afterSequence + " is not from the ref log of this repository");
+        }
+        Iterator<RefLogEntry> remaining =
+                streamEntries(afterSequence, memoryReserver).iterator();
+        List<RefLogEntry> entries = new ArrayList<>();
+        int updateCount = 0;
+        while (entries.size() < limit && updateCount < MAX_LISTED_UPDATE_COUNT && remaining.hasNext()) {
+            entries.add(remaining.next());
+            updateCount += entries.getLast().commands().size();
+        }
+        return entries;
+    }
+
+    /** Reads each stored value only when the stream reaches it. */
+    public Stream<RefLogEntry> streamEntries(long afterSequence, IntConsumer memoryReserver) {
+        Stream<RefLogRecord> archived = archive.getPagesList().stream()
                 .filter(page -> page.getLastSequence() > afterSequence)
-                .map(page -> () -> Codecs.parseRecord(RefLogPage.parser(), chunks.readValue(page.getRecords()))
-                        .getRecordsList());
-        return Stream.concat(pages, Stream.<Supplier<List<RefLogRecord>>>of(this::readRecentRecords))
-                .flatMap(page -> page.get().stream())
-                .filter(record -> record.getSequence() > afterSequence)
-                .limit(limit)
-                .map(RefLog::toEntry)
+                .map(page -> Codecs.parseRecord(RefLogPage.parser(), readValue(page.getRecords(), memoryReserver)))
+                .flatMap(page -> page.getRecordsList().stream())
+                .filter(record -> record.getSequence() > afterSequence);
+        Stream<RefLogRecord> unarchived = recentCells.stream()
+                .filter(recent -> toSequence(recent.cell().version()) > afterSequence)
+                .map(recent -> readRecord(recent, memoryReserver));
+        return Stream.concat(archived, unarchived).map(RefLog::toEntry);
+    }
+
+    /** Returns the parts of the log that are in chunks. */
+    public List<StoredValue> listStoredValues() {
+        return Stream.concat(
+                        archive.getPagesList().stream().map(RefLogArchive.Page::getRecords),
+                        recentCells.stream().flatMap(recent -> Stream.ofNullable(recent.largeValue())))
                 .toList();
     }
 
-    /** Moves the cells into a page. Does nothing if another writer does so first. */
+    /** Moves the cells into pages. Does nothing if another writer does so first. */
     public void archiveCells() {
-        if (cells.cells().get(1).isEmpty() && cells.cells().get(2).isEmpty()) {
+        if (recentCells.isEmpty()) {
             return;
         }
         long member = state.getId().member();
         ByteString key = PoolCell.REF_LOG_ARCHIVE.getKey(member);
+        RefLogArchive newArchive = appendRecentPages(state.getPool(), new ArrayList<>(archive.getPagesList()));
         state.startWrite()
-                .require(new Condition.VersionEquals(
-                        key, cells.findFirst(0).map(VersionedCell::version).orElse(0L)))
-                .put(
-                        key,
-                        appendRecentPage(state.getPool(), new ArrayList<>(archive.getPagesList()))
-                                .toByteString())
-                .add(new Mutation.Delete(PoolCell.REF_LOG.getRange(member), cells.version()))
-                .add(new Mutation.Delete(PoolCell.LARGE_REF_LOG.getRange(member), cells.version()))
+                .require(new Condition.VersionEquals(key, archiveVersion))
+                .put(key, newArchive.toByteString())
+                .add(new Mutation.Delete(PoolCell.REF_LOG.getRange(member), readVersion))
+                .add(new Mutation.Delete(PoolCell.LARGE_REF_LOG.getRange(member), readVersion))
                 .tryCommit();
     }
 
@@ -122,58 +175,77 @@ public final class RefLog {
                     .setRecords(target.writeValue(chunks.readValue(page.getRecords())))
                     .build());
         }
-        return appendRecentPage(target, pages);
+        return appendRecentPages(target, pages);
     }
 
-    private RefLogArchive appendRecentPage(Pool target, List<RefLogArchive.Page> pages) {
-        List<RefLogRecord> records = readRecentRecords();
-        if (!records.isEmpty()) {
-            // Concatenated messages parse as one, with their repeated fields joined.
-            ByteString content =
-                    RefLogPage.newBuilder().addAllRecords(records).build().toByteString();
-            while (!pages.isEmpty() && getSizeBytes(pages.getLast()) <= Math.min(FULL_PAGE_BYTES, 2 * content.size())) {
-                content = chunks.readValue(pages.removeLast().getRecords()).concat(content);
+    /** A page ends with the record that fills it, so no reader needs memory for two large records. */
+    private RefLogArchive appendRecentPages(Pool target, List<RefLogArchive.Page> pages) {
+        // Concatenated messages parse as one, with their repeated fields joined.
+        ByteString content = ByteString.EMPTY;
+        for (Iterator<RecentCell> remaining = recentCells.iterator(); remaining.hasNext(); ) {
+            RefLogRecord record = readRecord(remaining.next(), _ -> {});
+            content = content.concat(
+                    RefLogPage.newBuilder().addRecords(record).build().toByteString());
+            if (content.size() > FULL_PAGE_BYTES || !remaining.hasNext()) {
+                StoredValue records = target.writeValue(mergeSmallPages(pages, content));
+                pages.add(RefLogArchive.Page.newBuilder()
+                        .setLastSequence(record.getSequence())
+                        .setRecords(records)
+                        .build());
+                content = ByteString.EMPTY;
             }
-            pages.add(RefLogArchive.Page.newBuilder()
-                    .setLastSequence(records.getLast().getSequence())
-                    .setRecords(target.writeValue(content))
-                    .build());
         }
         return RefLogArchive.newBuilder().addAllPages(pages).build();
     }
 
-    private List<RefLogRecord> readRecentRecords() {
-        List<RefLogRecord> records = new ArrayList<>();
-        for (VersionedCell cell : cells.cells().get(1)) {
-            records.add(parseRecord(cell, cell.value()));
+    /** Removes the small pages at the end of {@code pages}, and returns their content followed by {@code newContent}. */
+    private ByteString mergeSmallPages(List<RefLogArchive.Page> pages, ByteString newContent) {
+        ByteString content = newContent;
+        while (!pages.isEmpty()
+                && getSizeBytes(pages.getLast().getRecords()) <= Math.min(FULL_PAGE_BYTES, 2 * content.size())) {
+            content = chunks.readValue(pages.removeLast().getRecords()).concat(content);
         }
-        for (VersionedCell cell : cells.cells().get(2)) {
-            records.add(parseRecord(cell, chunks.readValue(Codecs.parseRecord(StoredValue.parser(), cell.value()))));
-        }
-        records.sort(Comparator.comparingLong(RefLogRecord::getSequence));
-        return records;
+        return content;
     }
 
-    private RefLogRecord parseRecord(VersionedCell cell, ByteString content) {
+    private RefLogRecord readRecord(RecentCell recent, IntConsumer memoryReserver) {
+        StoredValue largeValue = recent.largeValue();
+        ByteString content = largeValue == null ? recent.cell().value() : readValue(largeValue, memoryReserver);
         return Codecs.parseRecord(RefLogRecord.parser(), content).toBuilder()
-                .setSequence(state.getRecord().getSequenceOffset() + cell.version())
+                .setSequence(toSequence(recent.cell().version()))
                 .build();
     }
 
-    private static int getSizeBytes(RefLogArchive.Page page) {
-        return page.getRecords().getPartsList().stream()
-                .mapToInt(ChunkPointer::getSize)
-                .sum();
+    private ByteString readValue(StoredValue value, IntConsumer memoryReserver) {
+        memoryReserver.accept(getSizeBytes(value));
+        return chunks.readValue(value);
+    }
+
+    private long toSequence(long version) {
+        return state.getRecord().getSequenceOffset() + version;
+    }
+
+    private static int getSizeBytes(StoredValue value) {
+        return value.getPartsList().stream().mapToInt(ChunkPointer::getSize).sum();
     }
 
     private static RefLogEntry toEntry(RefLogRecord record) {
-        List<RefCommand> commands = record.getUpdatesList().stream()
-                .map(update -> new RefCommand(
+        List<RefCommand> commands = new AbstractList<>() {
+            @Override
+            public RefCommand get(int index) {
+                RefLogRecord.Update update = Codecs.parseRecord(RefLogRecord.Update.parser(), record.getUpdates(index));
+                return new RefCommand(
                         Codecs.decodeRefName(update.getName()),
                         Codecs.decodeId(update.getOldId()),
-                        Codecs.decodeId(update.getNewId())))
-                .toList();
+                        Codecs.decodeId(update.getNewId()));
+            }
+
+            @Override
+            public int size() {
+                return record.getUpdatesCount();
+            }
+        };
         return new RefLogEntry(
-                record.getSequence(), Instant.ofEpochMilli(record.getEpochMillis()), record.getActor(), commands);
+                record.getSequence(), Instant.ofEpochMilli(record.getEpochMillis()), record.getSubject(), commands);
     }
 }

@@ -149,8 +149,8 @@ public final class RepositoryState {
     public RefSet getRefs() {
         RefSet result = refs;
         if (result == null) {
-            List<RefLayer> layers = getNamespace(true, List.of()).readLayers();
-            layers.addAll(getNamespace(false, List.of()).readLayers());
+            List<RefLayer> layers = getSharedNamespace(List.of()).readLayers();
+            layers.addAll(getPrivateNamespace(List.of()).readLayers());
             result = new RefSet(layers);
             refs = result;
         }
@@ -196,8 +196,17 @@ public final class RepositoryState {
         return new Mutation.Put(cell.key(), newRecord.toByteString());
     }
 
-    /** Returns one namespace as it would be after {@code updates}. */
-    RefNamespace getNamespace(boolean isShared, List<RefEntry> updates) {
+    /** Returns the branches and tags as they would be after {@code updates}. */
+    RefNamespace getSharedNamespace(List<RefEntry> updates) {
+        return getNamespace(/* isShared= */ true, updates);
+    }
+
+    /** Returns all other refs as they would be after {@code updates}. */
+    RefNamespace getPrivateNamespace(List<RefEntry> updates) {
+        return getNamespace(/* isShared= */ false, updates);
+    }
+
+    private RefNamespace getNamespace(boolean isShared, List<RefEntry> updates) {
         SortedMap<String, RefEntry> changes = new TreeMap<>();
         for (List<RefEntry> entries : List.of(listOverlay(0), updates)) {
             for (RefEntry entry : entries) {
@@ -212,8 +221,8 @@ public final class RepositoryState {
 
     private RoaringBitmap computeReachable() {
         Graph graph = new Graph(pool);
-        RoaringBitmap result = getNamespace(true, List.of()).computeReachable(graph);
-        result.or(getNamespace(false, List.of()).computeReachable(graph));
+        RoaringBitmap result = getSharedNamespace(List.of()).computeReachable(graph);
+        result.or(getPrivateNamespace(List.of()).computeReachable(graph));
         return result;
     }
 

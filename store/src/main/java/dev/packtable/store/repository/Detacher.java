@@ -167,7 +167,9 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
             new FetchPlanner(source, fetch).planPack().writeTo(output);
             output.flush();
             PushOutcome outcome = new PushProcessor(
-                            copy, new PushRequest(commands, true, PushPolicy.ALLOW_ALL, ""), progress)
+                            copy,
+                            new PushRequest(commands, true, /* isAdmin= */ true, PushPolicy.ALLOW_ALL, ""),
+                            progress)
                     .pushStoredPack(Channels.newInputStream(pack.position(0)));
             if (outcome.results().stream().anyMatch(RefResult.Rejected.class::isInstance)) {
                 throw new IllegalStateException("the new pool rejected refs: " + Set.copyOf(outcome.results()));

@@ -29,6 +29,7 @@ import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Backoff;
 import dev.packtable.store.support.Codecs;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -110,7 +112,8 @@ record TableRepository(RepositoryState state, Maintenance maintenance) implement
         if (!(source instanceof TableRepository other)
                 || !other.state.getId().pool().equals(state.getId().pool())) {
             throw new InvalidRequestException(
-                    "repository " + source.getSettings().name() + " is not in the same fork network");
+                    "source repository " + source.getSettings().name() + " is not in the pool of "
+                            + getSettings().name());
         }
         return finishPush(new PushProcessor(state, request, ProgressListener.NONE).pushRefs(other.state));
     }
@@ -135,8 +138,16 @@ record TableRepository(RepositoryState state, Maintenance maintenance) implement
     }
 
     @Override
-    public List<RefLogEntry> readRefLog(long afterSequence, int limit) {
-        return RefLog.read(state).list(afterSequence, limit);
+    public List<RefLogEntry> readRefLog(long afterSequence, int limit, IntConsumer memoryReserver) {
+        return RefLog.read(state).listEntries(afterSequence, limit, memoryReserver);
+    }
+
+    @Override
+    public void clearRefLog() {
+        Backoff backoff = new Backoff("clearing the ref log");
+        while (!RefLog.tryClear(state.refresh())) {
+            backoff.awaitRetry();
+        }
     }
 
     private List<RefResult> finishPush(PushOutcome outcome) {

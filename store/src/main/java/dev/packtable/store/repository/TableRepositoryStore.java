@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -76,10 +77,15 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     @Override
-    public Repository fork(RepositoryName parentName, RepositoryName name, UnaryOperator<RepositorySettings> change) {
+    public Repository fork(
+            RepositoryName parentName,
+            RepositoryName name,
+            Consumer<RepositorySettings> parentCheck,
+            UnaryOperator<RepositorySettings> change) {
         RepositoryId id = null;
         for (Backoff backoff = new Backoff("creating " + name); ; backoff.awaitRetry()) {
             RepositoryState parent = names.getState(parentName);
+            parentCheck.accept(parent.getSettings());
             // A concurrent fork may have drawn the same member ID.
             if (id == null
                     || !id.pool().equals(parent.getId().pool())
@@ -134,7 +140,7 @@ public final class TableRepositoryStore implements RepositoryStore {
             NameRegistry.ResolvedName resolved = names.resolveName(name);
             if (resolved.state().startRemoval().tryCommit()) {
                 names.release(resolved.reservation());
-                maintenance.onGarbage(resolved.state().getId().pool());
+                maintenance.scheduleGarbageCollection(resolved.state().getId().pool());
                 return;
             }
         }
@@ -154,7 +160,7 @@ public final class TableRepositoryStore implements RepositoryStore {
         PoolId pool = resolved.state().getId().pool();
         if (tasks.contains(MaintenanceTask.DETACH)) {
             pool = createDetacher().detach(resolved, progress);
-            maintenance.onGarbage(resolved.state().getId().pool());
+            maintenance.scheduleGarbageCollection(resolved.state().getId().pool());
         }
         return maintenance.runTasks(pool, tasks, progress);
     }

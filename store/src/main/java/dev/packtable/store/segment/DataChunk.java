@@ -5,6 +5,7 @@ import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.support.RecordPage;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 
 /**
  * Pack entries that can be copied into any pack unchanged: a delta uses an offset for a base in this chunk and an
@@ -62,7 +63,7 @@ public final class DataChunk {
     public int findExternalBase(int entry) {
         int lastEntry = entry;
         while (getLocalBase(lastEntry) >= 0) {
-            lastEntry = getLocalBase(lastEntry);
+            lastEntry = Objects.checkIndex(getLocalBase(lastEntry), lastEntry);
         }
         return getBaseNumber(lastEntry);
     }

@@ -60,7 +60,7 @@ class SweeperTest {
                 .hasSize(chunkCount + 2);
         assertThat(fixture.objectIndex.getValues()).hasSize(3);
         fixture.assertCloneIsExact(UPSTREAM);
-        assertThat(fixture.store.open(UPSTREAM).readRefLog(0, 10)).hasSize(4);
+        assertThat(fixture.store.open(UPSTREAM).readRefLog(0, 10, _ -> {})).hasSize(4);
     }
 
     @Test

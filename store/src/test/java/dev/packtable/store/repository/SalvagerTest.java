@@ -84,7 +84,11 @@ class SalvagerTest {
 
         List<RefCommand> expected = List.of(new RefCommand(MAIN, tip, intact));
         assertThat(salvageAllPools()).containsExactly(new SalvagedRepository(UPSTREAM, Set.of(), expected));
-        assertThat(fixture.store.open(UPSTREAM).readRefLog(0, 10).getLast().commands())
+        assertThat(fixture.store
+                        .open(UPSTREAM)
+                        .readRefLog(0, 10, _ -> {})
+                        .getLast()
+                        .commands())
                 .isEqualTo(expected);
         fixture.assertCloneIsExact(UPSTREAM);
     }
@@ -115,7 +119,11 @@ class SalvagerTest {
     void movesNoRefAfterABackupWasPushedIntoAnEmptiedFork() throws IOException {
         fixture.chunks.getValues().clear();
         RepositoryStore store = fixture.createColdStore();
-        store.fork(UPSTREAM, FORK, _ -> new RepositorySettings(FORK, "unused", false, false, List.of(), List.of()));
+        store.fork(
+                UPSTREAM,
+                FORK,
+                _ -> {},
+                _ -> new RepositorySettings(FORK, "unused", false, false, List.of(), List.of()));
         assertThat(StoreFixture.pushPack(store.open(FORK), MAIN, ObjectId.zeroId(), null))
                 .isEqualTo(UPDATED);
         assertThat(StoreFixture.pushPack(
@@ -240,7 +248,10 @@ class SalvagerTest {
         for (int i = 0; i < 16; i++) {
             if (i == 6) {
                 fixture.store.fork(
-                        UPSTREAM, FORK, _ -> new RepositorySettings(FORK, "main", false, true, List.of(), List.of()));
+                        UPSTREAM,
+                        FORK,
+                        _ -> {},
+                        _ -> new RepositorySettings(FORK, "main", false, true, List.of(), List.of()));
             }
             RepositoryName name = i < 6 || random.nextBoolean() ? UPSTREAM : FORK;
             ObjectId parent = commits.get(random.nextInt(commits.size()));

@@ -1,8 +1,8 @@
 package dev.packtable.store.pool;
 
 /** Stored data refers to an object that the pool does not hold. Only data loss or a bug causes this. */
-public final class MissingObjectException extends IllegalStateException {
-    public MissingObjectException(String message) {
+public final class DanglingReferenceException extends IllegalStateException {
+    public DanglingReferenceException(String message) {
         super(message);
     }
 }

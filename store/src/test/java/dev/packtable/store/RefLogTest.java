@@ -1,0 +1,117 @@
+package dev.packtable.store;
+
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPDATED;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.pool.RepositoryId;
+import dev.packtable.store.refs.RefLog;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.table.CellKey;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RefLogTest {
+    private static final int LARGE_UPDATE_COUNT = 6_000;
+
+    private StoreFixture fixture;
+    private ObjectId commit;
+
+    @BeforeEach
+    void pushCommit(@TempDir Path directory) throws IOException {
+        fixture = new StoreFixture(directory);
+        commit = fixture.history.createCommit(Map.of("a", "a"));
+        fixture.push(UPSTREAM, MAIN, commit);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsOnlyTheLargeEntriesThatItReturns(boolean isArchived) throws IOException {
+        for (String prefix : List.of("a", "b", "c")) {
+            pushManyTags(prefix);
+        }
+        if (isArchived) {
+            readLog().archiveCells();
+        }
+        Repository repository = fixture.store.open(UPSTREAM);
+        List<Integer> reservations = new ArrayList<>();
+
+        List<RefLogEntry> firstPage = repository.readRefLog(0, 100, reservations::add);
+        List<RefLogEntry> lastPage = repository.readRefLog(firstPage.getLast().sequence(), 100, reservations::add);
+
+        assertThat(firstPage.stream().map(entry -> entry.commands().getFirst().name()))
+                .containsExactly(MAIN, "refs/tags/a0", "refs/tags/b0");
+        assertThat(lastPage).flatMap(RefLogEntry::commands).isEqualTo(createTagCommands("c"));
+        assertThat(reservations).hasSize(3).allMatch(byteCount -> byteCount / LARGE_UPDATE_COUNT < 100);
+    }
+
+    @Test
+    void clearingFencesARunningArchiveAndKeepsCursorsValid() throws IOException {
+        readLog().archiveCells();
+        pushManyTags("a");
+        long cursor = listEntries(0).getLast().sequence();
+        RefLog logBeforeClearing = readLog();
+
+        fixture.store.open(UPSTREAM).clearRefLog();
+        logBeforeClearing.archiveCells();
+        fixture.push(UPSTREAM, "refs/heads/topic", commit);
+
+        assertThat(listEntries(0)).hasSize(1).isEqualTo(listEntries(cursor));
+    }
+
+    @Test
+    void refusesACursorBeyondTheEnd() {
+        assertThatThrownBy(() -> listEntries(1L << 50)).isInstanceOf(InvalidRequestException.class);
+    }
+
+    @Test
+    void verifyReportsALostPage() throws IOException {
+        pushManyTags("a");
+        Set<CellKey> keysBeforeArchive = Set.copyOf(fixture.chunks.getValues().keySet());
+        readLog().archiveCells();
+        assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.VERIFY).affectedRepositories())
+                .isEmpty();
+
+        fixture.chunks.getValues().keySet().retainAll(keysBeforeArchive);
+
+        assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.VERIFY).affectedRepositories())
+                .containsExactly(UPSTREAM);
+    }
+
+    private void pushManyTags(String prefix) throws IOException {
+        assertThat(StoreFixture.pushCommands(fixture.store.open(UPSTREAM), createTagCommands(prefix), null))
+                .allMatch(UPDATED::equals);
+    }
+
+    private List<RefCommand> createTagCommands(String prefix) {
+        return IntStream.range(0, LARGE_UPDATE_COUNT)
+                .mapToObj(i -> new RefCommand("refs/tags/" + prefix + i, ObjectId.zeroId(), commit))
+                .toList();
+    }
+
+    private List<RefLogEntry> listEntries(long afterSequence) {
+        return fixture.store.open(UPSTREAM).readRefLog(afterSequence, 100, _ -> {});
+    }
+
+    private RefLog readLog() {
+        RepositoryVersion version = fixture.store.open(UPSTREAM).getVersion();
+        RepositoryId id = new RepositoryId(new PoolId(version.poolId()), version.repositoryId());
+        return RefLog.read(RepositoryState.read(fixture.createContext(fixture.tables, false, ObjectHasher.SHA_1), id)
+                .orElseThrow());
+    }
+}
