@@ -16,6 +16,7 @@ import dev.packtable.cli.transfer.ExportCommand;
 import dev.packtable.cli.transfer.ImportCommand;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -94,8 +95,12 @@ public final class Main {
             case NoSuchFileException e -> e.getFile() + ": no such file or directory";
             case AccessDeniedException e -> e.getFile() + ": permission denied";
             case FileAlreadyExistsException e -> e.getFile() + ": file exists";
-            case CommandException _, IOException _, IllegalArgumentException _, UnavailableException _ ->
-                failure.getMessage();
+            case CommandException _,
+                    IOException _,
+                    IllegalArgumentException _,
+                    InvalidRequestException _,
+                    RepositoryNotFoundException _,
+                    UnavailableException _ -> failure.getMessage();
             default -> throw failure;
         };
         System.err.println("packtable: " + message);

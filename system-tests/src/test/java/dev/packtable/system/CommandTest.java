@@ -62,6 +62,9 @@ class CommandTest {
                 cluster.run("token", "create", "--subject=ci", "--permission=write", "--repository", repository);
         String readToken = cluster.run("token", "create", "--subject=ci", "--repository", repository);
 
+        assertThat(cluster.execute("token", "create", "--subject=ci", "--repository=team")
+                        .expectFailure())
+                .hasLineCount(1);
         source.execute("push", frontend.getGitUrl(repository, readToken), "main")
                 .expectFailure();
         source.execute("ls-remote", frontend.getGitUrl(frontend.createRepository(), writeToken))

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -86,6 +87,9 @@ class ImportExportTest {
         assertThat(getField("trip/fork", "/public")).isEqualTo("false");
         assertThat(getField("trip/fork", "/allow_force_push")).isEqualTo("false");
         assertThat(getField("trip/fork", "/default_branch")).isEqualTo("trunk");
+        // git sends no credentials to a public repository, so it would get no hidden refs.
+        frontend.getApi().updateRepository(new RepositoryName("trip/upstream"), Map.of("public", false));
+        upstream.assertMirroredBy(frontend.getGitUrl(new RepositoryName("trip/upstream")));
     }
 
     @Test
@@ -99,6 +103,9 @@ class ImportExportTest {
         assertThat(frontend.getApi().listRepositories("resume/")).containsExactly(new RepositoryName("resume/good"));
 
         bad.setRef("refs/heads/main", createCommit(blob));
+        Path brokenRef = Files.createFile(bad.directory().resolve("refs/heads/truncated"));
+        assertThat(cluster.execute(command).output()).contains("resume/bad: failed", "refs/heads/truncated");
+        Files.delete(brokenRef);
         assertThat(cluster.run(command)).contains("resume/good: already imported", "resume/bad: imported");
         assertThat(frontend.getApi().listRepositories("_import/")).isEmpty();
 
@@ -107,6 +114,62 @@ class ImportExportTest {
         assertThat(cluster.execute(command).output()).contains("resume/good: failed: it already exists");
         assertThat(good.listRemoteRefs(frontend.getGitUrl(new RepositoryName("resume/good"))))
                 .isEqualTo(importedRefs);
+    }
+
+    @Test
+    void restoresForkBesideChangedUpstreamWithoutLoggingItsRefs() throws Exception {
+        GitClient upstream = createSource(
+                "restore/a", Map.of("refs/heads/main", history.get(1), "refs/heads/secret", history.get(2)));
+        GitClient fork =
+                createSource("restore/b", Map.of("refs/heads/main", history.get(0), "refs/stash", history.get(1)));
+        Files.writeString(fork.directory().resolve("objects/info/alternates"), "../../a.git/objects\n");
+        cluster.run("import", directory.resolve("sources"));
+        frontend.getApi().deleteRepository(new RepositoryName("restore/b"));
+        upstream.run("push", frontend.getGitUrl(new RepositoryName("restore/a")), "secret:main");
+
+        assertThat(cluster.execute("import", directory.resolve("sources")).output())
+                .contains("restore/b: imported 1 refs into the pool of restore/a, but not refs/stash");
+
+        String log = frontend.send(
+                        frontend.createRequest("/api/v1/repositories/restore/b/-/ref-log"), BodyHandlers.ofString())
+                .body();
+        assertThat(log)
+                .contains("entries")
+                .doesNotContain("secret", history.get(2).getId());
+    }
+
+    @Test
+    void exportRefusesTokenThatCannotSeeHiddenRefs() throws Exception {
+        RepositoryName name = new RepositoryName("hidden/project");
+        frontend.getApi().createRepository(name, null);
+        frontend.getApi().updateRepository(name, Map.of("hidden_ref_prefixes", List.of("refs/pull/")));
+        Path tokenFile = Files.writeString(
+                directory.resolve("token"), cluster.run("token", "create", "--subject=backup", "--repository", name));
+
+        Execution export = Packtable.execute(
+                "export",
+                "--url",
+                frontend.getEndpoint().url(),
+                "--token-file",
+                tokenFile,
+                directory.resolve("backup"));
+
+        assertThat(export.expectFailure()).contains("1 of 1 repositories failed");
+        assertThat(export.output()).contains("needs admin permission");
+    }
+
+    @Test
+    void importRefusesExportThatNeverCompleted() throws Exception {
+        createSource("partial/project", Map.of("refs/heads/topic", history.get(0)));
+        cluster.run("import", directory.resolve("sources"));
+        Path backup = directory.resolve("backup");
+        Files.createFile(Files.createDirectories(backup.resolve("partial/project.git/refs/heads"))
+                .resolve("topic.lock"));
+        cluster.execute("export", "--prefix=partial/", backup).expectFailure();
+        frontend.getApi().deleteRepository(new RepositoryName("partial/project"));
+
+        assertThat(cluster.execute("import", backup).output()).contains("never completed");
+        assertThat(frontend.getApi().listRepositories("partial/")).isEmpty();
     }
 
     @Test

@@ -1,8 +1,6 @@
 package dev.packtable.cli.admin;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.SalvageListener;
@@ -23,7 +21,7 @@ record SalvagePrinter(PoolId pool, Path packDirectory, Set<RepositoryName> chang
             System.out.printf(
                     "%s: %s %s (was %s)%n",
                     repository.name(),
-                    new String(update.name().getBytes(ISO_8859_1), UTF_8),
+                    Latin1Strings.toText(update.name()),
                     update.isDelete()
                             ? "deleted"
                             : "moved back to " + update.newId().name(),

@@ -13,6 +13,7 @@ import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.ConnectException;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -25,6 +26,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /** The repository calls of the REST API. Thread-safe. An error response is a {@link CommandException}. */
@@ -71,6 +73,10 @@ public final class ApiClient {
 
     public void deleteRepository(RepositoryName name) throws IOException, InterruptedException {
         call("DELETE", "/" + name, null);
+    }
+
+    public void clearRefLog(RepositoryName name) throws IOException, InterruptedException {
+        call("DELETE", "/" + name + "/-/ref-log", null);
     }
 
     /** Returns the names that start with {@code prefix}, from all pages. */
@@ -148,6 +154,12 @@ public final class ApiClient {
     private HttpResponse<InputStream> send(HttpRequest.Builder request) throws InterruptedException {
         try {
             return client.send(request.build(), BodyHandlers.ofInputStream());
+        } catch (ConnectException e) {
+            throw new CommandException("cannot connect to " + endpoint, e);
+        } catch (SSLHandshakeException e) {
+            throw new CommandException(
+                    "the TLS handshake with " + endpoint + " failed (a private CA needs --ca-file): " + e.getMessage(),
+                    e);
         } catch (IOException e) {
             throw new CommandException("no response from " + endpoint + ": " + e, e);
         }

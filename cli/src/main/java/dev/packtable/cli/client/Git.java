@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
 import dev.packtable.cli.support.Subprocess;
+import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,7 +36,7 @@ public record Git(Path gitDirectory, Endpoint endpoint) {
 
     /** Returns the branch that HEAD names, without {@code refs/heads/}, unless HEAD is detached. */
     public Optional<String> findHeadBranch() throws IOException, InterruptedException {
-        String target = Subprocess.decodeUtf8(
+        String target = Latin1Strings.toText(
                 runUnchecked("symbolic-ref", "--quiet", "HEAD").output());
         return target.startsWith(R_HEADS) ? Optional.of(target.substring(R_HEADS.length())) : Optional.empty();
     }

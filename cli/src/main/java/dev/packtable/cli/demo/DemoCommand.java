@@ -4,6 +4,7 @@ import dev.packtable.cli.launcher.LaunchOptions;
 import dev.packtable.cli.launcher.LocalCluster;
 import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.support.Subprocess;
+import dev.packtable.frontend.request.Latin1Strings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,6 @@ public final class DemoCommand implements Callable<Integer> {
 
     private static String runRevParse(Path repository, String option) throws IOException, InterruptedException {
         ProcessBuilder builder = new ProcessBuilder("git", "-C", repository.toString(), "rev-parse", option);
-        return Subprocess.decodeUtf8(Subprocess.run(builder, "").getOutputOrThrow("git rev-parse in " + repository));
+        return Latin1Strings.toText(Subprocess.run(builder, "").getOutputOrThrow("git rev-parse in " + repository));
     }
 }

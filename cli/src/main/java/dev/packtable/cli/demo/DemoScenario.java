@@ -13,6 +13,7 @@ import dev.packtable.cli.launcher.LocalCluster;
 import dev.packtable.cli.launcher.LocalNode;
 import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.support.Subprocess;
+import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -97,7 +98,7 @@ final class DemoScenario {
         api.createRepository(UPSTREAM, null);
         source.run("push", writeEndpoint.getGitUrl(UPSTREAM), "refs/heads/*:refs/heads/*", "refs/tags/*:refs/tags/*");
         return describePool(
-                api.updateRepository(UPSTREAM, Map.of("default_branch", Subprocess.decodeUtf8(defaultBranch))));
+                api.updateRepository(UPSTREAM, Map.of("default_branch", Latin1Strings.toText(defaultBranch))));
     }
 
     private String pushToFork(Git contributor) throws IOException, InterruptedException {

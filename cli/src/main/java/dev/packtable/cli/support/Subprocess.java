@@ -25,11 +25,6 @@ public final class Subprocess {
         }
     }
 
-    /** Converts a {@link Result#output} to text. */
-    public static String decodeUtf8(String output) {
-        return new String(output.getBytes(ISO_8859_1), UTF_8);
-    }
-
     public static Result run(ProcessBuilder builder, String input) throws IOException, InterruptedException {
         Process process = builder.start();
         try {

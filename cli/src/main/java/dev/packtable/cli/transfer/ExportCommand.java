@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,20 +61,27 @@ public final class ExportCommand implements Callable<Integer> {
             throw new CommandException("no repository has a name that starts with '" + prefix + "'");
         }
         TransferBatch batch = new TransferBatch(names.size(), jobCount);
-        batch.runTransfers(names, name -> exportRepository(name, api.getRepository(name), endpoint));
+        batch.runTransfers(names, name -> exportRepository(name, readSettings(name, api), endpoint));
         batch.throwIfAnyFailed();
         return 0;
+    }
+
+    private static JsonNode readSettings(RepositoryName name, ApiClient api) throws IOException, InterruptedException {
+        JsonNode repository = api.getRepository(name);
+        // An empty update fails without admin permission. The fetch would instead prune hidden refs from the backup.
+        return repository.required("hidden_ref_prefixes").isEmpty() ? repository : api.updateRepository(name, Map.of());
     }
 
     private String exportRepository(RepositoryName name, JsonNode repository, Endpoint endpoint)
             throws IOException, InterruptedException {
         Path directory = PrivateFiles.createDirectories(outputDirectory.resolve(name + ".git"));
         Git git = new Git(directory, endpoint);
-        if (Files.exists(directory.resolve("HEAD"))
-                && ExportMetadata.read(directory).isEmpty()) {
+        Optional<ExportMetadata> previous = ExportMetadata.read(directory);
+        if (previous.isEmpty() && Files.exists(directory.resolve("HEAD"))) {
             throw new CommandException(directory + " is a repository that no export wrote, and was left unchanged");
         }
-        ExportMetadata.write(directory, repository);
+        ExportMetadata.write(
+                directory, repository, previous.map(ExportMetadata::incomplete).orElse(true));
         git.run("init", "--bare", "--object-format=sha1");
         git.run(
                 "symbolic-ref",
@@ -86,6 +95,7 @@ public final class ExportCommand implements Callable<Integer> {
                 "--no-write-fetch-head",
                 endpoint.getGitUrl(name),
                 "+refs/*:refs/*");
+        ExportMetadata.write(directory, repository, /* incomplete= */ false);
         return "exported " + git.listLocalRefs().size() + " refs";
     }
 }

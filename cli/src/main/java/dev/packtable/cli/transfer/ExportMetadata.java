@@ -11,8 +11,13 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The file that an export adds to each bare repository: the API's description of it, for a later import. */
-record ExportMetadata(int formatVersion, JsonNode repository) {
+/**
+ * The file that an export adds to each bare repository, for a later import.
+ *
+ * @param repository the API's description of it
+ * @param incomplete whether no fetch into the directory has succeeded yet
+ */
+record ExportMetadata(int formatVersion, JsonNode repository, boolean incomplete) {
     private static final int FORMAT_VERSION = 1;
     private static final String FILE_NAME = "packtable.json";
 
@@ -23,9 +28,10 @@ record ExportMetadata(int formatVersion, JsonNode repository) {
                 : Optional.empty();
     }
 
-    static void write(Path gitDirectory, JsonNode repository) throws IOException {
+    static void write(Path gitDirectory, JsonNode repository, boolean incomplete) throws IOException {
         PrivateFiles.writeString(
-                gitDirectory.resolve(FILE_NAME), Json.format(new ExportMetadata(FORMAT_VERSION, repository)));
+                gitDirectory.resolve(FILE_NAME),
+                Json.format(new ExportMetadata(FORMAT_VERSION, repository, incomplete)));
     }
 
     String getPoolId() {

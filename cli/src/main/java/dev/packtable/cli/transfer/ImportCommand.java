@@ -1,10 +1,6 @@
 package dev.packtable.cli.transfer;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.packtable.cli.client.EndpointOptions;
-import dev.packtable.cli.support.CommandException;
-import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -45,13 +41,10 @@ public final class ImportCommand implements Callable<Integer> {
         TransferBatch batch = new TransferBatch(plan.directoryByName().size(), jobCount);
         batch.runTransfers(
                 plan.listUpstreams(), name -> importer.importRepository(name, plan.getDirectory(name), null));
-        batch.runTransfers(plan.parentByFork().keySet(), name -> {
-            RepositoryName parent = requireNonNull(plan.parentByFork().get(name));
-            if (batch.hasFailed(parent)) {
-                throw new CommandException("its upstream " + parent + " was not imported");
-            }
-            return importer.importRepository(name, plan.getDirectory(name), parent);
-        });
+        batch.runTransfers(
+                plan.parentByFork().keySet(),
+                name -> importer.importRepository(
+                        name, plan.getDirectory(name), plan.parentByFork().get(name)));
         batch.throwIfAnyFailed();
         return 0;
     }

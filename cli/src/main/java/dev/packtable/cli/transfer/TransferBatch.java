@@ -71,10 +71,6 @@ final class TransferBatch {
         }
     }
 
-    boolean hasFailed(RepositoryName name) {
-        return failedNames.contains(name);
-    }
-
     void throwIfAnyFailed() {
         if (!failedNames.isEmpty()) {
             throw new CommandException(failedNames.size() + " of " + totalCount
