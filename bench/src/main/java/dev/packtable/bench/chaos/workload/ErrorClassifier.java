@@ -16,7 +16,7 @@ final class ErrorClassifier {
             createRule("outcome unknown", Outcome.UNKNOWN),
             createRule(
                     "deleted during the request|pool \\S+ was deleted|preempted|"
-                            + "outlasted the grace period|not in the same fork network",
+                            + "outlasted the grace period|source repository \\S+ is not in the pool of",
                     Outcome.PREEMPTED),
             createRule("HTTP 503|retry later", Outcome.REFUSED),
             createRule("repository \\S+ not found", Outcome.NOT_FOUND),
