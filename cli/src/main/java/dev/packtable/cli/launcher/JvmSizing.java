@@ -46,6 +46,8 @@ record JvmSizing(Jvm storageNode, Jvm frontend, Jvm largeFrontend) {
             if (maxHeapBytes >= MIN_G1_HEAP_BYTES && processorCount > 2) {
                 // An array of half a region or more is a humongous allocation, and a chunk must not be one.
                 options.addAll(List.of("-Xms" + expectedHeapBytes / 2 / MIB + "m", "-XX:G1HeapRegionSize=16m"));
+                // With the default of 10%, evacuation failures cause full GCs: see journal/full-gc-pauses.md.
+                options.add("-XX:G1ReservePercent=25");
             } else {
                 options.addAll(List.of(
                         "-Xms" + Math.min(expectedHeapBytes / 2 / MIB, 256) + "m",

@@ -50,6 +50,13 @@ class JvmSizingTest {
     }
 
     @Test
+    void reservesQuarterOfG1HeapForEvacuation() {
+        assertThat(JvmSizing.compute(MACHINE, 6, 8, 0, 3L << 30).frontend().listOptions())
+                .contains("-XX:G1ReservePercent=25")
+                .doesNotContain("-XX:+UseSerialGC");
+    }
+
+    @Test
     void refusesClusterThatDoesNotFit() {
         Machine machine = new Machine(16L << 30, 8);
 
