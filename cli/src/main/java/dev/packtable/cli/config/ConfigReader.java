@@ -30,8 +30,8 @@ import java.util.function.Function;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 
 /**
- * Binds a YAML file to a record. A component that is not {@link Optional} is required, an unknown or repeated key is an
- * error, and a relative path starts at the file's directory.
+ * Binds a YAML file to a record. A component that is not {@link Optional} is required, an unknown, repeated or empty key
+ * is an error, and a relative path starts at the file's directory.
  */
 public final class ConfigReader {
     private final Path file;
@@ -107,6 +107,11 @@ public final class ConfigReader {
                 if (childType == null) {
                     throw new CommandException(formatLocation(childKey) + ": unknown key; expected one of "
                             + String.join(", ", typeByName.keySet()));
+                }
+                // A template with an unset variable must not turn off an option such as pre_receive_url.
+                if (child.getValue().isNull() || "".equals(child.getValue().textValue())) {
+                    throw new CommandException(formatLocation(childKey) + ": a value is required"
+                            + (childType.isReferenceType() ? "; remove the key to get its default" : ""));
                 }
                 checkKeys(child.getValue(), childKey, childType);
             }

@@ -84,9 +84,12 @@ final class NodeConfigWriter {
         return node.withScheme(config.hasNonNull("tls") ? "https" : "http");
     }
 
+    /** A null {@code value} removes the key. */
     private static void setKey(ObjectNode config, String dottedKey, JsonNode value) {
         JsonPointer key = JsonPointer.compile("/" + dottedKey.replace('.', '/'));
-        config.withObject(key.head()).set(key.last().getMatchingProperty(), value);
+        ObjectNode mapping = config.withObject(key.head());
+        mapping.set(key.last().getMatchingProperty(), value);
+        mapping.removeNulls();
     }
 
     private ObjectNode describeStorageNode(LocalNode node, String zone) {

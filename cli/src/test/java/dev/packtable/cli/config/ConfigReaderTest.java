@@ -78,6 +78,8 @@ class ConfigReaderTest {
             zone: zone-a\\n      | zone: a\\ndead_node_timeout: 10\\n | 4: dead_node_timeout: '10' is not a duration
             zone: zone-a\\n      | zone: a\\nallow_plaintext: nope\\n | 4: allow_plaintext: expected true or false
             zone: zone-a\\n      | zone: a\\n---\\n                   | 5: expected one YAML document
+            zone: zone-a\\n      | zone: a\\nmin_free_disk:\\n        | 4: min_free_disk: a value is required; remove
+            /srv/packtable/data | ''                               | 10: data_dir: a value is required
             0.0.0.0:7401        | 7401                             | 4: listen:
             cluster-secret      | short-secret                     | 16: cluster.secret_file:
             cluster-secret      | absent                           | 16: cluster.secret_file:
