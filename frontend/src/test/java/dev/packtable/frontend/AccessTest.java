@@ -9,6 +9,7 @@ import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.TokenSigner;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -99,6 +100,28 @@ final class AccessTest extends FrontendTestBase {
                 new TokenSigner(TestFrontend.SIGNING_KEY).createToken(grant, Duration.ofSeconds(-1)),
                 new TokenSigner("x".repeat(32)).createToken(grant, Duration.ofHours(1)))) {
             frontend.callApi(token, "GET", APP, "").assertStatus(401);
+        }
+    }
+
+    @Test
+    void refusesTokenThatExpiresBeforeTheBodyArrives() throws Exception {
+        startWithOneCommit();
+        String token = new TokenSigner(TestFrontend.SIGNING_KEY)
+                .createToken(new Grant("user-1", Permission.ADMIN, List.of("*")), Duration.ofSeconds(2));
+        String head =
+                "%s HTTP/1.1\r\nHost: test\r\nConnection: close\r\nGit-Protocol: version=2\r\nAuthorization: Bearer "
+                        + token
+                        + "\r\nContent-Type: application/x-git-upload-pack-request\r\nContent-Length: %d\r\n\r\n";
+        String listing = TestFrontend.encodeLines("command=ls-refs", "0000");
+
+        try (Socket git = frontend.sendRaw(head.formatted("POST /acme/app.git/git-upload-pack", listing.length()));
+                Socket api = frontend.sendRaw(head.formatted("PATCH /api/v1" + APP, 2))) {
+            waitUntil(() -> frontend.callApi(token, "GET", APP, "").getStatus() == 401);
+            git.getOutputStream().write(listing.getBytes(UTF_8));
+            api.getOutputStream().write("{}".getBytes(UTF_8));
+
+            assertThat(git.getInputStream()).asString(UTF_8).contains("has expired");
+            assertThat(api.getInputStream()).asString(UTF_8).contains("has expired");
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.frontend.admission.AdmissionLimits;
 import java.nio.file.Files;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,16 @@ final class LargeTreeTest extends FrontendTestBase {
     }
 
     @Test
+    void archiveRefusesPathThatNoFileSystemHolds() throws Exception {
+        String entry = "100644," + runGit("-C work rev-parse main:README") + "," + "A".repeat(5_000);
+        runGit("-C work update-index --add --cacheinfo " + entry);
+        runGit("-C work commit -q -m long");
+        runGit("-C work push " + frontend.getGitUrl() + " main");
+
+        frontend.callApi("GET", APP + "/-/archive", "").assertStatus(400);
+    }
+
+    @Test
     void truncatesDiffOfBillionFiles() throws Exception {
         pushNestedTree(9);
 
@@ -40,6 +51,24 @@ final class LargeTreeTest extends FrontendTestBase {
 
         assertThat(diff.get("truncated").asBoolean()).isTrue();
         assertThat(diff.get("files").size()).isBetween(1_000, 10_000);
+    }
+
+    @Test
+    void detectsNoRenamesAmongThousandsOfEqualFiles() throws Exception {
+        String treeId = runGit("-C work rev-parse " + pushNestedTree(3) + "^{tree}");
+        String commitId = "main";
+        for (String names : List.of("a b", "c d")) {
+            String script = "printf '040000 tree " + treeId + "\\t%s\\n' " + names + " | git -C work mktree";
+            commitId = runGit("-C work commit-tree -m move -p " + commitId + " "
+                    + runProcess("sh", "-c", script).output());
+        }
+        runGit("-C work push " + frontend.getGitUrl() + " " + commitId + ":refs/heads/moved");
+
+        var diff = frontend.callApi("GET", APP + "/-/diff?revision=moved", "")
+                .assertStatus(200)
+                .getJson();
+
+        assertThat(diff.get("files")).hasSize(4_000);
     }
 
     private String pushNestedTree(int depth) throws Exception {

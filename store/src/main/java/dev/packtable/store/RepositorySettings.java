@@ -3,6 +3,7 @@ package dev.packtable.store;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What an owner can change about a repository.
@@ -26,9 +27,11 @@ public record RepositorySettings(
         return R_HEADS + defaultBranch;
     }
 
-    /** Returns whether only an admin may update {@code refName}. */
-    public boolean isRestricted(String refName) {
-        return isHidden(refName) || protectedRefPrefixes.stream().anyMatch(refName::startsWith);
+    /** Returns whether only an admin may send {@code command}. Creating {@code a} would block the prefix {@code a/b}. */
+    public boolean isRestricted(RefCommand command) {
+        return Stream.concat(hiddenRefPrefixes.stream(), protectedRefPrefixes.stream())
+                .anyMatch(prefix -> command.name().startsWith(prefix)
+                        || (command.isCreate() && prefix.startsWith(command.name() + '/')));
     }
 
     public boolean isHidden(String refName) {

@@ -4,6 +4,7 @@ import static dev.packtable.store.StoreFixture.FORK;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,7 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The access rules that depend on a repository's settings hold at the instant of the write. */
 class AccessRuleTest {
-    private static final String HIDDEN_PREFIX = "refs/internal/";
+    private static final String HIDDEN_PREFIX = "refs/heads/internal/";
+    private static final RefResult RESTRICTED =
+            new RefResult.Rejected("updating a hidden or protected ref needs admin permission");
 
     @TempDir
     Path directory;
@@ -33,7 +36,7 @@ class AccessRuleTest {
         updateSettings(fixture, false);
 
         assertThat(pushAsWriter(openedEarlier, new RefCommand(HIDDEN_PREFIX + "a", ObjectId.zeroId(), commit)))
-                .containsExactly(new RefResult.Rejected("updating a hidden or protected ref needs admin permission"));
+                .containsExactly(RESTRICTED);
     }
 
     @Test
@@ -48,6 +51,32 @@ class AccessRuleTest {
                         repository, new RefCommand(HIDDEN_PREFIX + "present", ObjectId.zeroId(), commit), probe))
                 .isEqualTo(pushAsWriter(
                         repository, new RefCommand(HIDDEN_PREFIX + "absent", ObjectId.zeroId(), commit), probe));
+    }
+
+    @Test
+    void writerCannotBlockARestrictedPrefix() throws IOException {
+        StoreFixture fixture = new StoreFixture(directory, history);
+        ObjectId commit = history.createCommit(Map.of("a", "a"));
+        fixture.push(UPSTREAM, MAIN, commit);
+
+        assertThat(pushAsWriter(
+                        updateSettings(fixture, false),
+                        new RefCommand("refs/heads/internal", ObjectId.zeroId(), commit)))
+                .containsExactly(RESTRICTED);
+    }
+
+    @Test
+    void refIsNotCopiedFromASourceThatHasBecomePrivate() throws IOException {
+        StoreFixture fixture = new StoreFixture(directory, history);
+        Repository fork = fixture.store.fork(UPSTREAM, FORK);
+        Repository publicSource = updateSettings(fixture, true);
+        updateSettings(fixture, false);
+        ObjectId commit = history.createCommit(Map.of("a", "private"));
+        fixture.push(UPSTREAM, MAIN, commit);
+
+        assertThatThrownBy(() ->
+                        fork.pushFrom(publicSource, createRequest(new RefCommand(MAIN, ObjectId.zeroId(), commit))))
+                .hasMessageContaining("became private");
     }
 
     @Test
@@ -89,8 +118,11 @@ class AccessRuleTest {
     }
 
     private static List<RefResult> pushAsWriter(Repository repository, RefCommand... commands) throws IOException {
-        PushRequest request = new PushRequest(
+        return repository.push(createRequest(commands), null, ProgressListener.NONE);
+    }
+
+    private static PushRequest createRequest(RefCommand... commands) {
+        return new PushRequest(
                 List.of(commands), /* isAtomic= */ true, /* isAdmin= */ false, PushPolicy.ALLOW_ALL, "test");
-        return repository.push(request, null, ProgressListener.NONE);
     }
 }

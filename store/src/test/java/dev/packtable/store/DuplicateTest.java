@@ -4,6 +4,7 @@ import static dev.packtable.store.StoreFixture.FORK;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -121,8 +122,13 @@ class DuplicateTest {
 
         assertThat(store.open(FORK).listRefs("", "")).isEmpty();
         assertThat(fixture.chunks.getValues().keySet()).isEqualTo(chunksBefore);
-        assertThat(store.open(UPSTREAM).findObject(weakId).orElseThrow().openStream())
-                .hasContent("first");
+        assertThat(store.open(UPSTREAM)
+                        .findObject(weakId)
+                        .orElseThrow()
+                        .openStream()
+                        .readAllBytes())
+                .asString(UTF_8)
+                .isEqualTo("first");
     }
 
     /** With 1 file the whole segment is one cell; with 400 only a data chunk is lost. */

@@ -2,6 +2,7 @@ package dev.packtable.store;
 
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -37,7 +38,7 @@ class ObjectReadTest {
             callCount.set(0);
             expectedContents.forEach((id, content) -> {
                 assertThat(objects.get(id).getSize()).isEqualTo(content.length());
-                assertThat(objects.get(id).openStream()).hasContent(content);
+                assertThat(objects.get(id).openStream()).hasBinaryContent(content.getBytes(UTF_8));
             });
         }
 

@@ -12,6 +12,7 @@ import dev.packtable.store.pool.RepositoryId;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.table.CellKey;
+import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,9 +61,12 @@ class RefLogTest {
         assertThat(reservations).hasSize(3).allMatch(byteCount -> byteCount / LARGE_UPDATE_COUNT < 100);
     }
 
-    @Test
-    void clearingFencesARunningArchiveAndKeepsCursorsValid() throws IOException {
-        readLog().archiveCells();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clearingFencesARunningArchiveAndKeepsCursorsValid(boolean isArchived) throws IOException {
+        if (isArchived) {
+            readLog().archiveCells();
+        }
         pushManyTags("a");
         long cursor = listEntries(0).getLast().sequence();
         RefLog logBeforeClearing = readLog();
@@ -72,6 +76,15 @@ class RefLogTest {
         fixture.push(UPSTREAM, "refs/heads/topic", commit);
 
         assertThat(listEntries(0)).hasSize(1).isEqualTo(listEntries(cursor));
+    }
+
+    @Test
+    void detachDuringTheRequestDoesNotLookLikeAnEmptyLog() {
+        Repository openedEarlier = fixture.store.open(UPSTREAM);
+
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.DETACH);
+
+        assertThatThrownBy(() -> openedEarlier.readRefLog(0, 100, _ -> {})).isInstanceOf(UnavailableException.class);
     }
 
     @Test

@@ -70,6 +70,30 @@ class BadInputTest extends ProtocolTestBase {
     }
 
     @Test
+    void refusesMoreCommitsThanTheHeapHolds() throws Exception {
+        PackBuilder pack = createValidPack();
+        RawObject tip = commit;
+        for (int index = 0; index < 150_000; index++) {
+            tip = createCommit(tree, tip);
+            pack.add(tip);
+        }
+
+        assertRefused(wire.createRef(TOPIC, tip, pack.build()));
+    }
+
+    @Test
+    void refusesDeeplyNestedTags() throws Exception {
+        PackBuilder pack = createValidPack();
+        RawObject tag = commit;
+        for (int depth = 1; depth <= 101; depth++) {
+            tag = GitObjects.createTag("nested", tag);
+            pack.add(tag);
+        }
+
+        assertRefused(wire.createRef("refs/tags/nested", tag, pack.build()));
+    }
+
+    @Test
     void refusesBadDelta() throws Exception {
         byte[] validDelta = PackBuilder.encodeDelta(BASE_SIZE, 4, "!");
         List<byte[]> deltas = List.of(

@@ -106,6 +106,9 @@ class ImportExportTest {
         Path brokenRef = Files.createFile(bad.directory().resolve("refs/heads/truncated"));
         assertThat(cluster.execute(command).output()).contains("resume/bad: failed", "refs/heads/truncated");
         Files.delete(brokenRef);
+        Path movedHead = Files.move(bad.directory().resolve("HEAD"), directory.resolve("HEAD"));
+        assertThat(cluster.execute(command).output()).contains("resume/bad: failed");
+        Files.move(movedHead, bad.directory().resolve("HEAD"));
         assertThat(cluster.run(command)).contains("resume/good: already imported", "resume/bad: imported");
         assertThat(frontend.getApi().listRepositories("_import/")).isEmpty();
 

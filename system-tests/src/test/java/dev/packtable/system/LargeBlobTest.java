@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import dev.packtable.store.RepositoryName;
+import java.io.OutputStream;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,11 @@ class LargeBlobTest {
                 .build();
 
         ProtocolTestBase.assertAccepted(wire.createRef(ProtocolTestBase.MAIN, commit, pack), ProtocolTestBase.MAIN);
+
+        var raw = frontend.send(
+                frontend.createRequest("/api/v1/repositories/" + repository + "/-/raw?path=base"),
+                BodyHandlers.ofInputStream());
+        assertThat(raw.body().transferTo(OutputStream.nullOutputStream())).isEqualTo(SIZE);
 
         // Fetched without its base, the delta has to be expanded by the server.
         for (Protocol protocol : Protocol.values()) {

@@ -13,6 +13,8 @@ import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -80,22 +82,28 @@ public final class ExportCommand implements Callable<Integer> {
         if (previous.isEmpty() && Files.exists(directory.resolve("HEAD"))) {
             throw new CommandException(directory + " is a repository that no export wrote, and was left unchanged");
         }
-        ExportMetadata.write(
-                directory, repository, previous.map(ExportMetadata::incomplete).orElse(true));
-        git.run("init", "--bare", "--object-format=sha1");
+        String url = endpoint.getGitUrl(name);
+        if (previous.map(ExportMetadata::incomplete).orElse(true)) {
+            ExportMetadata.write(directory, repository, /* incomplete= */ true);
+            git.run("init", "--bare", "--object-format=sha1");
+        } else {
+            // git prunes refs before it transfers objects. A dry run transfers them first, and changes no ref.
+            fetchRefs(git, url, "--dry-run");
+        }
+        fetchRefs(git, url);
         git.run(
                 "symbolic-ref",
                 "HEAD",
                 R_HEADS + repository.path("default_branch").asText());
-        git.run(
-                "fetch",
-                "--quiet",
-                "--prune",
-                "--no-auto-gc",
-                "--no-write-fetch-head",
-                endpoint.getGitUrl(name),
-                "+refs/*:refs/*");
         ExportMetadata.write(directory, repository, /* incomplete= */ false);
         return "exported " + git.listLocalRefs().size() + " refs";
+    }
+
+    private static void fetchRefs(Git git, String url, String... options) throws IOException, InterruptedException {
+        List<String> arguments =
+                new ArrayList<>(List.of("fetch", "--quiet", "--prune", "--no-auto-gc", "--no-write-fetch-head"));
+        Collections.addAll(arguments, options);
+        Collections.addAll(arguments, url, "+refs/*:refs/*");
+        git.run(arguments.toArray(String[]::new));
     }
 }

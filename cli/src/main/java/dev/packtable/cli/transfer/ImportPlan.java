@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +43,8 @@ record ImportPlan(Map<RepositoryName, Path> directoryByName, Map<RepositoryName,
             if (duplicate != null) {
                 throw new CommandException(duplicate + " and " + directory + " would both be imported as " + name);
             }
-            Path objects = directory.resolve("objects").toRealPath();
+            Path objects =
+                    directory.resolve("objects").toFile().getCanonicalFile().toPath();
             Path sharedObjects = followAlternates(objects);
             String poolKey = ExportMetadata.read(directory)
                     .map(ExportMetadata::getPoolId)
@@ -73,7 +76,7 @@ record ImportPlan(Map<RepositoryName, Path> directoryByName, Map<RepositoryName,
         Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
-                if (Files.isRegularFile(directory.resolve("HEAD")) && Files.isDirectory(directory.resolve("objects"))) {
+                if (isGitDirectory(directory)) {
                     repositories.add(directory);
                     return FileVisitResult.SKIP_SUBTREE;
                 }
@@ -85,6 +88,14 @@ record ImportPlan(Map<RepositoryName, Path> directoryByName, Map<RepositoryName,
                     root + " must be a directory that contains bare repositories, as OWNER/NAME.git");
         }
         return repositories;
+    }
+
+    /** Accepts a damaged repository too, so that its import fails and is not silently skipped. */
+    private static boolean isGitDirectory(Path directory) {
+        return Stream.of("HEAD", "objects", "refs")
+                        .filter(name -> Files.exists(directory.resolve(name), LinkOption.NOFOLLOW_LINKS))
+                        .count()
+                >= 2;
     }
 
     private static RepositoryName deriveName(Path root, Path directory, @Nullable String defaultOwner) {

@@ -43,6 +43,8 @@ final class RepositoryImporter {
         }
         Git git = new Git(source, endpoint);
         checkSource(git);
+        String defaultBranch = git.findHeadBranch()
+                .orElseThrow(() -> new CommandException("its HEAD is detached; point it to the default branch"));
         Map<String, String> refs = new HashMap<>(git.listLocalRefs());
         // Like stock git, the server accepts no ref directly under refs/.
         boolean hasStash = refs.remove(R_STASH) != null;
@@ -67,7 +69,7 @@ final class RepositoryImporter {
         }
         Map<String, Object> settings = new HashMap<>();
         settings.put("name", name.value());
-        settings.put("default_branch", git.findHeadBranch().orElse("main"));
+        settings.put("default_branch", defaultBranch);
         settings.put("allow_force_push", false);
         metadata.map(ExportMetadata::getSettings).ifPresent(settings::putAll);
         api.updateRepository(stagingName, settings);

@@ -1,5 +1,6 @@
 package dev.packtable.frontend.api;
 
+import dev.packtable.frontend.access.Authenticator;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.admission.AdmissionPermit;
@@ -7,10 +8,11 @@ import dev.packtable.frontend.http.Exchange;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
 
 /** One authenticated and admitted API request. */
-record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit) {
+record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authenticator authenticator) {
     private static final int DEFAULT_PAGE_SIZE = 100;
     private static final int MAX_PAGE_SIZE = 1_000;
 
@@ -40,7 +42,12 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit) {
     }
 
     <T> T readBody(Class<T> type) throws IOException {
-        return Json.read(exchange.getRequestBody(), type);
+        T body = Json.read(exchange.getRequestBody(), type);
+        // A client could otherwise delay its body until long after its token has expired.
+        authenticator
+                .authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION))
+                .requireAuthenticated();
+        return body;
     }
 
     void sendJson(Object value) throws IOException {

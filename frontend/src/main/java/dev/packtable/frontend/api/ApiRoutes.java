@@ -108,7 +108,7 @@ public final class ApiRoutes {
                     : kind;
             try (AdmissionPermit permit = admission.createPermit(exchange.getRequest(), fairnessKey)) {
                 permit.acquireSlot(Workload.SMALL);
-                endpoint.serve(new ApiCall(exchange, grant, permit));
+                endpoint.serve(new ApiCall(exchange, grant, permit, authenticator));
                 exchange.finish();
             }
         });

@@ -7,8 +7,10 @@ import dev.packtable.frontend.browse.RepositoryBrowser;
 import dev.packtable.frontend.browse.TreeDiff;
 import dev.packtable.store.GitObject;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -91,7 +93,13 @@ final class BrowseEndpoints {
                 .setHeader(
                         HttpHeaderNames.CONTENT_DISPOSITION,
                         "attachment; filename=\"" + directoryName + "." + extension + "\"");
-        browser.writeArchive(commit, format, directoryName, call.exchange().openResponse(format.getMediaType()));
+        OutputStream response = call.exchange().openResponse(format.getMediaType());
+        if (call.exchange().getMethod().equals(HttpMethod.HEAD)) {
+            // A discarded body would have no backpressure. Flushing keeps a length of 0 out of the headers.
+            response.flush();
+        } else {
+            browser.writeArchive(commit, format, directoryName, response);
+        }
     }
 
     /** The page token names the commit, so that later pages are unaffected when the branch moves. */

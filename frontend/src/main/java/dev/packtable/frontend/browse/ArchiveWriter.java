@@ -35,7 +35,8 @@ final class ArchiveWriter {
     private static final int DIRECTORY_MODE = FileMode.TYPE_TREE | 0755;
     private static final int SYMLINK_MODE = FileMode.TYPE_SYMLINK | 0777;
     private static final int BUFFER_BYTES = 64 << 10;
-    private static final int MAX_LINK_BYTES = 4_096;
+    /** Linux's PATH_MAX. The tar encoder takes time quadratic in the length of a path or link target. */
+    private static final int MAX_PATH_BYTES = 4_096;
 
     @FunctionalInterface
     private interface EntryWriter {
@@ -107,6 +108,9 @@ final class ArchiveWriter {
             if (++entryCount > MAX_ENTRY_COUNT) {
                 throw new InvalidRequestException("an archive may have at most " + MAX_ENTRY_COUNT + " entries");
             }
+            if (entry.path().length() > MAX_PATH_BYTES) {
+                throw new InvalidRequestException("a path in an archive exceeds " + MAX_PATH_BYTES + " bytes");
+            }
             int mode = entry.mode().getBits();
             if (entry.mode().getObjectType() == OBJ_BLOB) {
                 writer.writeEntry(entry.path(), mode == FileMode.TYPE_SYMLINK ? SYMLINK_MODE : mode, entry.object());
@@ -117,8 +121,8 @@ final class ArchiveWriter {
     }
 
     private static String readLinkTarget(GitObject link) throws IOException {
-        if (link.getSize() > MAX_LINK_BYTES) {
-            throw new InvalidRequestException("a symbolic link's target exceeds " + MAX_LINK_BYTES + " bytes");
+        if (link.getSize() > MAX_PATH_BYTES) {
+            throw new InvalidRequestException("a symbolic link's target exceeds " + MAX_PATH_BYTES + " bytes");
         }
         ByteArrayOutputStream target = new ByteArrayOutputStream();
         copyContent(link, target);

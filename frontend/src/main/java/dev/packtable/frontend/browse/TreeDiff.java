@@ -9,16 +9,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import org.eclipse.jgit.api.errors.CanceledException;
-import org.eclipse.jgit.diff.DiffConfig;
 import org.eclipse.jgit.diff.DiffEntry;
 import org.eclipse.jgit.diff.DiffFormatter;
-import org.eclipse.jgit.diff.RenameDetector;
 import org.eclipse.jgit.errors.StopWalkException;
 import org.eclipse.jgit.lib.Config;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.FileMode;
-import org.eclipse.jgit.lib.NullProgressMonitor;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.treewalk.CanonicalTreeParser;
 import org.eclipse.jgit.treewalk.EmptyTreeIterator;
@@ -75,7 +71,7 @@ public final class TreeDiff {
         TreeWalk walk = roots.startWalk(reader);
         walk.setRecursive(true);
         walk.setFilter(AndTreeFilter.create(TreeFilter.ANY_DIFF, new PathLimit(reader)));
-        entries = detectRenames(reader, DiffEntry.scan(walk));
+        entries = Renames.detectRenames(reader, DiffEntry.scan(walk), MAX_TEXT_BYTES);
         formatter.setReader(reader, new Config());
         formatter.setAbbreviationLength(Constants.OBJECT_ID_STRING_LENGTH);
         formatter.setBinaryFileThreshold(MAX_TEXT_BYTES);
@@ -108,17 +104,6 @@ public final class TreeDiff {
             level = nextLevel;
         }
         reader.prefetchObjects(ids.stream());
-    }
-
-    private static List<DiffEntry> detectRenames(StoreObjectReader reader, List<DiffEntry> changes) throws IOException {
-        RenameDetector detector = new RenameDetector(reader, new Config().get(DiffConfig.KEY));
-        detector.setBigFileThreshold(MAX_TEXT_BYTES);
-        detector.addAll(changes);
-        try {
-            return detector.compute(reader, NullProgressMonitor.INSTANCE);
-        } catch (CanceledException e) {
-            throw new IllegalStateException("NullProgressMonitor never cancels", e);
-        }
     }
 
     private FileChange describeChange(DiffEntry entry) {

@@ -161,7 +161,7 @@ public final class Exchange {
         return requestHead.decoderResult().isFailure();
     }
 
-    HttpMethod getMethod() {
+    public HttpMethod getMethod() {
         return requestHead.method();
     }
 

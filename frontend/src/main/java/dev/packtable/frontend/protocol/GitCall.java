@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a client asked for.
  *
- * @param grantReader returns the client's current grant, which can change during an SSH command
+ * @param grantReader returns the client's current grant, or throws once its token has expired or its key is deleted
  * @param protocolParameters the {@code Git-Protocol} header or {@code GIT_PROTOCOL} variable
  * @param isStateless whether each round of the conversation is a request of its own, as on HTTP
  */

@@ -12,6 +12,7 @@ import java.util.function.IntConsumer;
 /** Collects what a client sends to receive-pack before the pack. Not thread-safe. */
 final class PushArguments {
     private static final int MAX_OPTION_COUNT = 1_000;
+    private static final int MAX_OPTION_BYTES = 128 << 10;
     /** A push of this many refs succeeds even while large requests hold all request memory. */
     private static final int UNRESERVED_COMMAND_COUNT = 100;
     /** Leaves room for a reason in the ref's report line. The store has its own, lower limit. */
@@ -20,6 +21,7 @@ final class PushArguments {
     private final List<RefCommand> commands = new ArrayList<>();
     private final List<String> options = new ArrayList<>();
     private Set<String> capabilities = Set.of();
+    private int optionBytes;
 
     /** After a failure, the getters return what preceded it. */
     void parse(PacketReader reader, IntConsumer memoryReserver) throws IOException {
@@ -72,8 +74,10 @@ final class PushArguments {
     }
 
     private void addOption(String option) {
-        if (options.size() == MAX_OPTION_COUNT) {
-            throw new InvalidRequestException("a push may have at most " + MAX_OPTION_COUNT + " push options");
+        optionBytes += option.length();
+        if (options.size() == MAX_OPTION_COUNT || optionBytes > MAX_OPTION_BYTES) {
+            throw new InvalidRequestException("a push may have at most " + MAX_OPTION_COUNT + " push options, of "
+                    + MAX_OPTION_BYTES + " bytes in all");
         }
         options.add(Latin1Strings.toText(option));
     }

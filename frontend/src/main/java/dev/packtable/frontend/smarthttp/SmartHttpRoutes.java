@@ -21,6 +21,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 
 /** The three endpoints under {@code /OWNER/NAME.git}. Thread-safe. */
@@ -93,10 +94,11 @@ public final class SmartHttpRoutes {
     }
 
     private GitCall createCall(Exchange exchange, GitService service) {
-        Grant grant = authenticator.authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
+        Supplier<Grant> grantReader =
+                () -> authenticator.authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
         RepositoryName name =
                 new RepositoryName(exchange.getPathParameter("owner") + "/" + exchange.getPathParameter("name"));
-        return new GitCall(service, name, () -> grant, exchange.getHeader("git-protocol"), true);
+        return new GitCall(service, name, grantReader, exchange.getHeader("git-protocol"), true);
     }
 
     private GitSession openSession(Exchange exchange, GitCall call, InputStream input, String responseKind) {

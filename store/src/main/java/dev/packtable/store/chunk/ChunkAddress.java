@@ -25,6 +25,10 @@ public sealed interface ChunkAddress {
                 .toList();
     }
 
+    static int getSizeBytes(StoredValue value) {
+        return value.getPartsList().stream().mapToInt(ChunkPointer::getSize).sum();
+    }
+
     /** Returns the cells of those {@code addresses} that have their own. */
     static List<CellKey> listKeys(Collection<ChunkAddress> addresses) {
         return addresses.stream()

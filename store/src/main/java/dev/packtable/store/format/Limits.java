@@ -10,6 +10,13 @@ public final class Limits {
     /** Git's default {@code core.maxTreeDepth}. */
     public static final int MAX_TREE_DEPTH = 2048;
 
+    public static final int MAX_TAG_DEPTH = 100;
+
+    /** Of one repository. Merging its ref layers takes four times their size on the heap. */
+    public static final long MAX_REF_BYTES =
+            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+    private static final int MAX_READS_PER_TREE = 16;
     private static final long BASE_EXPANSION_BYTES = 8L << 30;
     private static final int MAX_EXPANSION_RATIO = 1000;
 
@@ -18,6 +25,11 @@ public final class Limits {
     /** Returns the most object bytes that a pack of {@code packBytes} may expand to. */
     public static long getMaxExpandedBytes(long packBytes) {
         return BASE_EXPANSION_BYTES + MAX_EXPANSION_RATIO * packBytes;
+    }
+
+    /** Bounds the connectivity check, which reads a tree again for each commit that adds or changes it. */
+    public static long getMaxComparedTreeBytes(long pushedTreeBytes) {
+        return BASE_EXPANSION_BYTES + MAX_READS_PER_TREE * pushedTreeBytes;
     }
 
     public static int checkObjectSize(long size, int limit) {

@@ -5,7 +5,9 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.format.Limits;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.SegmentEntry;
@@ -163,7 +165,10 @@ public final class Graph {
     /** Follows tags from {@code object}, passing the number of each to {@code tagVisitor}, and returns the first non-tag. */
     public NumberedObject peel(NumberedObject object, IntConsumer tagVisitor) {
         NumberedObject next = object;
-        while (next.type() == OBJ_TAG) {
+        for (int depth = 1; next.type() == OBJ_TAG; depth++) {
+            if (depth > Limits.MAX_TAG_DEPTH) {
+                throw new InvalidRequestException("tags are nested deeper than the limit of " + Limits.MAX_TAG_DEPTH);
+            }
             tagVisitor.accept(next.number());
             GraphNode tag = getNode(next.number());
             next = new NumberedObject(tag.getRoot(), tag.getRootType());

@@ -18,6 +18,7 @@ import org.roaringbitmap.RoaringBitmap;
 public final class GraphBuilder {
     private final Int2ObjectMap<GraphNode> nodes = new Int2ObjectOpenHashMap<>();
     private final Graph graph;
+    private long nodeBytes;
 
     public GraphBuilder(Pool pool) {
         graph = new Graph(pool, nodes);
@@ -43,7 +44,14 @@ public final class GraphBuilder {
                 linkToAncestors(node, introduced, parents);
             }
         }
-        nodes.put(node.getNumber(), node.build());
+        GraphNode completed = node.build();
+        nodes.put(completed.getNumber(), completed);
+        nodeBytes += completed.getSerializedSize();
+    }
+
+    /** Returns the serialized size of the added nodes. */
+    public long getNodeBytes() {
+        return nodeBytes;
     }
 
     /** Returns the nodes to store, sorted by number. */

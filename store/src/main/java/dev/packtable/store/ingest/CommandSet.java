@@ -4,6 +4,7 @@ import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.format.Limits;
 import dev.packtable.store.refs.RefNames;
 import dev.packtable.store.refs.RefSet;
 import dev.packtable.store.refs.RepositoryState;
@@ -19,6 +20,8 @@ import java.util.stream.Collectors;
 
 /** The commands of one push, and which of them are rejected so far. Not thread-safe. */
 final class CommandSet {
+    private static final long STORED_REF_OVERHEAD_BYTES = 40;
+
     private final PushRequest request;
     private final Map<String, String> rejections = new HashMap<>();
     private List<RefCommand> pending;
@@ -52,7 +55,7 @@ final class CommandSet {
         String headTarget = settings.getHeadTarget();
         // This rule is first, since any later one would show whether a hidden ref exists.
         rejectIf(
-                command -> !request.isAdmin() && settings.isRestricted(command.name()),
+                command -> !request.isAdmin() && settings.isRestricted(command),
                 "updating a hidden or protected ref needs admin permission");
         rejectIf(
                 command -> !refs.getIdOrZero(command.name()).equals(command.oldId()),
@@ -60,6 +63,9 @@ final class CommandSet {
         rejectIf(
                 command -> command.isDelete() && command.name().equals(headTarget),
                 "deletion of the current branch prohibited");
+        if (state.getSnapshotBytes() + estimateCreatedBytes() > Limits.MAX_REF_BYTES) {
+            rejectIf(RefCommand::isCreate, "the refs would exceed the limit of " + Limits.MAX_REF_BYTES + " bytes");
+        }
         Set<String> deleted = pending.stream()
                 .filter(RefCommand::isDelete)
                 .map(RefCommand::name)
@@ -87,6 +93,13 @@ final class CommandSet {
             }
         }
         removeRejected();
+    }
+
+    private long estimateCreatedBytes() {
+        return pending.stream()
+                .filter(RefCommand::isCreate)
+                .mapToLong(command -> STORED_REF_OVERHEAD_BYTES + command.name().length())
+                .sum();
     }
 
     private void removeRejected() {

@@ -56,7 +56,10 @@ final class NumberedHistory {
                 .filter(node -> node.isConnected)
                 .toList();
         assignNumbers(order);
-        order.forEach(this::addGraphNode);
+        for (PushedNode node : order) {
+            addGraphNode(node);
+            pack.reserveNodes(order.size(), graph.getNodeBytes());
+        }
     }
 
     /** Returns the entries that are new to the pool, and so need index cells. */

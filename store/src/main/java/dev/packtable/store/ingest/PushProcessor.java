@@ -19,6 +19,7 @@ import dev.packtable.store.refs.RefTransaction;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Backoff;
 import dev.packtable.store.support.Tasks;
+import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -147,8 +148,18 @@ public final class PushProcessor {
     private void refreshState(SpooledPack pack) {
         state = state.refresh();
         // The source is read second, so the write's condition on the epoch covers it too.
-        source = source == null ? null : source.refresh();
+        source = source == null ? null : refreshSource(source);
         pack.setPool(state.getPool());
+    }
+
+    /** The client may have been allowed to read the source only because it was public. */
+    private static RepositoryState refreshSource(RepositoryState staleSource) {
+        RepositoryState current = staleSource.refresh();
+        if (staleSource.getRecord().getIsPublic() && !current.getRecord().getIsPublic()) {
+            throw new UnavailableException(
+                    "repository " + current.getRecord().getName() + " became private during the request");
+        }
+        return current;
     }
 
     /**

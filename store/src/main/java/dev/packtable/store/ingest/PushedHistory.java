@@ -9,6 +9,7 @@ import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.format.Limits;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SegmentContent;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -46,6 +48,7 @@ final class PushedHistory {
     private final PoolMatch match;
     private final ObjectReferences references;
     private final Graph graph;
+    private final AtomicLong remainingTreeBytes;
     private final AtomicLong linkCount = new AtomicLong();
     private final Int2ObjectMap<PushedNode> nodes = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, Boolean> connectedDuplicates = new HashMap<>();
@@ -61,6 +64,10 @@ final class PushedHistory {
         pack = packIndex.getPack();
         references = new ObjectReferences(state, packIndex);
         graph = new Graph(state.getPool());
+        remainingTreeBytes = new AtomicLong(Limits.getMaxComparedTreeBytes(IntStream.range(0, pack.getEntryCount())
+                .filter(entry -> pack.getType(entry) == OBJ_TREE)
+                .mapToLong(pack::getObjectSize)
+                .sum()));
         parseNodes();
         int[] tips = getTipHandles(tipIds);
         references.resolvePending();
@@ -130,7 +137,8 @@ final class PushedHistory {
 
     /** Returns the handles of a connected tree and of everything below it. */
     int[] listTreeClosure(int tree) {
-        int[] handles = new TreeDiffer(references, pack.createReader()).findIntroduced(tree, IntList.of());
+        int[] handles =
+                new TreeDiffer(references, pack.createReader(), remainingTreeBytes).findIntroduced(tree, IntList.of());
         references.resolvePending();
         return handles;
     }
@@ -156,6 +164,7 @@ final class PushedHistory {
         int[] entries = match.newEntries().stream()
                 .filter(entry -> pack.getType(entry) == OBJ_COMMIT || pack.getType(entry) == OBJ_TAG)
                 .toArray();
+        pack.reserveNodes(entries.length, /* nodeBytes= */ 0);
         PushedNode[] parsed = new PushedNode[entries.length];
         Parallel.forEachIndex(entries.length, MIN_BATCH_SIZE, () -> {
             ContentReader reader = pack.createReader();
@@ -175,7 +184,7 @@ final class PushedHistory {
         // Consecutive commits read the same delta chains, so a worker takes long runs of them.
         int batchSize = Math.max(MIN_BATCH_SIZE, order.size() / (Parallel.CPU_WORKER_COUNT * BATCHES_PER_WORKER));
         Parallel.forEachIndex(order.size(), batchSize, () -> {
-            TreeDiffer differ = new TreeDiffer(references, pack.createReader());
+            TreeDiffer differ = new TreeDiffer(references, pack.createReader(), remainingTreeBytes);
             return i -> {
                 diffNode(order.get(i), differ);
                 countLinks(order.get(i).introduced.length);

@@ -16,14 +16,21 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Finds the objects that a tree has and its parents' trees do not have at the same path. Not thread-safe. */
 final class TreeDiffer {
+    /** Once the parents' trees hold this much heap, further parents are ignored. That only makes the result larger. */
+    private static final int MAX_PARENT_TREE_BYTES = 8 << 20;
+
+    private final AtomicLong remainingTreeBytes;
     private final ObjectReferences references;
     private final ContentReader reader;
     private final ObjectRules rules = new ObjectRules();
 
-    TreeDiffer(ObjectReferences references, ContentReader reader) {
+    /** {@code remainingTreeBytes} is what all differs of a push may still read. */
+    TreeDiffer(ObjectReferences references, ContentReader reader, AtomicLong remainingTreeBytes) {
+        this.remainingTreeBytes = remainingTreeBytes;
         this.references = references;
         this.reader = reader;
     }
@@ -50,13 +57,8 @@ final class TreeDiffer {
         if (key == DeltaSource.NO_BASE || parentTreeKeys.contains(key)) {
             return;
         }
-        List<TreeCursor> parents = new ArrayList<>(parentTreeKeys.size());
-        parentTreeKeys.forEach((int parentKey) -> {
-            if (parentKey != DeltaSource.NO_BASE) {
-                parents.add(new TreeCursor(reader.readBytes(parentKey)));
-            }
-        });
-        for (TreeCursor cursor = new TreeCursor(reader.readBytes(key)); cursor.hasEntry(); cursor.advance()) {
+        List<TreeCursor> parents = openParentTrees(parentTreeKeys);
+        for (TreeCursor cursor = new TreeCursor(readTree(key)); cursor.hasEntry(); cursor.advance()) {
             if (skipIfInherited(cursor, parents)) {
                 continue;
             }
@@ -68,6 +70,28 @@ final class TreeDiffer {
                 }
             }
         }
+    }
+
+    private List<TreeCursor> openParentTrees(IntList keys) {
+        List<TreeCursor> parents = new ArrayList<>(keys.size());
+        int totalBytes = 0;
+        for (int i = 0; i < keys.size() && totalBytes < MAX_PARENT_TREE_BYTES; i++) {
+            if (keys.getInt(i) != DeltaSource.NO_BASE) {
+                byte[] tree = readTree(keys.getInt(i));
+                totalBytes += tree.length;
+                parents.add(new TreeCursor(tree));
+            }
+        }
+        return parents;
+    }
+
+    private byte[] readTree(int key) {
+        byte[] tree = reader.readBytes(key);
+        if (remainingTreeBytes.addAndGet(-tree.length) < 0) {
+            throw new InvalidRequestException(
+                    "the pushed commits exceed the limit on compared tree bytes; push the history in parts");
+        }
+        return tree;
     }
 
     /** Returns whether a parent has the same entry as {@code cursor}, and moves that parent past it. */

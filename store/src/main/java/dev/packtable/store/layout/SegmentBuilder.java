@@ -8,6 +8,7 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.pool.Pool;
+import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.proto.StoredValue;
@@ -152,6 +153,10 @@ public final class SegmentBuilder {
                 .setMinNumber(numbers.isEmpty() ? 0 : numbers.first())
                 .setMaxNumber(numbers.isEmpty() ? 0 : numbers.last())
                 .setObjectCount(numbers.getCardinality())
+                .setNodeCount(content.nodes().size())
+                .setNodeBytes(content.nodes().stream()
+                        .mapToLong(GraphNode::getSerializedSize)
+                        .sum())
                 .setChunkCount(chunks.getChunkCount())
                 .setStoredBytes(chunks.getWrittenBytes())
                 .setIsSuperseding(!content.superseded().isEmpty())

@@ -87,6 +87,11 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
         return entryCount++;
     }
 
+    /** Reserves memory for the graph nodes of {@code nodeCount} of the entries. */
+    public void reserveNodes(int nodeCount, long nodeBytes) {
+        reservation.growTo(Math.toIntExact(MemoryBudget.computeWeightedCount(maxEntryCount, nodeCount, nodeBytes)));
+    }
+
     public void setPayload(int entry, long spoolOffset, int length, int inflatedSize, int objectSize) {
         payloadOffsets[entry] = spoolOffset;
         payloadLengths[entry] = length;

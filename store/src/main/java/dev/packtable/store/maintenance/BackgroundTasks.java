@@ -63,6 +63,7 @@ final class BackgroundTasks implements AutoCloseable {
         try {
             Parallel.runInBackground(task);
         } catch (UnavailableException | UnknownOutcomeException e) {
+            failures.increment();
             LOG.info("task '{}' for {} did not finish: {}", id.kind(), id.subject(), e.getMessage());
         } catch (RuntimeException | Error e) {
             failures.increment();

@@ -1,6 +1,8 @@
 package dev.packtable.store.maintenance;
 
 import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.support.MemoryBudget;
 import java.util.List;
 
 /**
@@ -42,8 +44,10 @@ final class CompactionPolicy {
         long objectCount = 0;
         long bytes = 0;
         for (; start > Math.max(0, segments.size() - MAX_INPUT_COUNT); start--) {
-            objectCount += segments.get(start - 1).record().getObjectCount();
-            bytes += segments.get(start - 1).record().getStoredBytes();
+            SegmentRecord record = segments.get(start - 1).record();
+            objectCount += MemoryBudget.computeWeightedCount(
+                    record.getObjectCount(), record.getNodeCount(), record.getNodeBytes());
+            bytes += record.getStoredBytes();
             if (objectCount > maxObjectCount || (bytes > MAX_OUTPUT_BYTES && start < segments.size())) {
                 break;
             }

@@ -36,6 +36,13 @@ record Compactor(DeletionQueue deletions) {
         RoaringBitmap kept = findKeptObjects(pool, inputs);
         SegmentBuilder.Result output;
         try (SpooledPack pack = new SpooledPack(pool, kept.getCardinality())) {
+            pack.reserveNodes(
+                    inputs.stream()
+                            .mapToInt(entry -> entry.record().getNodeCount())
+                            .sum(),
+                    inputs.stream()
+                            .mapToLong(entry -> entry.record().getNodeBytes())
+                            .sum());
             CompactionInput input = new CompactionInput(pool, kept, pack);
             if (isLarge(pool, inputs)) {
                 input.verifyIds(progress);

@@ -4,11 +4,11 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
+import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.proto.ChunkPointer;
 import dev.packtable.store.proto.RefLogArchive;
 import dev.packtable.store.proto.RefLogPage;
 import dev.packtable.store.proto.RefLogRecord;
@@ -202,7 +202,8 @@ public final class RefLog {
     private ByteString mergeSmallPages(List<RefLogArchive.Page> pages, ByteString newContent) {
         ByteString content = newContent;
         while (!pages.isEmpty()
-                && getSizeBytes(pages.getLast().getRecords()) <= Math.min(FULL_PAGE_BYTES, 2 * content.size())) {
+                && ChunkAddress.getSizeBytes(pages.getLast().getRecords())
+                        <= Math.min(FULL_PAGE_BYTES, 2 * content.size())) {
             content = chunks.readValue(pages.removeLast().getRecords()).concat(content);
         }
         return content;
@@ -217,16 +218,12 @@ public final class RefLog {
     }
 
     private ByteString readValue(StoredValue value, IntConsumer memoryReserver) {
-        memoryReserver.accept(getSizeBytes(value));
+        memoryReserver.accept(ChunkAddress.getSizeBytes(value));
         return chunks.readValue(value);
     }
 
     private long toSequence(long version) {
         return state.getRecord().getSequenceOffset() + version;
-    }
-
-    private static int getSizeBytes(StoredValue value) {
-        return value.getPartsList().stream().mapToInt(ChunkPointer::getSize).sum();
     }
 
     private static RefLogEntry toEntry(RefLogRecord record) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryVersion;
+import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -140,6 +142,14 @@ public final class RepositoryState {
 
     public boolean hasSnapshots() {
         return record.getSharedRefs().hasReachable() || record.getPrivateRefs().hasReachable();
+    }
+
+    /** Returns the stored size of all snapshot layers, without reading them. */
+    public long getSnapshotBytes() {
+        return Stream.of(record.getSharedRefs(), record.getPrivateRefs())
+                .flatMap(snapshot -> snapshot.getLayersList().stream())
+                .mapToLong(ChunkAddress::getSizeBytes)
+                .sum();
     }
 
     public int getOverlaySize() {

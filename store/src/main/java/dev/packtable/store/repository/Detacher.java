@@ -24,6 +24,7 @@ import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Backoff;
+import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
@@ -54,6 +55,8 @@ import org.slf4j.LoggerFactory;
  */
 record Detacher(StoreContext context, NameRegistry names, Maintenance maintenance) {
     private static final Logger LOG = LoggerFactory.getLogger(Detacher.class);
+    /** Copying a ref takes the memory of this many objects. */
+    private static final int OBJECTS_PER_REF = 4;
 
     static Optional<VersionedCell> readMarker(StoreContext context, PoolId pool) {
         return context.tables().metadata().readCell(pool.toBytes(), PoolCell.DETACH_SOURCE.getKey());
@@ -105,7 +108,11 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
 
     private boolean tryMove(
             RepositoryState source, RepositoryId copyId, Condition unfenced, ProgressListener progress) {
-        copyRefs(source, readCopy(copyId), progress);
+        try (MemoryBudget.Reservation reservation = context.memory().createReservation()) {
+            reservation.growTo(
+                    Math.toIntExact(OBJECTS_PER_REF * source.getRefs().listAll().count()));
+            copyRefs(source, readCopy(copyId), progress);
+        }
         RepositoryState copy = readCopy(copyId);
         RepositoryRecord record = source.getRecord().toBuilder()
                 .setSharedRefs(copy.getRecord().getSharedRefs())

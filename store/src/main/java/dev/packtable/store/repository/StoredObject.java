@@ -2,7 +2,6 @@ package dev.packtable.store.repository;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
@@ -20,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.util.io.ByteBufferInputStream;
 
 /** One object of a lookup. Reading it prefetches the chunks of those that follow. Thread-safe. */
 record StoredObject(PoolObjects objects, NumberedObject object, ReadAhead readAhead, int position)
@@ -71,7 +71,6 @@ record StoredObject(PoolObjects objects, NumberedObject object, ReadAhead readAh
     @Override
     public InputStream openStream() {
         readAhead.prefetchFrom(position);
-        return UnsafeByteOperations.unsafeWrap(objects.readContent(object.number()))
-                .newInput();
+        return new ByteBufferInputStream(objects.readContent(object.number()).duplicate());
     }
 }

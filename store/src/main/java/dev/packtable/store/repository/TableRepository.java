@@ -139,7 +139,12 @@ record TableRepository(RepositoryState state, Maintenance maintenance) implement
 
     @Override
     public List<RefLogEntry> readRefLog(long afterSequence, int limit, IntConsumer memoryReserver) {
-        return RefLog.read(state).listEntries(afterSequence, limit, memoryReserver);
+        List<RefLogEntry> entries = RefLog.read(state).listEntries(afterSequence, limit, memoryReserver);
+        if (entries.isEmpty()) {
+            // This throws if a detach has moved the log, which must not look like its end.
+            state.refresh();
+        }
+        return entries;
     }
 
     @Override

@@ -23,10 +23,21 @@ public final class MemoryBudget {
         return maxObjectCount;
     }
 
+    /**
+     * Returns how many objects of a typical history need as much memory as {@code objectCount} objects, of which
+     * {@code nodeCount} are commits or tags. One in eight is typical, and each costs nine times as much as a blob.
+     *
+     * @param nodeBytes the serialized size of their graph nodes, which merges can make arbitrarily large
+     */
+    public static long computeWeightedCount(long objectCount, long nodeCount, long nodeBytes) {
+        long nodeWeight = 3 * nodeCount + Math.max(nodeCount, nodeBytes / HEAP_BYTES_PER_OBJECT);
+        return Math.max(objectCount, objectCount / 2 + nodeWeight);
+    }
+
     public void checkLimit(long objectCount) {
         if (objectCount > maxObjectCount) {
-            throw new InvalidRequestException(objectCount + " objects exceed the limit of " + maxObjectCount
-                    + " that this server's heap allows at once");
+            throw new InvalidRequestException(objectCount + " objects, with commits weighted, exceed the limit of "
+                    + maxObjectCount + " that this server's heap allows at once");
         }
     }
 
@@ -41,7 +52,8 @@ public final class MemoryBudget {
         private Reservation() {}
 
         public void growTo(int objectCount) {
-            if (objectCount > UNRESERVED_OBJECT_COUNT) {
+            checkLimit(objectCount);
+            if (objectCount > Math.max(reservedCount, UNRESERVED_OBJECT_COUNT)) {
                 if (!permits.tryAcquire(objectCount - reservedCount)) {
                     throw new UnavailableException(
                             "other pushes hold the memory that " + objectCount + " objects need");
