@@ -83,6 +83,8 @@ public final class HttpServer implements AutoCloseable {
     /** Closes all connections. */
     @Override
     public void close() {
+        // A shutdown closes the channels before it runs the queued tasks, one of which may write the last response.
+        eventLoops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
         eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
