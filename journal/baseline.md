@@ -45,3 +45,28 @@ a ratio of 0.55, from 3 alternating runs on another 32-core machine.
 
 Ageing by small pushes ran at 120 to 200 pushes per second, and was stopped at about 67,000 pushes because the disk was
 filling. A push cost 141 storage requests and read 82 index keys. The cluster used 17.5 GB of disk.
+
+## Against commit 4e23aca
+
+Both ran on another 32-core machine, with 1 million objects, 100 forks,
+3 storage nodes and 2 front ends, after 20 s of warm-up.
+
+| | `baseline` | 4e23aca |
+| --- | --- | --- |
+| Mix at 6 units per second, CPU s per unit | 1.49 (1.42 to 1.53) | 1.04 (1.03 to 1.08) |
+| Small pushes into one pool per second | 1,420 (1,390 to 1,460) | 1,810 (1,790 to 1,900) |
+| 12 concurrent clones, last byte ms | 536 (535 to 550) | 411 (405 to 619) |
+| The same, CPU ms per clone | 553 (548 to 585) | 353 (349 to 360) |
+| 12 cold clones, last byte ms | 935 (852 to 940) | 576 (479 to 695) |
+| The same, CPU ms per clone | 963 (869 to 983) | 545 (544 to 632) |
+| Repeated clone, ms | 215 (197 to 222) | 178 (165 to 199) |
+| Depth-1 clone, ms | 69 (65 to 70) | 56 (51 to 63) |
+| Single-branch clone, ms | 346 (332 to 350) | 316 (299 to 317) |
+| Blobless clone, ms | 211 (210 to 217) | 168 (155 to 172) |
+| Incremental fetch, p50 ms | 4.0 (3.6 to 4.0) | 4.2 (3.4 to 4.3) |
+| Ref poll, p50 ms | 1.7 (1.6 to 1.7) | 1.7 (1.5 to 1.8) |
+| Small push, p50 ms | 18 (16 to 19) | 17 (15 to 18) |
+| Fork, ms | 7.4 (7.2 to 8.1) | 7.9 (7.3 to 8.3) |
+| Import, s | 9.1 (8.4 to 11.1) | 6.9 (6.4 to 7.6) |
+
+Figures are the median and range of 3 alternating runs.

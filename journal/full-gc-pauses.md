@@ -53,7 +53,9 @@ units per second, on a pool that had taken 60,000 more pushes.
 Each front end used about 200 CPU s in those 130 s. Seven of the 10 full GCs fell in a major compaction. The first front
 end with the larger reserve compacted the whole pool during the run, and had none.
 
-The larger reserve stays, in the launcher and in `bin/packtable frontend`.
+The larger reserve stays (03e2015), in the launcher and in `bin/packtable frontend`. It shrinks the young generation, which
+could slow a push that nearly fills the heap. Importing 2 million objects in a heap of 1 GiB took 19.9 s (19.9 to 21.4)
+with it and 20.7 s (19.7 to 25.7) without, in 3 alternating runs.
 
 ZGC looks better still, since G1's ordinary pauses take 2% of the time on a saturated machine. It was not adopted on one
 sample. It has no compressed references, so the cache weights, the limit on a push's objects and the memory figures of

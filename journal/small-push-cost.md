@@ -66,3 +66,39 @@ ends. Each figure is the mean of two 10 s runs.
 | CPU ms per push | 19.2, 16.4, 16.3 | 16.5, 15.0, 16.7 |
 
 That is within noise, so the next commit to `JvmSizing` removed both.
+
+## What pushes wait for
+
+At ce6bf9c the headline's pool took 1,200 pushes per second with 5 cores idle, and CPU was blamed. That was half of the
+cause. A scratch build of 153efbb timed each stage, with 256 clients on the same data.
+
+| Mean per push | First 10 s | Another 9 s |
+| --- | --- | --- |
+| Pushes per second | 1,400 | 1,280 |
+| Latency at the client, ms | 179 | 195 |
+| Sleeping in `Maintenance.throttlePush` | 30 | 63 |
+| Resolving deltas, with its reads | 58 | 45 |
+| Writing chunks and index cells | 33 | 28 |
+| The conditional write | 21 | 20 |
+| Allocating object numbers | 0.3 | 0.2 |
+| Segments in the pool | 3,180 | 4,120 |
+| Maintenance threads: cores running, and waiting in a run queue | 0.37, 1.19 | 0.43, 1.12 |
+
+A pool's minor compactions run one at a time, mostly on one thread. Beside 256 pushes that thread gets a quarter of a core,
+so the pool passes 4,096 segments and pushes are throttled until it catches up. One compaction of 13 s coincided with a fall
+to 226 pushes per second. The Raft leader's thread ran for 0.37 of a core, so the single group is not the limit.
+
+To bound what any faster compaction could gain, 03e2015 ran alternately with a copy whose two segment limits were a million
+and two million. The pool had 500,000 objects and 1,000 forks. Each figure is the fourth of four 18 s periods.
+
+| | With the throttle | Without |
+| --- | --- | --- |
+| Pushes per second | 952, 1,210, 1,280 | 1,540, 1,470, 1,520 |
+| CPU ms per push | 21.6, 16.9, 16.7 | 14.7, 15.5, 15.0 |
+
+The throttle stays: without it nothing bounds the manifest, and the goal is still missed, since 2,000 pushes at 15 ms need
+30 cores beside the clients' 4. Concurrent compactions of disjoint ranks could gain at most that quarter, and were not built.
+
+Even in seconds without throttling, 3 to 4 cores were idle while 75 to 100 server threads were runnable. So that part is the
+kernel's load balancing or the wake-up latency of a virtual CPU. Busy loops of idle priority were meant to tell the two apart.
+They halved the servers' CPU time instead, probably because they were in another scheduling group, so it is still open.

@@ -64,3 +64,5 @@ d825247 changed the ranks too. A healthy node that had been late once ranked equ
 | Emptied: the same | 1.46, 1.50, 3.66 | 3.05, 1.18, 1.18 |
 
 No request failed. Healthy runs differ from their own median by 0.5 to 1.65, so the new ranks show no measurable gain, and one emptied run in three still misses. The restarted JVM uses 1.4 to 2.0 cores whether it is stale or emptied, out of 3 to 4 spare ones. That points to compilation and not to the rebuild, which already rests as long as it works, so it was not slowed further.
+
+The worst runs of a restart probably had another cause, outside the table: [full-gc-pauses.md](full-gc-pauses.md).
