@@ -89,6 +89,10 @@ public final class ExportCommand implements Callable<Integer> {
         } else {
             // git prunes refs before it transfers objects. A dry run transfers them first, and changes no ref.
             fetchRefs(git, url, "--dry-run");
+            if (!repository.required("public").asBoolean()) {
+                // A fetch that fails halfway must not leave private commits in a backup that is marked public.
+                ExportMetadata.write(directory, repository, /* incomplete= */ false);
+            }
         }
         fetchRefs(git, url);
         git.run(

@@ -3,6 +3,7 @@ package dev.packtable.frontend.browse;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.api.errors.CanceledException;
@@ -24,14 +25,15 @@ final class Renames {
     /** A file of over {@code maxTextBytes} is renamed only if it is unchanged. */
     static List<DiffEntry> detectRenames(StoreObjectReader reader, List<DiffEntry> changes, int maxTextBytes)
             throws IOException {
-        List<DiffEntry> deletions = selectChanges(changes, DiffEntry.ChangeType.DELETE);
-        var deletionCounts =
-                deletions.stream().collect(Collectors.groupingBy(DiffEntry::getOldId, Collectors.counting()));
+        var deletionCounts = selectChanges(changes, DiffEntry.ChangeType.DELETE).stream()
+                .collect(Collectors.groupingBy(DiffEntry::getOldId, Collectors.counting()));
+        var unmatchedDeletionCounts = new HashMap<>(deletionCounts);
         long exactPairCount = 0;
         long unmatchedBytes = 0;
         for (DiffEntry addition : selectChanges(changes, DiffEntry.ChangeType.ADD)) {
             long matchCount = deletionCounts.getOrDefault(addition.getNewId(), 0L);
             exactPairCount += matchCount;
+            unmatchedDeletionCounts.remove(addition.getNewId());
             if (matchCount == 0 && addition.getNewMode().getObjectType() == OBJ_BLOB) {
                 unmatchedBytes += Math.min(
                         maxTextBytes, reader.getObjectSize(addition.getNewId().toObjectId(), OBJ_BLOB));
@@ -43,7 +45,7 @@ final class Renames {
         reader.reserveMemory(Long.BYTES * (int) exactPairCount);
         RenameDetector detector = new RenameDetector(reader, new Config().get(DiffConfig.KEY));
         detector.setBigFileThreshold(maxTextBytes);
-        if (deletions.size() * unmatchedBytes > MAX_HASHED_BYTES) {
+        if (unmatchedDeletionCounts.values().stream().reduce(0L, Long::sum) * unmatchedBytes > MAX_HASHED_BYTES) {
             detector.setRenameLimit(-1);
         }
         detector.addAll(changes);

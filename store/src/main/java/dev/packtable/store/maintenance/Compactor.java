@@ -36,13 +36,7 @@ record Compactor(DeletionQueue deletions) {
         RoaringBitmap kept = findKeptObjects(pool, inputs);
         SegmentBuilder.Result output;
         try (SpooledPack pack = new SpooledPack(pool, kept.getCardinality())) {
-            pack.reserveNodes(
-                    inputs.stream()
-                            .mapToInt(entry -> entry.record().getNodeCount())
-                            .sum(),
-                    inputs.stream()
-                            .mapToLong(entry -> entry.record().getNodeBytes())
-                            .sum());
+            reserveKeptNodes(pack, inputs, pool.filterGraphObjects(kept).getCardinality());
             CompactionInput input = new CompactionInput(pool, kept, pack);
             if (isLarge(pool, inputs)) {
                 input.verifyIds(progress);
@@ -62,6 +56,17 @@ record Compactor(DeletionQueue deletions) {
                 .flatMap(input -> pool.getSegment(input).listAllKeys().stream())
                 .toList());
         return true;
+    }
+
+    /** Assumes that the kept nodes have the mean size of all nodes of {@code inputs}. */
+    private static void reserveKeptNodes(SpooledPack pack, List<SegmentEntry> inputs, int keptCount) {
+        long nodeCount = 0;
+        long nodeBytes = 0;
+        for (SegmentEntry input : inputs) {
+            nodeCount += input.record().getNodeCount();
+            nodeBytes += input.record().getNodeBytes();
+        }
+        pack.reserveNodes(keptCount, nodeBytes / Math.max(1, nodeCount) * keptCount);
     }
 
     /** Returns the objects that {@code inputs} serve and that are live, or are a delta base for another segment. */

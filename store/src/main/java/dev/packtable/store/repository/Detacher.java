@@ -2,6 +2,7 @@ package dev.packtable.store.repository;
 
 import dev.packtable.store.Deepen;
 import dev.packtable.store.FetchRequest;
+import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ObjectFilter;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushPolicy;
@@ -24,7 +25,6 @@ import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Backoff;
-import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
@@ -108,11 +108,8 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
 
     private boolean tryMove(
             RepositoryState source, RepositoryId copyId, Condition unfenced, ProgressListener progress) {
-        try (MemoryBudget.Reservation reservation = context.memory().createReservation()) {
-            reservation.growTo(
-                    Math.toIntExact(OBJECTS_PER_REF * source.getRefs().listAll().count()));
-            copyRefs(source, readCopy(copyId), progress);
-        }
+        context.memory().checkLimit(OBJECTS_PER_REF * source.getRefs().listAll().count());
+        copyRefs(source, readCopy(copyId), progress);
         RepositoryState copy = readCopy(copyId);
         RepositoryRecord record = source.getRecord().toBuilder()
                 .setSharedRefs(copy.getRecord().getSharedRefs())
@@ -179,7 +176,7 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
                             progress)
                     .pushStoredPack(Channels.newInputStream(pack.position(0)));
             if (outcome.results().stream().anyMatch(RefResult.Rejected.class::isInstance)) {
-                throw new IllegalStateException("the new pool rejected refs: " + Set.copyOf(outcome.results()));
+                throw new InvalidRequestException("the new pool rejected refs: " + Set.copyOf(outcome.results()));
             }
         } catch (IOException e) {
             throw ScratchSpace.wrapFailure(e);

@@ -36,8 +36,9 @@ public final class MemoryBudget {
 
     public void checkLimit(long objectCount) {
         if (objectCount > maxObjectCount) {
-            throw new InvalidRequestException(objectCount + " objects, with commits weighted, exceed the limit of "
-                    + maxObjectCount + " that this server's heap allows at once");
+            throw new InvalidRequestException(
+                    objectCount + " objects, with commits and refs weighted, exceed the limit of " + maxObjectCount
+                            + " that this server's heap allows at once");
         }
     }
 
