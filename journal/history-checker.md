@@ -61,6 +61,30 @@ violations in a run of this length.
 | `CellReadCall` checks neither the checksum nor the chunk ID | `CORRUPT_REPLIES`, `FLIP_BITS` | 9 of `OBJECTS_MATCH_IDS` |
 | A node ignores its own and its peers' watermarks | `OLD_DISK_ELECTION` | 752 of `NO_ACKNOWLEDGED_PUSH_LOST` |
 
+Four were repeated in a copy of `5c9b975`, with 2 front ends on 2 busy cores:
+
+| Bug | Faults | Violations |
+| --- | --- | --- |
+| A write is acknowledged after one replica | `LOSE_ONLY_REACHABLE_NODE` | 21 of `REACHABLE_HISTORY_READABLE` |
+| A front end caches refs for 20 ms | None | 3 and 8 of `NO_ACKNOWLEDGED_PUSH_LOST`, in 2 of 2 seeds |
+| One replica's "absent" is believed | `KILL_NODE`, `EMPTY_DISK`; 3 rounds | 3 of `REACHABLE_HISTORY_READABLE` |
+| A chunk is served unverified | `CORRUPT_REPLIES`, `FLIP_BITS`; 3 rounds | 1 of `OBJECTS_MATCH_IDS`, 1 of `FAILURES_ARE_REFUSALS` |
+
+Nine were patched into a copy of `153efbb` for the `access` scenario, and run with only its own clients and one `KILL_NODE`.
+The same build passed with none selected. Where a bug let a write through, the checker also reported its effects.
+
+| Bug | Violations |
+| --- | --- |
+| A grant's permission is ignored | 40 of `GRANTS_ENFORCED` |
+| A grant's patterns are ignored | 56 of `GRANTS_ENFORCED` |
+| An expired token is accepted | 8 of `GRANTS_ENFORCED` |
+| A front end caches `public` for 1 s | 8 of `GRANTS_ENFORCED` |
+| A front end caches SSH keys | 14 of `GRANTS_ENFORCED` |
+| Hidden refs are listed | 32 of `REF_RESTRICTIONS_ENFORCED` |
+| Protected prefixes are ignored | 52 of `REF_RESTRICTIONS_ENFORCED` |
+| A fork gets hidden refs | 8 of `REFS_LINEARIZABLE` |
+| A failed callback approves | 12 of `CALLBACK_FAILS_CLOSED` |
+
 ## What was wrong in the test
 
 - **A failed run is not a catch.** All seven planted builds failed at first, but the cache build only because of the
@@ -135,6 +159,9 @@ or detach on a 1 MiB cache. No document promises a duration.
 | `ce6bf9c` | `transports`, 2 seeds | 32 cores | **Seed 2 failed**, through an error in the test |
 | `4e23aca` | 20 seeds, `transports` on 2 seeds, both replica scenarios, `push_steps`, power loss of 3 clusters | 32 cores | All passed. The seeds had 486,970 operations and 60,025 acknowledged pushes. |
 | `4e23aca` | `operations` | 32 cores | **Failed**: `remove-node` again, as described below |
+| `902cd9a` | `operations` on seeds 1 to 16, `access` on seeds 11 to 15 | 32 cores | All passed: 299,641 and 160,754 operations, and 26,148 access checks |
+| `902cd9a` | `attach` on 60 storage nodes and 200 front ends, for the first time with the leader probe and the lower ping rate | 32 cores | Passed: 61,754 operations, 10,182 acknowledged pushes. The repair times were 16, 36, 48 and 202 s, against 12, 41, 44 and 214 s at `1088dcf`. |
+| `23b3218` | 20 seeds, `operations` on seed 1, `transports` and `access` on 2 seeds each, both replica scenarios, `push_steps`, power loss of 3 clusters | 32 cores | All passed. The seeds had 473,410 operations and 56,286 acknowledged pushes. |
 
 The believed "absent" and the unverified chunk gave only 3 and 2 violations, with 4 clients on a slow machine. A run that
 short could miss either.
@@ -193,8 +220,29 @@ saturated machine. Four kills in a row hit the three placement replicas, which l
 time. `remove-node` gave up after 15 s. `93ba01d` retries every request but the first, so it must have been the first. The
 three nodes were ready 14 s after the last of those kills.
 
-Neither the command nor the test was changed, and the run was not repeated. The request is idempotent, so the command could
-retry the first one too, once it has a tablet map.
+The request is idempotent, so `eb1cbd6` retries the first one too, once the command has a tablet map. The scenario was not
+changed. It has since passed 17 times, twice on that seed. A seed does not fix the timing, and a successful command's output
+is not kept, so it is not known whether any of those runs needed the retry. `PlacementScenarioTest` forces it.
+
+## Access control under faults
+
+Every client used the admin token or one SSH key for all repositories. A token is checked without storage, but `public`, the
+ref prefixes and SSH keys are metadata. A stale read, a retry or a detach could lose them.
+
+| Option | Outcome |
+| --- | --- |
+| Settings in the linearizable state, and a token on every request | Not built. It would cover requests that overlap a change, but needs a second model of the permissions, and would change the default workload. |
+| A scenario in which one client owns a repository, and restricts it once | Chosen. After the acknowledgement, each request has one valid answer. |
+
+A request that must be denied is recorded as an assertion, not as a write. So if its answer is lost and it takes effect, no
+operation explains the next listing. About 2% of these requests were refused or unanswered because of a fault.
+
+The cost of that choice showed at once. A separate review found three races by reading: a push that stalls across a change of
+protection, a fork that overlaps its parent becoming private, and an SSH command that outlives its key. The scenario passes on
+`153efbb`, which has all three. `cfc1777` fixed them.
+
+That commit also reworded the error for a source in another pool. The checker rejects any error that it does not know, so
+`902cd9a` replaced the old text with the new before any run. A second model reviewed that change.
 
 ## Review of the changes from `5c9b975` to `eb67307`
 
@@ -207,3 +255,13 @@ All by reading. None was a wrong answer inside the fault model.
 | With over 250 ms between storage nodes, every leader probe would time out, and elections would repeat. | Fixed by `f055dbf` |
 | A push whose own lookup tells its front end of a recovery can be rejected once. After a recovery, each new pool runs one needless rebuild. | Left; both are safe |
 | A wrong guess: that `RoaringBitmap.contains` ignores the last value of a run, so that the rebuild would skip a segment | 6,000 random cases agreed with `andNot` |
+
+## Review of the changes from `153efbb` to `23b3218`
+
+All by reading. None of the changes was found to give a wrong answer or to lose data.
+
+| Finding | Outcome |
+| --- | --- |
+| An older fault: the ref log is a second metadata read. After a detach between the two, the log was empty, which tells a consumer that it has caught up. No run had hit that. | Fixed by `9dfe4f0` |
+| A detach creates all refs anew, so the new limit on their size could end it with HTTP 500. | `23b3218` makes it a 400. Nothing is lost. |
+| `eb1cbd6` removed an assertion that `remove-node` fails without a placement quorum. | As strict: that was the fault. The failure without a tablet map is still asserted. |

@@ -10,6 +10,8 @@ gave 1.58 for pushes and 1.29 for clones by nodes, and 1.39 for polls by forks. 
 Each request kind now has its own warm-up just before its runs. Pushes come last, so their compactions are not charged to
 another kind. The scenario reports the compiler threads' and the storage nodes' CPU time beside the total.
 
+The figures in docs/capacity.md are from `8b97e0b` with the table's changes `27400f9` to `d825247` and a draft of `230a5e0`.
+
 With runs of 10 s, all five ratios by forks are between 0.96 and 1.06. Nothing was changed for that, so the 1.39 was the method.
 
 ## An idle node
