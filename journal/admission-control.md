@@ -56,8 +56,3 @@ apart, nor against the old code on this pool.
 
 That run also had a 1 s timeout for a CPU permit. A review pointed out that a stream to a fast client never releases its
 permit, so the next pack's first byte could miss its 1 s limit. The timeout is now 400 ms.
-
-## Fuzzing
-
-Jazzer 0.30 ran `ProtocolFuzzTest` for 241 s and 2.0 million inputs, against an empty repository, and found nothing. It
-needs `-Dio.netty.noUnsafe=true`: Jazzer's `Unsafe` hook throws while Netty's allocator initializes, which voided the first run.

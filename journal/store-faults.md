@@ -16,7 +16,3 @@ stock git.
 | Chaos run | The sweep judged index cells when it deleted them, so they had no grace period. A read that overlapped a GC or a detach found its object absent. | They are judged before the grace period, like chunks. |
 | A debug log | JGit's SHA-1 class ran the `git` binary to read the host's configuration, which can turn collision detection off. | It gets an empty configuration. |
 | `PackInputTest` | Each compaction stored another whole copy of a tip object that was too large to make a delta against. | Such objects stay deltas. |
-
-Jazzer ran `PackFuzzTest` 169,147 times in 201 s with a 256 MiB heap, and found nothing. The target pushes the input and
-then clones and verifies it. The chunk parsers therefore see only chunks that the writer produced, as in production, where
-a chunk's SHA-256 is checked before it is parsed.
