@@ -43,6 +43,23 @@ final class LargeTreeTest extends FrontendTestBase {
     }
 
     @Test
+    void headRequestComputesNoArchive() throws Exception {
+        pushNestedTree(9);
+
+        var response = frontend.send(TestFrontend.ADMIN_TOKEN, "HEAD", "/api/v1" + APP + "/-/archive", new byte[0]);
+
+        assertThat(response.assertStatus(200).getHeader("Content-Length")).isEmpty();
+        waitUntil(() -> frontend.readGauge("packtable.requests.active") == 0);
+        assertThat(frontend.registry
+                        .get("packtable.requests")
+                        .tag("kind", "get_archive")
+                        .timer()
+                        .getId()
+                        .getTag("status"))
+                .isEqualTo("200");
+    }
+
+    @Test
     void truncatesDiffOfBillionFiles() throws Exception {
         pushNestedTree(9);
 

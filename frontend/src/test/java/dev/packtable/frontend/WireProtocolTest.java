@@ -88,6 +88,16 @@ final class WireProtocolTest extends FrontendTestBase {
     }
 
     @Test
+    void refusesLargePushOptions() throws Exception {
+        String command = ZERO_ID + " " + ZERO_ID + " refs/heads/topic\0push-options";
+        String options = encodeLines("x".repeat(50_000)).repeat(3);
+
+        assertThat(frontend.callService("receive-pack", 0, encodeLines(command, "0000") + options + "0000")
+                        .getText())
+                .contains("131072 bytes in all");
+    }
+
+    @Test
     void servesVersion0ClientWithoutCapabilities() throws Exception {
         assertThat(frontend.callService("upload-pack", 0, encodeLines("want " + tipId, "0000", "done"))
                         .getText())

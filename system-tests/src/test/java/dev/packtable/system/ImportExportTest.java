@@ -176,6 +176,25 @@ class ImportExportTest {
     }
 
     @Test
+    void failedTransferPrunesNoRefFromTheBackup() throws Exception {
+        GitClient source = createSource("prune/project", Map.of("refs/heads/old", history.get(0)));
+        cluster.run("import", directory.resolve("sources"));
+        cluster.run("export", "--prefix=prune/", directory.resolve("backup"));
+        GitClient backup = new GitClient(directory.resolve("backup/prune/project.git"), Protocol.V2, Map.of());
+        List<String> exportedRefs = source.listRefs();
+        // The server accepts a tag without a tagger. These settings make the transfer of one fail.
+        backup.run("config", "fetch.fsckObjects", "true");
+        backup.run("config", "fetch.fsck.missingTaggerEntry", "error");
+        source.setRef("refs/tags/v1", createTag("v1", history.get(1), ""));
+        source.run("push", frontend.getGitUrl(new RepositoryName("prune/project")), "v1", ":old");
+
+        cluster.execute("export", "--prefix=prune/", directory.resolve("backup"))
+                .expectFailure();
+
+        assertThat(backup.listRefs()).isEqualTo(exportedRefs);
+    }
+
+    @Test
     void exportUpdatesOnlyItsOwnRepositories() throws Exception {
         GitClient source = createSource(
                 "update/project", Map.of("refs/heads/main", history.get(1), "refs/heads/old", history.get(0)));

@@ -95,7 +95,8 @@ final class BrowseEndpoints {
                         "attachment; filename=\"" + directoryName + "." + extension + "\"");
         OutputStream response = call.exchange().openResponse(format.getMediaType());
         if (call.exchange().getMethod().equals(HttpMethod.HEAD)) {
-            // A discarded body would have no backpressure. Flushing keeps a length of 0 out of the headers.
+            // The body is discarded, so it has no backpressure. One flushed byte avoids a Content-Length of 0.
+            response.write(0);
             response.flush();
         } else {
             browser.writeArchive(commit, format, directoryName, response);
