@@ -41,5 +41,6 @@ through the pack target.
 
 The chunk parsers validate nothing, because a chunk's SHA-256 is checked before it is parsed. A temporary target gave them
 raw bytes anyway, and allowed any `RuntimeException`. After 136,562 inputs it found that `DataChunk.findExternalBase`
-never returns if the base column has a cycle. Only a faulty writer could store one, so `ChunkFuzzTest` checks that every
-local base precedes its delta. The raw target was not kept, since it can assert nothing about a result.
+never returned if the base column had a cycle. Only a faulty writer could store one. The method now throws unless every
+local base precedes its delta, and `ChunkFuzzTest` checks that of the writer. The raw target was not kept, since
+it can assert nothing about a result.

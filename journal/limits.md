@@ -24,13 +24,15 @@ are marked (new) below.
 ## Results after the fixes
 
 "Test" is **capped** for a system test, **refusal** for a test that only sees the limit refuse, and empty for none.
+Most rows ran at 23b3218. These ran only at earlier commits: tree nesting, tree bytes, total size, pack size, segments,
+970,000 wants, ref commands, connections, the ref log, diffs, 16 KiB of prefixes and the last row.
 
 | Limit of a push | Test | Accepted | Refused with the reason |
 | --- | --- | --- | --- |
 | Blob, 2,000 MiB | Capped, at 272 MiB | 2,000 MiB; also as raw file and tar | 1 byte more |
 | Commit, tree or tag, 16 MiB | Capped, far past it | 16 MiB of each; 20 such commits or 12 such trees in a push | 1 byte more |
 | Tree nesting, 2,048 | | 2,048 below the root, which stock git clones | 2,049; 99,999 |
-| Tag nesting, 100 (new) | Capped | 64 | 50,000 |
+| Tag nesting, 100 (new) | Capped | 100 | 101; 50,000 |
 | Tree bytes compared (new) | | 4 pushes at once of a merge of 8 trees of 16 MiB | 100,000 commits of one 15 MiB tree, after 29 s |
 | Stored refs, 16 MiB (new) | | 200,000 refs; 3,000 names of 4,000 bytes | 300,000; 6,000 |
 | Total size of the objects | Capped, by one delta of 128 GiB | 8 GiB + 1 MiB from a pack of 5 kB, in 92 s | 8 GiB + 17 MiB, at once |
@@ -44,7 +46,7 @@ are marked (new) below.
 | --- | --- | --- | --- |
 | Wants and haves | Refusal | 900,000 of either | 970,000 wants |
 | Ref commands | Refusal | 118,098; 3,386 names of 4,000 bytes | 131,220; 3,763 |
-| `deepen-not` lines; push options | | 1,000 | 1,001; 1,000 of 65,000 bytes |
+| `deepen-not` lines; push options | | 1,000; 128 KiB of options | 1,001; 1 byte more |
 | Filter specification | Refusal | 1,024 bytes | 1,025 |
 | HTTP connections | Refusal | 4,096 with TLS, in 198 MiB of anonymous memory | The next 104 |
 | SSH connections; channels | | 256; 11, where the docs said 10 | The next 24; a twelfth closes the connection |
@@ -52,14 +54,15 @@ are marked (new) below.
 | JSON body | Refusal | 256 KiB | 1 byte more |
 | Updates in one request | | 1,000 | 1,001 |
 | Ref prefixes | | 100; 255 characters; 60 of 255 | 101; 256; 66 of 255 |
-| Parsed commits and trees | Refusal | | 413 for 16 MiB |
+| Parsed commits and trees | Refusal | A commit of 8 MiB | 413 for 16 MiB |
 | Ref log entries | | 4 concurrent reads of 118,098 updates | 503 for the fourth read of 14 MB of names |
 | Files in a diff | Refusal | 10,000 | 10,001 |
 | Hunks | | 60 files of 1 MiB | 1 byte more |
 | Renames (new) | Refusal | | 4,990 equal files move: answered in 1 s |
 | Archive entries | | A tar of 1,984,251 | 2,000,125; a zip of 1,984,251 |
-| Archive paths (new) | Refusal | | 200,000 bytes; 2,047 nested directories |
-| RSA key; callback timeout | | 2,048 bits | 1,024 bits; an answer after 11 s |
+| Archive paths (new) and link targets | Refusal, of paths | 4,096 bytes | 4,097 |
+| Subject and patterns of a grant | | 255 characters; 1,000 | 256; 1,001 |
+| RSA key; callback timeout | Refusal, of the key | 2,048 bits | 1,024 bits; an answer after 11 s |
 
 ## Not tried
 

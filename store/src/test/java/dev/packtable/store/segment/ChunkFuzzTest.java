@@ -136,7 +136,7 @@ public final class ChunkFuzzTest {
         ObjectInfo info = ObjectInfo.parse(chunks.read(location.chunk().index()), entry);
         assertThat(chunk.getNumber(entry)).isEqualTo(info.number());
         assertThat(location.type()).isEqualTo(info.type());
-        // DataChunk.findExternalBase terminates only if every local base precedes its delta.
+        // DataChunk.findExternalBase requires that every local base precedes its delta.
         assertThat(chunk.getLocalBase(entry)).isLessThan(entry);
         Payload payload = location.chunk().readPayload(chunk, entry, chunks, SCRATCH);
         return new TestObject(info, new DeltaSource.Entry(chunk.getBaseNumber(entry), payload));
