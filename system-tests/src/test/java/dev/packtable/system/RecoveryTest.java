@@ -87,10 +87,15 @@ class RecoveryTest {
     }
 
     private void restartSurvivor(Path configFile, String config) throws Exception {
+        // This front end may archive the ref log soon after its push. With a full disk, the survivor could not copy
+        // that chunk, so it would never be ready.
+        cluster.killNode("frontend-0");
         cluster.killNode(SURVIVOR);
         Files.writeString(configFile, config);
         cluster.run("cluster", "start-node", SURVIVOR);
+        cluster.run("cluster", "start-node", "frontend-0");
         cluster.waitUntilReady(SURVIVOR);
+        cluster.waitUntilReady("frontend-0");
     }
 
     private String recoverFromSurvivor() {
