@@ -68,3 +68,13 @@ format of every repository, and an age limit would abort a slow detach. Instead 
 Once the lease expires, the sweep rewrites the marker and the source's record, which fences a paused front end, and then
 completes the move or deletes the copy. The first version took the pool's first member for the copy. A review found that
 a later fork or rename could then cost the repository its name, so the marker now names both IDs.
+
+## A race in `RecoveryTest`
+
+One full test run timed out while it waited for the survivor, restarted with a full disk, to be ready. One push in 16
+archives the ref log 5 s later. A survivor that misses that chunk cannot store it, and rightly stays unready. The logs fit
+that timing but do not prove it, because anti-entropy logs its retries only at DEBUG.
+
+A second model forced the archive after 1.5 s. The old test then timed out at the same line, and the new one, which
+restarts that front end first, passed. It also found the new test less strict, since the restart emptied a cache, and
+found a second race on the other front end. The test now refills the cache, and that front end runs no maintenance.

@@ -43,6 +43,8 @@ class RecoveryTest {
 
     @Test
     void lostContentMovesRefsBackUntilItIsPushedAgain() throws Exception {
+        // Salvage needs the ref log, which would be lost if this front end archived it as content.
+        disableMaintenance("frontend-1");
         // With a full disk, the survivor refuses content but still replicates metadata.
         Path configFile = cluster.getDirectory().resolve(SURVIVOR, "config.yaml");
         String config = Files.readString(configFile);
@@ -96,6 +98,16 @@ class RecoveryTest {
         cluster.run("cluster", "start-node", "frontend-0");
         cluster.waitUntilReady(SURVIVOR);
         cluster.waitUntilReady("frontend-0");
+        // Fills the front end's cache, which must stay correct across the recovery.
+        source.assertMirroredBy(getGitUrl(0));
+    }
+
+    private void disableMaintenance(String frontendId) throws Exception {
+        cluster.killNode(frontendId);
+        Path configFile = cluster.getDirectory().resolve(frontendId, "config.yaml");
+        Files.writeString(configFile, Files.readString(configFile) + "automatic_maintenance: false\n");
+        cluster.run("cluster", "start-node", frontendId);
+        cluster.waitUntilReady(frontendId);
     }
 
     private String recoverFromSurvivor() {
