@@ -48,3 +48,19 @@ share of a long history. The committed parameters give 237.
 
 With the second thread, a repeated clone of 483 MB takes 387 ms from packtable and 626 ms from git's cache. Before, on an
 older commit, it took 666 and 679 ms.
+
+## The host changes the headline more than the code does
+
+| Commit, seed | Stolen cores | packtable's searches, units per second | git's | 1,000 units |
+| --- | --- | --- | --- | --- |
+| ce6bf9c, 7351 | typically 1 to 3 | 7.12, 8.30, 7.69 | 1.25, 0.85, 0.85 | 7.12 |
+| 23b3218, 9283 | at most 0.2 | 10.5, 9.68, 9.68 | 1.25, 1.16 | not run |
+| 064b2ec, 9283 | about 1, and up to 6 | 6.59, 6.10, 8.30 | 0.73, 0.58, 0.58 | 6.10 |
+
+The second run was stopped for a last fix to the REST API, and the third began at once on the same repositories, which kept
+the second's pushes. CPU per unit rose by about a quarter on both systems. git's poll of a small repository went from 11.3 to
+15.4 ms, which more history cannot explain, so the host is the probable cause. Steal understates that: it was 0.6 cores
+during the first slow search.
+
+A step of git's search takes 48 units, which is 80 s at 0.6 per second. Its searches took 15 minutes, so the third run was
+stopped after `requests`.

@@ -60,3 +60,8 @@ with it and 20.7 s (19.7 to 25.7) without, in 3 alternating runs.
 ZGC looks better still, since G1's ordinary pauses take 2% of the time on a saturated machine. It was not adopted on one
 sample. It has no compressed references, so the cache weights, the limit on a push's objects and the memory figures of
 the 8-million-object history would all have to be measured again.
+
+## Afterwards
+
+The headline runs of 23b3218 and 064b2ec, on another seed, logged no full GC in any JVM. The longest pause was 279 ms. They
+were stopped before `faults`, so the ratio for a stale restart has not been measured with the larger reserve.
