@@ -162,6 +162,7 @@ or detach on a 1 MiB cache. No document promises a duration.
 | `902cd9a` | `operations` on seeds 1 to 16, `access` on seeds 11 to 15 | 32 cores | All passed: 299,641 and 160,754 operations, and 26,148 access checks |
 | `902cd9a` | `attach` on 60 storage nodes and 200 front ends, for the first time with the leader probe and the lower ping rate | 32 cores | Passed: 61,754 operations, 10,182 acknowledged pushes. The repair times were 16, 36, 48 and 202 s, against 12, 41, 44 and 214 s at `1088dcf`. |
 | `23b3218` | 20 seeds, `operations` on seed 1, `transports` and `access` on 2 seeds each, both replica scenarios, `push_steps`, power loss of 3 clusters | 32 cores | All passed. The seeds had 473,410 operations and 56,286 acknowledged pushes. |
+| `064b2ec` | The same seeds and scenarios | 32 cores | All passed. The seeds had 457,850 operations and 54,448 acknowledged pushes. |
 
 The believed "absent" and the unverified chunk gave only 3 and 2 violations, with 4 clients on a slow machine. A run that
 short could miss either.
@@ -265,3 +266,27 @@ All by reading. None of the changes was found to give a wrong answer or to lose 
 | An older fault: the ref log is a second metadata read. After a detach between the two, the log was empty, which tells a consumer that it has caught up. No run had hit that. | Fixed by `9dfe4f0` |
 | A detach creates all refs anew, so the new limit on their size could end it with HTTP 500. | `23b3218` makes it a 400. Nothing is lost. |
 | `eb1cbd6` removed an assertion that `remove-node` fails without a placement quorum. | As strict: that was the fault. The failure without a tablet map is still asserted. |
+
+## The repeat at `064b2ec`
+
+`064b2ec` fixed the headers of an archive's `HEAD` response after the check had passed at `23b3218`. So the check ran once more,
+with the same seeds and settings, and passed. [Guarantees](../docs/guarantees.md#results) has that run. These were the totals
+at `23b3218`:
+
+| Run | Totals |
+| --- | --- |
+| 20 seeds | 473,410 operations, 56,286 acknowledged pushes, 19,068 same-ref races, 7,173 verified clones, 2,973 forks and renames, 2,326 deletes, 4,232 maintenance runs, 480 faults |
+| The least in one seed | 21,463 operations, 2,440 acknowledged pushes, 797 same-ref races, 316 verified clones |
+| Power loss | 1,764 to 1,851 acknowledged pushes in each of 3 clusters |
+| `stale_replica`, `corrupt_replica` | 21 and 46 bulk clones |
+| `push_steps` | 20 steps |
+| `operations` | 24,625 operations, 7 faults |
+| `transports` | 48,451 operations, 927 partial clones, 688 lazy fetches, 960 SSH commands |
+| `access` | 74,955 operations, 11,879 access checks |
+
+`push_steps` ends at the first acknowledged push. That was step 16 this time, with the same push code. The cause of the
+difference was not examined.
+
+No scenario requests an archive, so the repeat does not test the fix. The fix writes one byte to commit the headers, and relies
+on the HTTP codec to discard it. On a raw socket, no byte followed the headers in HTTP/1.0 or 1.1, neither response had a
+`Content-Length`, and the next request on the HTTP/1.1 connection got its correct response.
