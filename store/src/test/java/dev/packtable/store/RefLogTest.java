@@ -6,7 +6,6 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.RepositoryId;
 import dev.packtable.store.refs.RefLog;
@@ -122,8 +121,7 @@ class RefLogTest {
     }
 
     private RefLog readLog() {
-        RepositoryVersion version = fixture.store.open(UPSTREAM).getVersion();
-        RepositoryId id = new RepositoryId(new PoolId(version.poolId()), version.repositoryId());
+        RepositoryId id = fixture.getRepositoryId(UPSTREAM);
         return RefLog.read(RepositoryState.read(fixture.createContext(fixture.tables, false, ObjectHasher.SHA_1), id)
                 .orElseThrow());
     }

@@ -7,7 +7,6 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.RepositoryId;
 import dev.packtable.store.pool.StoreContext;
@@ -102,8 +101,7 @@ class RefsTest {
         List<String> expectedLog = new ArrayList<>(List.of(MAIN));
         StoreContext context = fixture.createContext(fixture.tables, true, ObjectHasher.SHA_1);
         try (RepositoryStore store = new TableRepositoryStore(context)) {
-            RepositoryVersion version = store.open(UPSTREAM).getVersion();
-            RepositoryId id = new RepositoryId(new PoolId(version.poolId()), version.repositoryId());
+            RepositoryId id = fixture.getRepositoryId(UPSTREAM);
             ObjectId tip = base;
             for (int i = 0; i < 200; i++) {
                 ObjectId parent = tip;

@@ -2,7 +2,9 @@ package dev.packtable.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.pool.RepositoryId;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.table.ContentTable;
@@ -132,6 +134,11 @@ public final class StoreFixture {
 
     public MaintenanceReport runMaintenance(RepositoryName name, MaintenanceTask... tasks) {
         return store.runMaintenance(name, Set.of(tasks), ProgressListener.NONE);
+    }
+
+    public RepositoryId getRepositoryId(RepositoryName name) {
+        RepositoryVersion version = store.open(name).getVersion();
+        return new RepositoryId(new PoolId(version.poolId()), version.repositoryId());
     }
 
     public long getObjectCount(RepositoryName name) {

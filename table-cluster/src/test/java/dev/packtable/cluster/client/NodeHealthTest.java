@@ -16,7 +16,7 @@ class NodeHealthTest {
     private final NodeHealth health =
             new NodeHealth(() -> TimeUnit.MILLISECONDS.toNanos(nowMillis.get()), pingedIds::add);
 
-    private NodeHealth.Rank getRankAndPingIfDueAfter(int delayMillis) {
+    private NodeHealth.Rank getRankAfter(int delayMillis) {
         nowMillis.addAndGet(delayMillis);
         return health.getRankAndPingIfDue(NODE_ID);
     }
@@ -25,9 +25,9 @@ class NodeHealthTest {
     void slowNodeIsSilentOnlyOnceItsPingIsOverdue() {
         health.markSlow(NODE_ID);
 
-        assertThat(getRankAndPingIfDueAfter(500)).isEqualTo(NodeHealth.Rank.SLOW);
-        assertThat(getRankAndPingIfDueAfter(100)).isEqualTo(NodeHealth.Rank.SLOW);
-        assertThat(getRankAndPingIfDueAfter(200)).isEqualTo(NodeHealth.Rank.SILENT);
+        assertThat(getRankAfter(500)).isEqualTo(NodeHealth.Rank.SLOW);
+        assertThat(getRankAfter(100)).isEqualTo(NodeHealth.Rank.SLOW);
+        assertThat(getRankAfter(200)).isEqualTo(NodeHealth.Rank.SILENT);
         assertThat(pingedIds).containsExactly(NODE_ID);
     }
 
@@ -36,9 +36,9 @@ class NodeHealthTest {
         health.markSlow(NODE_ID);
         health.recordPong(NODE_ID, false);
         health.markSlow(NODE_ID);
-        assertThat(getRankAndPingIfDueAfter(0)).isGreaterThan(NodeHealth.Rank.SLOW);
+        assertThat(getRankAfter(0)).isGreaterThan(NodeHealth.Rank.SLOW);
 
         health.recordPong(NODE_ID, true);
-        assertThat(getRankAndPingIfDueAfter(0)).isEqualTo(NodeHealth.Rank.GOOD);
+        assertThat(getRankAfter(0)).isEqualTo(NodeHealth.Rank.GOOD);
     }
 }
