@@ -1,10 +1,13 @@
 package dev.packtable.cluster;
 
+import dev.packtable.cluster.proto.Hello;
 import dev.packtable.cluster.rpc.Credentials;
 import dev.packtable.cluster.rpc.EventLoops;
+import dev.packtable.cluster.rpc.LocalIdentity;
 import dev.packtable.cluster.rpc.NettyTransport;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -25,21 +28,27 @@ public record NetworkConfig(String clusterSecret, @Nullable TlsConfig tls, Map<S
         dialOverrides = Map.copyOf(dialOverrides);
     }
 
-    Credentials loadCredentials() {
+    /** {@code nodeId} is empty for a client. */
+    LocalIdentity loadIdentity(String nodeId) {
+        Credentials credentials = loadCredentials();
+        return new LocalIdentity(Hello.newBuilder().setNodeId(nodeId).build(), () -> credentials);
+    }
+
+    private Credentials loadCredentials() {
         try {
             return tls == null
-                    ? new Credentials(clusterSecret, null, null)
-                    : new Credentials(clusterSecret, tls.createClientContext(), tls.createServerContext());
+                    ? new Credentials(List.of(clusterSecret), null, null)
+                    : new Credentials(List.of(clusterSecret), tls.createClientContext(), tls.createServerContext());
         } catch (SSLException e) {
             throw new IllegalArgumentException("cannot use " + tls + ": " + e.getMessage(), e);
         }
     }
 
-    NettyTransport createTransport(EventLoops loops, Credentials credentials) {
+    NettyTransport createTransport(EventLoops loops, LocalIdentity identity) {
         Map<String, InetSocketAddress> addresses = new HashMap<>();
         dialOverrides.forEach((nodeId, address) ->
                 addresses.put(nodeId, InetSocketAddress.createUnresolved(address.host(), address.port())));
-        return new NettyTransport(loops, credentials, addresses);
+        return new NettyTransport(loops, identity, addresses);
     }
 
     /** Omits the secret. */

@@ -6,8 +6,8 @@ import dev.packtable.cluster.node.RequestDispatcher;
 import dev.packtable.cluster.placement.InitialMap;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.NodeReport;
-import dev.packtable.cluster.rpc.Credentials;
 import dev.packtable.cluster.rpc.EventLoops;
+import dev.packtable.cluster.rpc.LocalIdentity;
 import dev.packtable.cluster.rpc.RpcServer;
 import dev.packtable.cluster.rpc.Transport;
 import dev.packtable.cluster.runtime.Futures;
@@ -59,7 +59,7 @@ final class NodeInstance implements AutoCloseable {
     /** The caller must close this instance even if this method throws. */
     void start(StateDirectory state, LongSupplier freeDiskBytes, MeterRegistry meters) throws IOException {
         long budgetBytes = config.memoryBudgetBytes();
-        Credentials credentials = config.network().loadCredentials();
+        LocalIdentity identity = config.network().loadIdentity(config.self().id());
         ValueFiles valueFiles =
                 new ValueFiles(config.dataDirectory().resolve("content", "values"), this::reportFailure);
         closeActions.push(valueFiles::close);
@@ -86,15 +86,12 @@ final class NodeInstance implements AutoCloseable {
                 config.minFreeDiskBytes(),
                 config.tabletSplitBytes(),
                 getRequestBudgetBytes());
-        Transport transport = config.network().createTransport(loops, credentials);
+        Transport transport = config.network().createTransport(loops, identity);
         Node created = new Node(new NodeContext(
                 settings, loops, workers, transport, disk, new SecureRandom(), meters, this::reportFailure));
         Address address = config.listenAddress();
         RpcServer.listen(
-                new InetSocketAddress(address.host(), address.port()),
-                loops,
-                credentials,
-                new RequestDispatcher(created));
+                new InetSocketAddress(address.host(), address.port()), loops, identity, new RequestDispatcher(created));
         created.start();
         node = created;
     }

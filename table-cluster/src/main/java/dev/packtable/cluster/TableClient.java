@@ -5,8 +5,8 @@ import dev.packtable.cluster.client.ClusterConnection;
 import dev.packtable.cluster.client.ContentClient;
 import dev.packtable.cluster.client.MetadataClient;
 import dev.packtable.cluster.rpc.ClientTransport;
-import dev.packtable.cluster.rpc.Credentials;
 import dev.packtable.cluster.rpc.EventLoops;
+import dev.packtable.cluster.rpc.LocalIdentity;
 import dev.packtable.cluster.runtime.CallerScheduler;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.ContentTable;
@@ -26,12 +26,12 @@ public final class TableClient implements AutoCloseable {
     private final AdminClient admin;
 
     private TableClient(TableClientConfig config, MeterRegistry meters) {
-        Credentials credentials = config.network().loadCredentials();
+        LocalIdentity identity = config.network().loadIdentity("");
         SecureRandom random = new SecureRandom();
         loops = new EventLoops(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
         cluster = new ClusterConnection(
                 config.seeds().stream().map(Member::toRecord).toList(),
-                new ClientTransport(config.network().createTransport(loops, credentials)),
+                new ClientTransport(config.network().createTransport(loops, identity)),
                 System::nanoTime,
                 config.requestTimeout(),
                 random.nextLong(),

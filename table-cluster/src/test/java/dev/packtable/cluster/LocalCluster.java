@@ -91,6 +91,11 @@ final class LocalCluster implements AutoCloseable {
                         meters));
     }
 
+    void startNodeAt(int index, Address address) throws IOException {
+        members.put(index, new Member(getMember(index).id(), getMember(index).zone(), address));
+        startNode(index);
+    }
+
     void stopNode(int index) {
         nodes.remove(index).close();
     }

@@ -67,16 +67,21 @@ class TlsClusterTest {
     }
 
     @Test
-    void replacesDeadNodeAndSurvivesRestart() throws Exception {
+    void replacesDeadNodeAtItsAddressAndSurvivesRestart() throws Exception {
         X509Bundle authority = createAuthority();
-        try (LocalCluster cluster = new LocalCluster(directory, 3, createNetwork(authority, authority))) {
+        NetworkConfig network = createNetwork(authority, authority);
+        try (LocalCluster cluster = new LocalCluster(directory, 3, network)) {
             TableClient client = cluster.connect();
             ContentTable chunks = client.getContentTable("chunk");
             List<Cell> cells = TestCells.createCells(new SplittableRandom(1), 50, 100_000);
             chunks.write(cells);
             cluster.stopNode(0);
-            cluster.startNode(3);
+            cluster.startNodeAt(3, cluster.getMember(0).address());
             cluster.waitUntilReady();
+            assertThat(client.getStatus().nodes())
+                    .filteredOn(ClusterStatus.NodeStatus::reachable)
+                    .extracting(node -> node.member().id())
+                    .containsExactly("node-1", "node-2", "node-3");
             client.removeNode("node-0");
             assertThat(client.getStatus().tablets())
                     .allSatisfy(tablet -> assertThat(tablet.replicas()).containsOnly("node-1", "node-2", "node-3"));
@@ -84,9 +89,29 @@ class TlsClusterTest {
             IntStream.of(1, 2, 3).forEach(cluster::stopNode);
             cluster.startNode(3);
             TestCells.assertValues(chunks.read(TestCells.getKeys(cells), CellVerifier.CHECKSUM_ONLY), cells);
+            assertOneNodeIsNoQuorum(cluster, network, cluster.getMember(3));
             cluster.startNode(2);
             cluster.startNode(1);
             cluster.waitUntilReady();
+        }
+    }
+
+    /** Writes through a client for which the addresses of all three replicas lead to {@code survivor}. */
+    private static void assertOneNodeIsNoQuorum(LocalCluster cluster, NetworkConfig network, Member survivor) {
+        NetworkConfig misrouted = new NetworkConfig(
+                network.clusterSecret(),
+                network.tls(),
+                Map.of("node-1", survivor.address(), "node-2", survivor.address()));
+        try (TableClient client = TableClient.connect(
+                new TableClientConfig(List.of(survivor), Duration.ofSeconds(1), misrouted), cluster.meters)) {
+            LocalCluster.waitUntil(client::isReady);
+            List<Cell> cells = TestCells.createCells(new SplittableRandom(2), 1, 10);
+            LocalCluster.waitUntil(() -> assertThatThrownBy(
+                            () -> client.getContentTable("chunk").write(cells))
+                    .isInstanceOf(UnavailableException.class)
+                    .actual()
+                    .getMessage()
+                    .contains("the address belongs to node 'node-3', not 'node-1'"));
         }
     }
 }

@@ -130,8 +130,9 @@ public final class ClusterConnection implements NodeCaller {
         Ping.Builder ping = Ping.newBuilder()
                 .setMapEpoch(map.get() == null ? 0 : getMap().getEpoch())
                 .setIncludeReport(includeReport);
+        Request request = Request.newBuilder().setPing(ping).build();
         return transport
-                .call(node, Request.newBuilder().setPing(ping).build(), PING_TIMEOUT)
+                .call(node, map.get() == null ? request : getMap().addClusterId(request), PING_TIMEOUT)
                 .thenApply(reply -> {
                     if (reply.isOk()) {
                         health.recordPong(
@@ -145,7 +146,7 @@ public final class ClusterConnection implements NodeCaller {
     }
 
     synchronized void installMap(MapRecord record) {
-        if (record.getEpoch() > (map.get() == null ? 0 : getMap().getEpoch())) {
+        if (map.get() == null ? record.getEpoch() > 0 : getMap().isSupersededBy(record)) {
             map.set(new TabletMap(record));
         }
     }
@@ -154,7 +155,7 @@ public final class ClusterConnection implements NodeCaller {
     public CompletableFuture<Reply> call(String nodeId, Request request, Duration timeout) {
         NodeRecord node = requireNonNull(getMap().findNode(nodeId));
         requests.increment();
-        return transport.call(node, request, timeout).thenApply(reply -> {
+        return transport.call(node, getMap().addClusterId(request), timeout).thenApply(reply -> {
             if (!reply.isFromNode()) {
                 health.markSlow(nodeId);
             } else if (reply.response().getMapEpoch() > getMap().getEpoch()

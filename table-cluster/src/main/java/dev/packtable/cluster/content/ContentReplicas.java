@@ -101,7 +101,7 @@ public final class ContentReplicas {
 
     /** Adopts {@code record} if it is newer than the current map, and returns whether it was. */
     public synchronized boolean installMap(MapRecord record) {
-        if (record.getEpoch() <= view.map().getEpoch()) {
+        if (!view.map().isSupersededBy(record)) {
             return false;
         }
         TabletMap next = new TabletMap(record);

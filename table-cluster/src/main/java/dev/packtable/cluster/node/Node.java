@@ -220,11 +220,12 @@ public final class Node {
     }
 
     /** Makes this node the only member of the placement group, which has lost its quorum and cannot decide that. */
-    void recoverPlacementGroup() {
+    void recoverPlacementGroup(long clusterId) {
         if (!admitted) {
             startReplicas();
         }
         MapEditor editor = new MapEditor(content.getMap(), content.getMap().getEpoch() + RECOVERY_EPOCH_GAP);
+        editor.setClusterIdIfAbsent(() -> clusterId);
         editor.recoverTablet(TabletMap.PLACEMENT_GROUP_ID, nodeId);
         installMap(editor.build());
     }
@@ -235,7 +236,7 @@ public final class Node {
                 .setFreeDiskBytes(context.disk().freeBytes().getAsLong())
                 .setDiskFull(context.isDiskFull())
                 .setAdmitted(admitted);
-        boolean ready = view.registered() && antiEntropy.hasAppliedBacklog();
+        boolean ready = view.registered() && view.map().getClusterId() != 0 && antiEntropy.hasAppliedBacklog();
         for (Tablet tablet : view.map().getHostedTablets(nodeId)) {
             ReplicaReport.Builder replica =
                     report.addReplicasBuilder().setTabletId(tablet.getId()).setTabletEpoch(tablet.getEpoch());

@@ -200,14 +200,14 @@ final class PeerMonitor implements RaftNetwork {
         NodeRecord node = mapSupplier.get().findNode(nodeId);
         return node == null
                 ? CompletableFuture.completedFuture(Reply.ofError(Status.NOT_SENT, "the node is not in the tablet map"))
-                : context.transport().call(node, request, timeout);
+                : context.transport().call(node, mapSupplier.get().addClusterId(request), timeout);
     }
 
     @Override
     public void send(String nodeId, Request request) {
         NodeRecord node = mapSupplier.get().findNode(nodeId);
         if (node != null && isVerifiedBy(nodeId)) {
-            context.transport().send(node, request);
+            context.transport().send(node, mapSupplier.get().addClusterId(request));
         }
     }
 }

@@ -108,6 +108,7 @@ final class PlacementController {
                                         cell.getVersion());
                             }
                             MapEditor editor = new MapEditor(mapSupplier.get());
+                            editor.setClusterIdIfAbsent(() -> context.random().nextLong(1, Long.MAX_VALUE));
                             edit.accept(editor);
                             return editor.hasChanges() ? commit(editor.build()) : Done.asFuture();
                         },

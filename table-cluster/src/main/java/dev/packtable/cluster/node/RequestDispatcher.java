@@ -59,12 +59,29 @@ public final class RequestDispatcher implements RequestHandler {
     public CompletableFuture<Reply> handle(Request request) {
         requireNonNull(requestCounters.get(request.getBodyCase())).increment();
         try {
+            checkClusterId(request);
             CompletableFuture<Reply> reply = TrafficClass.of(request) == TrafficClass.CONTENT
                     ? contentService.handle(request)
                     : dispatch(request);
             return reply.exceptionally(failure -> createErrorReply(request, Futures.unwrap(failure)));
         } catch (RuntimeException e) {
             return CompletableFuture.completedFuture(createErrorReply(request, e));
+        }
+    }
+
+    /** A process that does not know its cluster's ID learns it from a ping, or from the operator who recovers it. */
+    private void checkClusterId(Request request) {
+        long ownId = node.content.getMap().getClusterId();
+        long senderId = request.getClusterId();
+        if (senderId == ownId) {
+            return;
+        }
+        if (senderId != 0 && ownId != 0) {
+            throw new RpcException(
+                    Status.NOT_SENT, "the address belongs to cluster %016x, not %016x".formatted(ownId, senderId));
+        }
+        if (!request.hasPing() && !request.hasRecoverTablet()) {
+            throw RpcException.ofRefusal("the sender or the node has not learned the cluster's ID yet");
         }
     }
 
@@ -96,19 +113,19 @@ public final class RequestDispatcher implements RequestHandler {
                         Reply.of(Response.newBuilder().setPong(node.answerPing(request.getPing()))));
             case REGISTER_NODE -> updateMap(editor -> editor.registerNode(request.getRegisterNode()));
             case REMOVE_NODE -> updateMap(editor -> editor.drainNode(request.getRemoveNode()));
-            case RECOVER_TABLET -> recoverTablet(request.getRecoverTablet());
+            case RECOVER_TABLET -> recoverTablet(request.getRecoverTablet(), request.getClusterId());
             default -> throw new IllegalArgumentException("request " + request.getBodyCase() + " is not supported");
         };
     }
 
-    private CompletableFuture<Reply> recoverTablet(RecoverTablet recovery) {
+    private CompletableFuture<Reply> recoverTablet(RecoverTablet recovery, long clusterId) {
         if (recovery.getTabletId() != TabletMap.PLACEMENT_GROUP_ID) {
             return updateMap(editor -> editor.recoverTablet(recovery.getTabletId(), recovery.getSurvivorId()));
         }
         if (!recovery.getSurvivorId().equals(node.context.getNodeId())) {
             throw RpcException.ofRefusal("not the surviving replica");
         }
-        node.recoverPlacementGroup();
+        node.recoverPlacementGroup(clusterId);
         return CompletableFuture.completedFuture(createMapReply());
     }
 
@@ -135,7 +152,7 @@ public final class RequestDispatcher implements RequestHandler {
                 .setStatus(status)
                 .setError(String.valueOf(failure.getMessage()))
                 .setMapEpoch(node.content.getMap().getEpoch());
-        if (TrafficClass.of(request) == TrafficClass.CONTROL) {
+        if (status != Status.NOT_SENT && TrafficClass.of(request) == TrafficClass.CONTROL) {
             node.raft.findLeaderId(request.getTabletId()).ifPresent(response::setLeaderId);
         }
         return Reply.of(response);

@@ -8,6 +8,8 @@ import dev.packtable.cluster.proto.TabletRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,7 @@ public final class MapEditor {
     private final Map<String, NodeRecord> changedNodes = new LinkedHashMap<>();
     private final Map<Long, TabletRecord.Builder> changedTablets = new LinkedHashMap<>();
     private long nextTabletId;
+    private long clusterId;
 
     public MapEditor(TabletMap base) {
         this(base, base.getEpoch() + 1);
@@ -29,6 +32,7 @@ public final class MapEditor {
     public MapEditor(TabletMap base, long epoch) {
         this.base = base;
         this.epoch = epoch;
+        this.clusterId = base.getClusterId();
         this.nextTabletId = base.getTablets().size();
     }
 
@@ -37,7 +41,13 @@ public final class MapEditor {
     }
 
     public boolean hasChanges() {
-        return !changedNodes.isEmpty() || !changedTablets.isEmpty();
+        return !changedNodes.isEmpty() || !changedTablets.isEmpty() || clusterId != base.getClusterId();
+    }
+
+    public void setClusterIdIfAbsent(LongSupplier idSupplier) {
+        if (clusterId == 0) {
+            clusterId = idSupplier.getAsLong();
+        }
     }
 
     boolean isChanged(Tablet tablet) {
@@ -85,7 +95,7 @@ public final class MapEditor {
 
     void setNodeState(NodeRecord node, NodeState state) {
         NodeRecord updated = node.toBuilder().setState(state).build();
-        if (!updated.equals(base.findNode(node.getId()))) {
+        if (!Objects.equals(updated, base.findNode(node.getId()))) {
             changedNodes.put(node.getId(), updated);
         }
     }
@@ -166,6 +176,7 @@ public final class MapEditor {
         changedTablets.forEach((tabletId, record) -> tablets.put(tabletId, record.build()));
         return MapRecord.newBuilder()
                 .setEpoch(epoch)
+                .setClusterId(clusterId)
                 .addAllNodes(nodes.values())
                 .addAllTablets(tablets.values())
                 .build();

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.cluster.proto.MapRecord;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.NodeState;
+import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.TabletRecord;
 import dev.packtable.table.KeyRange;
 import java.util.ArrayList;
@@ -60,6 +61,21 @@ public final class TabletMap {
 
     public long getEpoch() {
         return record.getEpoch();
+    }
+
+    /** Returns 0 until the placement group has chosen an ID. */
+    public long getClusterId() {
+        return record.getClusterId();
+    }
+
+    /** Returns whether {@code other} is a later epoch of the same cluster's map. */
+    public boolean isSupersededBy(MapRecord other) {
+        return other.getEpoch() > getEpoch() && (getClusterId() == 0 || other.getClusterId() == getClusterId());
+    }
+
+    /** Returns {@code request} with this cluster's ID, so that a node of another cluster refuses it. */
+    public Request addClusterId(Request request) {
+        return request.toBuilder().setClusterId(getClusterId()).build();
     }
 
     /** Returns the epoch of the last operator recovery of a tablet of {@code tableName}, or 0. */

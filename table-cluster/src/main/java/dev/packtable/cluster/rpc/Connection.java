@@ -1,5 +1,6 @@
 package dev.packtable.cluster.rpc;
 
+import dev.packtable.cluster.proto.Hello;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Status;
 import io.netty.bootstrap.Bootstrap;
@@ -23,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One traffic class to one address. It connects on demand, and again after a failure. Its state is confined to its event loop. */
+/** One traffic class to one node. It connects on demand, and again after a failure. Its state is confined to its event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure of a channel ends in its close listener.
 final class Connection {
     private static final int MAX_UNSENT_BYTES = 16 << 20;
@@ -46,10 +47,11 @@ final class Connection {
 
     private record SentCall(CompletableFuture<Reply> reply, long deadlineNanos) {}
 
+    private final String nodeId;
     private final InetSocketAddress address;
     private final TrafficClass trafficClass;
     private final EventLoop loop;
-    private final Credentials credentials;
+    private final LocalIdentity identity;
     private final Queue<Call> unsentCalls = new ArrayDeque<>();
     private final Map<Long, SentCall> sentCalls = new HashMap<>();
     private @Nullable Channel channel;
@@ -62,11 +64,17 @@ final class Connection {
     private long nextConnectNanos = System.nanoTime();
     private String lastError = "connection closed";
 
-    Connection(InetSocketAddress address, TrafficClass trafficClass, EventLoop loop, Credentials credentials) {
+    Connection(
+            String nodeId,
+            InetSocketAddress address,
+            TrafficClass trafficClass,
+            EventLoop loop,
+            LocalIdentity identity) {
+        this.nodeId = nodeId;
         this.address = address;
         this.trafficClass = trafficClass;
         this.loop = loop;
-        this.credentials = credentials;
+        this.identity = identity;
     }
 
     /** May be called on any thread. */
@@ -145,13 +153,17 @@ final class Connection {
 
     private void startHandshake(Channel created) {
         EventLoops.configure(created, MAX_UNSENT_BYTES);
+        Credentials credentials = identity.credentials().get();
         if (credentials.clientTls != null) {
             created.pipeline()
                     .addLast(credentials.clientTls.newHandler(
                             created.alloc(), address.getHostString(), address.getPort()));
         }
+        Hello hello = identity.hello().toBuilder()
+                .setContentTraffic(trafficClass == TrafficClass.CONTENT)
+                .build();
         created.pipeline()
-                .addLast(new Handshake.Client(credentials, trafficClass, this::finishHandshake, this::recordError));
+                .addLast(new Handshake.Client(credentials, hello, nodeId, this::finishHandshake, this::recordError));
     }
 
     private void finishHandshake(Channel authenticated) {

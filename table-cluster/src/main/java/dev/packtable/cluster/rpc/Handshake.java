@@ -1,5 +1,8 @@
 package dev.packtable.cluster.rpc;
 
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.proto.Hello;
+import dev.packtable.cluster.proto.SignedHello;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -16,31 +19,34 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proves to each side that the other holds the cluster secret, without sending it.
+ * Tells each side which node the other is, and proves that they have a cluster secret in common without sending it.
+ * Each proof covers the sender's {@link Hello} and the receiver's nonce.
  *
  * <pre>
  * server: protocol ID (4 bytes), nonce (32)
- * client: traffic class (1), nonce (32), proof (32)
- * server: proof (32)
+ * client: size (2), SignedHello
+ * server: size (2), SignedHello
  * </pre>
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which both sides observe.
 abstract class Handshake extends ByteToMessageDecoder {
     /** "PTB" and the protocol version. */
-    private static final int PROTOCOL_ID = 0x50544201;
+    private static final int PROTOCOL_ID = 0x50544202;
 
-    private static final int TOKEN_BYTES = 32;
+    private static final int NONCE_BYTES = 32;
     private static final int TIMEOUT_SECONDS = 5;
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    final Credentials credentials;
-    final byte[] ownNonce = new byte[TOKEN_BYTES];
+    final Hello ownHello;
+    private final Credentials credentials;
     private final Consumer<Throwable> onFailure;
 
-    private Handshake(Credentials credentials, Consumer<Throwable> onFailure) {
+    private Handshake(Credentials credentials, Hello hello, Consumer<Throwable> onFailure) {
+        byte[] nonce = new byte[NONCE_BYTES];
+        RANDOM.nextBytes(nonce);
+        this.ownHello = hello.toBuilder().setNonce(ByteString.copyFrom(nonce)).build();
         this.credentials = credentials;
         this.onFailure = onFailure;
-        RANDOM.nextBytes(ownNonce);
     }
 
     @Override
@@ -59,89 +65,120 @@ abstract class Handshake extends ByteToMessageDecoder {
         context.close();
     }
 
-    private static byte[] readToken(ByteBuf input) {
-        byte[] token = new byte[TOKEN_BYTES];
-        input.readBytes(token);
-        return token;
+    final ByteBuf signHello(String role, ByteString peerNonce) throws GeneralSecurityException {
+        ByteString hello = ownHello.toByteString();
+        byte[] signed = SignedHello.newBuilder()
+                .setHello(hello)
+                .addAllProofs(credentials.computeProofs(role, peerNonce, hello))
+                .build()
+                .toByteArray();
+        return Unpooled.buffer().writeShort(signed.length).writeBytes(signed);
     }
 
-    private static void verifyProof(ByteBuf input, byte[] expected) throws GeneralSecurityException {
-        if (!MessageDigest.isEqual(readToken(input), expected)) {
-            input.skipBytes(input.readableBytes());
-            throw new GeneralSecurityException("the peer has a different cluster secret");
+    /** Returns null if the message is incomplete. */
+    final @Nullable Hello readVerifiedHello(String peerRole, ByteBuf input)
+            throws IOException, GeneralSecurityException {
+        if (!input.isReadable(Short.BYTES)
+                || !input.isReadable(Short.BYTES + input.getUnsignedShort(input.readerIndex()))) {
+            return null;
         }
+        SignedHello signed =
+                SignedHello.parseFrom(input.readSlice(input.readUnsignedShort()).nioBuffer());
+        for (ByteString expected : credentials.computeProofs(peerRole, ownHello.getNonce(), signed.getHello())) {
+            for (ByteString proof : signed.getProofsList()) {
+                if (MessageDigest.isEqual(expected.toByteArray(), proof.toByteArray())) {
+                    return Hello.parseFrom(signed.getHello());
+                }
+            }
+        }
+        input.skipBytes(input.readableBytes());
+        throw new GeneralSecurityException("the peer has a different cluster secret");
     }
 
     static final class Client extends Handshake {
-        private final TrafficClass trafficClass;
+        private final String expectedNodeId;
         private final Consumer<Channel> onSuccess;
-        private byte @Nullable [] serverNonce;
+        private boolean helloSent;
+        private boolean helloReceived;
 
         Client(
                 Credentials credentials,
-                TrafficClass trafficClass,
+                Hello hello,
+                String expectedNodeId,
                 Consumer<Channel> onSuccess,
                 Consumer<Throwable> onFailure) {
-            super(credentials, onFailure);
-            this.trafficClass = trafficClass;
+            super(credentials, hello, onFailure);
+            this.expectedNodeId = expectedNodeId;
             this.onSuccess = onSuccess;
         }
 
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
                 throws IOException, GeneralSecurityException {
-            if (serverNonce == null && input.readableBytes() >= Integer.BYTES + TOKEN_BYTES) {
+            if (helloSent) {
+                Hello server = readVerifiedHello("server", input);
+                if (server != null) {
+                    finishHandshake(context, server);
+                }
+            } else if (input.isReadable(Integer.BYTES + NONCE_BYTES)) {
                 int protocolId = input.readInt();
                 if (protocolId != PROTOCOL_ID) {
                     throw new IOException("protocol ID is %08x, expected %08x".formatted(protocolId, PROTOCOL_ID));
                 }
-                serverNonce = readToken(input);
-                context.writeAndFlush(Unpooled.buffer()
-                        .writeBoolean(trafficClass == TrafficClass.CONTENT)
-                        .writeBytes(ownNonce)
-                        .writeBytes(credentials.computeProof("client", serverNonce, ownNonce)));
-            } else if (serverNonce != null && input.readableBytes() >= TOKEN_BYTES) {
-                verifyProof(input, credentials.computeProof("server", serverNonce, ownNonce));
-                context.pipeline().remove(this);
-                onSuccess.accept(context.channel());
+                context.writeAndFlush(signHello(
+                        "client",
+                        ByteString.copyFrom(input.readSlice(NONCE_BYTES).nioBuffer())));
+                helloSent = true;
             }
+        }
+
+        private void finishHandshake(ChannelHandlerContext context, Hello server) throws IOException {
+            helloReceived = true;
+            if (!server.getNodeId().equals(expectedNodeId)) {
+                throw new IOException(
+                        "the address belongs to node '" + server.getNodeId() + "', not '" + expectedNodeId + "'");
+            }
+            context.pipeline().remove(this);
+            onSuccess.accept(context.channel());
         }
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
-            if (serverNonce != null) {
+            if (helloSent && !helloReceived) {
                 exceptionCaught(context, new IOException("the node closed the handshake; check the cluster secret"));
             }
         }
     }
 
     static final class Server extends Handshake {
-        private final BiConsumer<TrafficClass, ByteBuf> onSuccess;
+        private final BiConsumer<Hello, ByteBuf> onSuccess;
 
-        /** {@code onSuccess} receives the server's proof, and sends it when the channel is ready for frames. */
-        Server(Credentials credentials, BiConsumer<TrafficClass, ByteBuf> onSuccess, Consumer<Throwable> onFailure) {
-            super(credentials, onFailure);
+        /** {@code onSuccess} receives the client's hello and the reply, which it sends when the channel is ready for frames. */
+        Server(
+                Credentials credentials,
+                Hello hello,
+                BiConsumer<Hello, ByteBuf> onSuccess,
+                Consumer<Throwable> onFailure) {
+            super(credentials, hello, onFailure);
             this.onSuccess = onSuccess;
         }
 
         @Override
         public void channelActive(ChannelHandlerContext context) {
             super.channelActive(context);
-            context.writeAndFlush(Unpooled.buffer().writeInt(PROTOCOL_ID).writeBytes(ownNonce));
+            context.writeAndFlush(Unpooled.buffer()
+                    .writeInt(PROTOCOL_ID)
+                    .writeBytes(ownHello.getNonce().toByteArray()));
         }
 
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
-                throws GeneralSecurityException {
-            if (input.readableBytes() < 1 + 2 * TOKEN_BYTES) {
-                return;
+                throws IOException, GeneralSecurityException {
+            Hello client = readVerifiedHello("client", input);
+            if (client != null) {
+                context.pipeline().remove(this);
+                onSuccess.accept(client, signHello("server", client.getNonce()));
             }
-            TrafficClass trafficClass = input.readBoolean() ? TrafficClass.CONTENT : TrafficClass.CONTROL;
-            byte[] clientNonce = readToken(input);
-            verifyProof(input, credentials.computeProof("client", ownNonce, clientNonce));
-            context.pipeline().remove(this);
-            onSuccess.accept(
-                    trafficClass, Unpooled.wrappedBuffer(credentials.computeProof("server", ownNonce, clientNonce)));
         }
     }
 }

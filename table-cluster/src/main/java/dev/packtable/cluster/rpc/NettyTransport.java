@@ -17,26 +17,26 @@ public final class NettyTransport implements Transport {
     private record Route(String nodeId, String host, int port, TrafficClass trafficClass) {}
 
     private final Function<TrafficClass, EventLoop> loopSelector;
-    private final Credentials credentials;
+    private final LocalIdentity identity;
     private final Map<String, InetSocketAddress> dialOverrides;
     private final Map<Route, Connection> connections = new ConcurrentHashMap<>();
 
-    public NettyTransport(EventLoops loops, Credentials credentials, Map<String, InetSocketAddress> dialOverrides) {
-        this(loops::selectLoop, credentials, dialOverrides);
+    public NettyTransport(EventLoops loops, LocalIdentity identity, Map<String, InetSocketAddress> dialOverrides) {
+        this(loops::selectLoop, identity, dialOverrides);
     }
 
     private NettyTransport(
             Function<TrafficClass, EventLoop> loopSelector,
-            Credentials credentials,
+            LocalIdentity identity,
             Map<String, InetSocketAddress> dialOverrides) {
         this.loopSelector = loopSelector;
-        this.credentials = credentials;
+        this.identity = identity;
         this.dialOverrides = dialOverrides;
     }
 
     /** Returns a transport with connections of its own, all of which use the control thread. */
     NettyTransport copyOntoControlThread() {
-        return new NettyTransport(_ -> loopSelector.apply(TrafficClass.CONTROL), credentials, dialOverrides);
+        return new NettyTransport(_ -> loopSelector.apply(TrafficClass.CONTROL), identity, dialOverrides);
     }
 
     @Override
@@ -59,6 +59,7 @@ public final class NettyTransport implements Transport {
     private Connection createConnection(Route route) {
         InetSocketAddress address = dialOverrides.getOrDefault(
                 route.nodeId(), InetSocketAddress.createUnresolved(route.host(), route.port()));
-        return new Connection(address, route.trafficClass(), loopSelector.apply(route.trafficClass()), credentials);
+        return new Connection(
+                route.nodeId(), address, route.trafficClass(), loopSelector.apply(route.trafficClass()), identity);
     }
 }

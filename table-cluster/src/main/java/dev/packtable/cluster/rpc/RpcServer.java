@@ -1,5 +1,6 @@
 package dev.packtable.cluster.rpc;
 
+import dev.packtable.cluster.proto.Hello;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.runtime.Futures;
 import io.netty.bootstrap.ServerBootstrap;
@@ -23,23 +24,23 @@ public final class RpcServer extends ChannelInitializer<Channel> {
     private static final int MAX_UNSENT_BYTES = 1 << 20;
 
     private final EventLoops loops;
-    private final Credentials credentials;
+    private final LocalIdentity identity;
     private final RequestHandler handler;
 
-    private RpcServer(EventLoops loops, Credentials credentials, RequestHandler handler) {
+    private RpcServer(EventLoops loops, LocalIdentity identity, RequestHandler handler) {
         this.loops = loops;
-        this.credentials = credentials;
+        this.identity = identity;
         this.handler = handler;
     }
 
     /** Listens on {@code address} until {@code loops} is closed. */
     public static void listen(
-            InetSocketAddress address, EventLoops loops, Credentials credentials, RequestHandler handler)
+            InetSocketAddress address, EventLoops loops, LocalIdentity identity, RequestHandler handler)
             throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(loops.selectLoop(TrafficClass.CONTROL))
                 .channel(NioServerSocketChannel.class)
-                .childHandler(new RpcServer(loops, credentials, handler))
+                .childHandler(new RpcServer(loops, identity, handler))
                 .bind(address)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -51,21 +52,24 @@ public final class RpcServer extends ChannelInitializer<Channel> {
     @Override
     protected void initChannel(Channel channel) {
         EventLoops.configure(channel, MAX_UNSENT_BYTES);
+        Credentials credentials = identity.credentials().get();
         if (credentials.serverTls != null) {
             channel.pipeline().addLast(credentials.serverTls.newHandler(channel.alloc()));
         }
         channel.pipeline()
                 .addLast(new Handshake.Server(
                         credentials,
-                        (trafficClass, proof) -> moveToEventLoop(channel, trafficClass, proof),
+                        identity.hello(),
+                        (peer, proof) -> moveToEventLoop(channel, peer, proof),
                         cause -> LOG.warn(
                                 "refused a connection from {}: {}", channel.remoteAddress(), cause.getMessage())));
     }
 
     /** The client sends nothing until it has {@code proof}, so no request is in flight while the thread changes. */
-    private void moveToEventLoop(Channel channel, TrafficClass trafficClass, ByteBuf proof) {
+    private void moveToEventLoop(Channel channel, Hello peer, ByteBuf proof) {
+        TrafficClass trafficClass = peer.getContentTraffic() ? TrafficClass.CONTENT : TrafficClass.CONTROL;
         Runnable serve = () -> {
-            FrameCodec.install(channel, new FrameHandler(trafficClass));
+            FrameCodec.install(channel, new FrameHandler(trafficClass, peer.getNodeId()));
             channel.writeAndFlush(proof);
         };
         if (trafficClass == TrafficClass.CONTROL) {
@@ -77,10 +81,25 @@ public final class RpcServer extends ChannelInitializer<Channel> {
         }
     }
 
+    /** Returns false if {@code request} names its sender, and that is not {@code nodeId}. */
+    private static boolean isSentBy(Request request, String nodeId) {
+        return nodeId.equals(
+                switch (request.getBodyCase()) {
+                    case RAFT -> request.getRaft().getSender().getNodeId();
+                    case JOIN_GROUP -> request.getJoinGroup().getEndpoint().getNodeId();
+                    case PULL_HINTS -> request.getPullHints().getNodeId();
+                    case PING -> request.getPing().getHeartbeat().getNodeId();
+                    case REGISTER_NODE -> request.getRegisterNode().getId();
+                    default -> nodeId;
+                });
+    }
+
     private final class FrameHandler extends SimpleChannelInboundHandler<Frame> {
         private final TrafficClass trafficClass;
+        private final String peerId;
 
-        FrameHandler(TrafficClass trafficClass) {
+        FrameHandler(TrafficClass trafficClass, String peerId) {
+            this.peerId = peerId;
             this.trafficClass = trafficClass;
         }
 
@@ -94,6 +113,10 @@ public final class RpcServer extends ChannelInitializer<Channel> {
             if (TrafficClass.of(request) != trafficClass) {
                 throw new IOException(
                         "request " + request.getBodyCase() + " does not belong to traffic class " + trafficClass);
+            }
+            if (!isSentBy(request, peerId)) {
+                throw new IOException(
+                        "request " + request.getBodyCase() + " names a sender other than '" + peerId + "'");
             }
             long callId = frame.header().getCallId();
             Channel channel = context.channel();

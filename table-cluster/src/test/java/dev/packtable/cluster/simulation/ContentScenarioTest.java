@@ -105,8 +105,7 @@ class ContentScenarioTest {
         second.start();
         Request.Builder pull = Request.newBuilder()
                 .setPullHints(PullHints.newBuilder().setNodeId(third.id).addAppliedSequences(1));
-        client.await(
-                cluster.network.createTransport(third.id).call(second.record, pull.build(), Duration.ofSeconds(1)));
+        client.await(cluster.createTransport(third.id).call(second.record, pull.build(), Duration.ofSeconds(1)));
         second.kill();
         second.start();
         third.start();
@@ -337,7 +336,7 @@ class ContentScenarioTest {
     @Test
     void overloadedNodeRefusesRepairTrafficBeforeUsers() {
         first.contentStore.syncNanos = Duration.ofSeconds(2).toNanos();
-        Transport transport = cluster.network.createTransport("writer");
+        Transport transport = cluster.createTransport("writer");
         ByteString key = ContentKeys.encodeRow(ContentKeys.getTableId("object_index"), ByteString.EMPTY);
         Tablet tablet = cluster.initialMap.getContentTablet(key);
         Request write = tablet.newRequest()

@@ -320,7 +320,7 @@ class MetadataScenarioTest {
                 .setTabletId(METADATA_GROUP_ID)
                 .setMetadataWrite(ByteString.fromHex("ff"))
                 .build();
-        cluster.network.createTransport("writer").send(leader.record, malformed);
+        cluster.createTransport("writer").send(leader.record, malformed);
         assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(1)))
                 .hasMessageContaining("NoNodeFailure")
                 .hasCauseInstanceOf(InvalidProtocolBufferException.class);

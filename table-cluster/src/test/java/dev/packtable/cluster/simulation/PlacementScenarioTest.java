@@ -9,6 +9,7 @@ import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.KeyList;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.rpc.Transport;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.table.Cell;
 import dev.packtable.table.TestCells;
@@ -64,10 +65,9 @@ class PlacementScenarioTest {
         Request read = tablet.newRequest()
                 .setReadCells(KeyList.newBuilder().addAllKeys(Collections.nCopies(100_000, tablet.getStartKey())))
                 .build();
+        Transport transport = cluster.createTransport("reader");
         for (int count = 0; count < 110; count++) {
-            cluster.network
-                    .createTransport("reader")
-                    .send(before.findNode(tablet.getReplicas().get(count % 3)), read);
+            transport.send(before.findNode(tablet.getReplicas().get(count % 3)), read);
         }
         cluster.simulation.runFor(Duration.ofSeconds(5));
         assertThat(cluster.runUntilSteady(3).getTablets().size()

@@ -6,12 +6,17 @@ import com.google.protobuf.ByteString;
 import dev.packtable.cluster.client.AdminClient;
 import dev.packtable.cluster.placement.InitialMap;
 import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.rpc.Reply;
+import dev.packtable.cluster.rpc.Transport;
 import dev.packtable.table.Cell;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -32,7 +37,11 @@ final class SimulatedCluster {
     }
 
     SimulatedCluster(long seed, int nodeCount, int tabletsPerTable) {
-        simulation = new Simulation(seed);
+        this(new Simulation(seed), nodeCount, tabletsPerTable);
+    }
+
+    SimulatedCluster(Simulation simulation, int nodeCount, int tabletsPerTable) {
+        this.simulation = simulation;
         network = new SimulatedNetwork(simulation);
         IntStream.range(0, nodeCount).forEach(index -> nodes.add(new SimulatedNode(this, index)));
         initialMap = InitialMap.create(nodes.stream().map(node -> node.record).toList(), 1, tabletsPerTable);
@@ -62,6 +71,23 @@ final class SimulatedCluster {
         return getNode(snapshot.reports()
                 .findLeaderId(snapshot.map().getTablet(groupId))
                 .orElseThrow());
+    }
+
+    /** Returns a transport for hand-made requests, to which it adds the cluster's ID. */
+    Transport createTransport(String sourceId) {
+        TabletMap map = client.collectNodeReports().map();
+        Transport transport = network.createTransport(sourceId);
+        return new Transport() {
+            @Override
+            public CompletableFuture<Reply> call(NodeRecord node, Request request, Duration timeout) {
+                return transport.call(node, map.addClusterId(request), timeout);
+            }
+
+            @Override
+            public void send(NodeRecord node, Request request) {
+                transport.send(node, map.addClusterId(request));
+            }
+        };
     }
 
     void isolateFromNodes(SimulatedNode isolated) {

@@ -44,6 +44,11 @@ final class SimulatedNetwork {
         listeners.put(nodeId, new Listener(process, handler));
     }
 
+    /** Makes the address of {@code nodeId} lead to the node that has the same ID in {@code other}. */
+    void redirect(String nodeId, SimulatedNetwork other) {
+        listeners.put(nodeId, other.listeners.get(nodeId));
+    }
+
     void cutOneWay(String sourceId, String targetId) {
         cutLinks.add(new Link(sourceId, targetId));
     }
