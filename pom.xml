@@ -14,6 +14,8 @@
     <module>store</module>
     <module>frontend</module>
     <module>cli</module>
+    <module>testkit</module>
+    <module>chaos</module>
     <module>bench</module>
     <module>system-tests</module>
   </modules>
@@ -54,6 +56,16 @@
       <dependency>
         <groupId>dev.packtable</groupId>
         <artifactId>packtable-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.packtable</groupId>
+        <artifactId>packtable-testkit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.packtable</groupId>
+        <artifactId>packtable-chaos</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

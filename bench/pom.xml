@@ -11,6 +11,14 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.packtable</groupId>
+      <artifactId>packtable-testkit</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.packtable</groupId>
+      <artifactId>packtable-chaos</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.eclipse.jgit</groupId>
       <artifactId>org.eclipse.jgit</artifactId>
     </dependency>
@@ -23,11 +31,6 @@
       <groupId>org.eclipse.jetty.ee10</groupId>
       <artifactId>jetty-ee10-servlet</artifactId>
       <version>12.1.15</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.httpcomponents.core5</groupId>
-      <artifactId>httpcore5</artifactId>
-      <version>5.4.4</version>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -58,10 +58,6 @@ build_libraries() {
     mv "$PACKTABLE_HOME/$module/target/lib" "$staging/$module"
     cp "$PACKTABLE_HOME/$module/target/packtable-$module-$(get_version).jar" "$staging/$module"
   done
-  # Hard links keep the jars that both modules use from doubling the archive.
-  for jar in "$staging"/cli/*; do
-    [[ ! -f $staging/bench/${jar##*/} ]] || ln -f "$jar" "$staging/bench"
-  done
   cp -R "$PACKTABLE_HOME/cli/target/native" "$staging/native"
   echo "$checksum" >"$staging/source-checksum"
   rm -rf "$PACKTABLE_LIB"

@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>dev.packtable</groupId>
+      <artifactId>packtable-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.packtable</groupId>
       <artifactId>packtable-bench</artifactId>
       <scope>test</scope>
     </dependency>

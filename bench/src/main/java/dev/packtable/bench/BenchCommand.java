@@ -1,6 +1,6 @@
 package dev.packtable.bench;
 
-import dev.packtable.bench.chaos.ChaosCommand;
+import dev.packtable.chaos.ChaosCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;

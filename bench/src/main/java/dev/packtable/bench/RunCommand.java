@@ -1,11 +1,11 @@
 package dev.packtable.bench;
 
-import dev.packtable.bench.client.WrongAnswerException;
-import dev.packtable.bench.process.Progress;
 import dev.packtable.bench.report.Report;
 import dev.packtable.bench.scenario.Scenario;
 import dev.packtable.bench.testbed.Settings;
 import dev.packtable.bench.testbed.Testbed;
+import dev.packtable.testkit.client.WrongAnswerException;
+import dev.packtable.testkit.process.Progress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;

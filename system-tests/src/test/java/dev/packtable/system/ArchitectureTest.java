@@ -13,6 +13,8 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import dev.packtable.cli.support.Subprocess;
 import dev.packtable.store.support.Tasks;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The dependency rules between modules. */
 class ArchitectureTest {
@@ -97,5 +99,14 @@ class ArchitectureTest {
     @Test
     void packagesOfCliFormNoCycle() {
         slices().matching("dev.packtable.cli.(*)..").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"testkit", "chaos", "bench"})
+    void packagesOfTestToolsFormNoCycle(String module) {
+        slices().matching("dev.packtable.(**)")
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES.that(resideInAPackage("dev.packtable." + module + "..")));
     }
 }

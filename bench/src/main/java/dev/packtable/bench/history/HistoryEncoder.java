@@ -12,7 +12,7 @@ import dev.packtable.bench.history.PlannedObject.DirectoryHistory;
 import dev.packtable.bench.history.PlannedObject.FileHistory;
 import dev.packtable.bench.history.PlannedObject.Tag;
 import dev.packtable.bench.history.PlannedObject.Tree;
-import dev.packtable.bench.pack.PackEntry;
+import dev.packtable.testkit.pack.PackEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -5,7 +5,7 @@ import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
 import dev.packtable.bench.history.PlannedObject.Blob;
 import dev.packtable.bench.history.PlannedObject.Tree;
-import dev.packtable.bench.pack.PackOutput;
+import dev.packtable.testkit.pack.PackOutput;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -2,7 +2,7 @@ package dev.packtable.bench.history;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.packtable.bench.pack.PackEntry;
+import dev.packtable.testkit.pack.PackEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

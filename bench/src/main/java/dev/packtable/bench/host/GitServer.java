@@ -1,9 +1,9 @@
 package dev.packtable.bench.host;
 
-import dev.packtable.bench.client.Endpoint;
-import dev.packtable.bench.client.GitClient;
-import dev.packtable.bench.client.RefUpdate;
-import dev.packtable.bench.client.RefusedException;
+import dev.packtable.testkit.client.Endpoint;
+import dev.packtable.testkit.client.GitClient;
+import dev.packtable.testkit.client.RefUpdate;
+import dev.packtable.testkit.client.RefusedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.packtable.bench.host;
 
-import dev.packtable.bench.client.Endpoint;
-import dev.packtable.bench.process.Subprocess;
+import dev.packtable.testkit.client.Endpoint;
+import dev.packtable.testkit.process.Subprocess;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.packtable.bench.host;
 
-import dev.packtable.bench.client.Endpoint;
-import dev.packtable.bench.cluster.RestClient;
+import dev.packtable.testkit.client.Endpoint;
+import dev.packtable.testkit.cluster.RestClient;
 import java.io.IOException;
 import java.util.List;
 

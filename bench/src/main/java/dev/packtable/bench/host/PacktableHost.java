@@ -2,13 +2,13 @@ package dev.packtable.bench.host;
 
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
-import dev.packtable.bench.client.Endpoint;
-import dev.packtable.bench.cluster.LocalCluster;
-import dev.packtable.bench.cluster.RestClient;
-import dev.packtable.bench.process.Directories;
-import dev.packtable.bench.process.Parallel;
-import dev.packtable.bench.process.ProcessUsage;
 import dev.packtable.bench.report.Report;
+import dev.packtable.bench.usage.ProcessUsage;
+import dev.packtable.testkit.client.Endpoint;
+import dev.packtable.testkit.cluster.LocalCluster;
+import dev.packtable.testkit.cluster.RestClient;
+import dev.packtable.testkit.process.Directories;
+import dev.packtable.testkit.process.Parallel;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

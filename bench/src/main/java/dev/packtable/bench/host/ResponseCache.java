@@ -3,8 +3,8 @@ package dev.packtable.bench.host;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.packtable.bench.process.Directories;
-import dev.packtable.bench.process.Subprocess;
+import dev.packtable.testkit.process.Directories;
+import dev.packtable.testkit.process.Subprocess;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.packtable.bench.host;
 
-import dev.packtable.bench.process.Subprocess;
-import dev.packtable.bench.process.Timing;
+import dev.packtable.testkit.process.Subprocess;
+import dev.packtable.testkit.process.Timing;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;

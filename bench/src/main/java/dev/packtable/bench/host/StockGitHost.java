@@ -3,10 +3,10 @@ package dev.packtable.bench.host;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.packtable.bench.client.Endpoint;
-import dev.packtable.bench.process.Directories;
-import dev.packtable.bench.process.Subprocess;
 import dev.packtable.bench.report.Report;
+import dev.packtable.testkit.client.Endpoint;
+import dev.packtable.testkit.process.Directories;
+import dev.packtable.testkit.process.Subprocess;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,8 +1,8 @@
 package dev.packtable.bench.host;
 
-import dev.packtable.bench.process.Directories;
-import dev.packtable.bench.process.Parallel;
-import dev.packtable.bench.process.Subprocess;
+import dev.packtable.testkit.process.Directories;
+import dev.packtable.testkit.process.Parallel;
+import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package dev.packtable.bench.load;
 
-import dev.packtable.bench.process.Parallel;
 import dev.packtable.bench.workload.HostedRepository;
 import dev.packtable.bench.workload.Request;
 import dev.packtable.bench.workload.RequestKind;
+import dev.packtable.testkit.process.Parallel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

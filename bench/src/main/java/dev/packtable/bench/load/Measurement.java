@@ -1,11 +1,11 @@
 package dev.packtable.bench.load;
 
-import dev.packtable.bench.client.WrongAnswerException;
 import dev.packtable.bench.host.GitServer;
-import dev.packtable.bench.process.ProcessUsage;
-import dev.packtable.bench.process.Timing;
+import dev.packtable.bench.usage.ProcessUsage;
 import dev.packtable.bench.workload.Request;
 import dev.packtable.bench.workload.RequestKind;
+import dev.packtable.testkit.client.WrongAnswerException;
+import dev.packtable.testkit.process.Timing;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;

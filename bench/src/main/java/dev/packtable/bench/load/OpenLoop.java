@@ -1,8 +1,8 @@
 package dev.packtable.bench.load;
 
-import dev.packtable.bench.process.Timing;
 import dev.packtable.bench.workload.Request;
 import dev.packtable.bench.workload.RequestKind;
+import dev.packtable.testkit.process.Timing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

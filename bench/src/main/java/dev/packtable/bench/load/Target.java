@@ -1,11 +1,11 @@
 package dev.packtable.bench.load;
 
 import dev.packtable.bench.host.GitServer;
-import dev.packtable.bench.process.Parallel;
 import dev.packtable.bench.workload.HostedRepository;
 import dev.packtable.bench.workload.Population;
 import dev.packtable.bench.workload.Request;
 import dev.packtable.bench.workload.RequestKind;
+import dev.packtable.testkit.process.Parallel;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;

@@ -1,6 +1,6 @@
 package dev.packtable.bench.report;
 
-import dev.packtable.bench.process.Progress;
+import dev.packtable.testkit.process.Progress;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;

@@ -1,20 +1,20 @@
 package dev.packtable.bench.scenario;
 
-import dev.packtable.bench.cluster.LocalCluster;
 import dev.packtable.bench.host.PacktableHost;
 import dev.packtable.bench.load.ClosedLoop;
 import dev.packtable.bench.load.Measurement;
 import dev.packtable.bench.load.MixResult;
 import dev.packtable.bench.load.OpenLoop;
 import dev.packtable.bench.load.Target;
-import dev.packtable.bench.process.Parallel;
-import dev.packtable.bench.process.Timing;
 import dev.packtable.bench.report.Goal;
 import dev.packtable.bench.report.LoadPoint;
 import dev.packtable.bench.report.Report;
 import dev.packtable.bench.testbed.Settings;
 import dev.packtable.bench.testbed.Testbed;
 import dev.packtable.bench.workload.RequestKind;
+import dev.packtable.testkit.cluster.LocalCluster;
+import dev.packtable.testkit.process.Parallel;
+import dev.packtable.testkit.process.Timing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;

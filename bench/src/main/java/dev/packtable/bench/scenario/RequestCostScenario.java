@@ -2,24 +2,24 @@ package dev.packtable.bench.scenario;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.packtable.bench.cluster.LocalCluster;
 import dev.packtable.bench.host.GitHost;
 import dev.packtable.bench.host.GitServer;
 import dev.packtable.bench.load.ClosedLoop;
 import dev.packtable.bench.load.Measurement;
 import dev.packtable.bench.load.MixResult;
 import dev.packtable.bench.load.Target;
-import dev.packtable.bench.process.CompilerUsage;
-import dev.packtable.bench.process.Progress;
-import dev.packtable.bench.process.Timing;
 import dev.packtable.bench.report.Goal;
 import dev.packtable.bench.report.Report;
 import dev.packtable.bench.testbed.Settings;
 import dev.packtable.bench.testbed.Testbed;
+import dev.packtable.bench.usage.CompilerUsage;
 import dev.packtable.bench.workload.HostedRepository;
 import dev.packtable.bench.workload.Pool;
 import dev.packtable.bench.workload.Population;
 import dev.packtable.bench.workload.RequestKind;
+import dev.packtable.testkit.cluster.LocalCluster;
+import dev.packtable.testkit.process.Progress;
+import dev.packtable.testkit.process.Timing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

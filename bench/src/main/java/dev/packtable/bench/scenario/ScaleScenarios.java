@@ -1,20 +1,20 @@
 package dev.packtable.bench.scenario;
 
-import dev.packtable.bench.client.Retry;
-import dev.packtable.bench.cluster.LocalCluster;
 import dev.packtable.bench.host.GitHost;
 import dev.packtable.bench.host.PacktableHost;
 import dev.packtable.bench.load.ClosedLoop;
 import dev.packtable.bench.load.OpenLoop;
 import dev.packtable.bench.load.Target;
-import dev.packtable.bench.process.Parallel;
-import dev.packtable.bench.process.ProcessUsage;
-import dev.packtable.bench.process.Timing;
 import dev.packtable.bench.report.Report;
 import dev.packtable.bench.testbed.Settings;
 import dev.packtable.bench.testbed.Testbed;
+import dev.packtable.bench.usage.ProcessUsage;
 import dev.packtable.bench.workload.HostedRepository;
 import dev.packtable.bench.workload.RequestKind;
+import dev.packtable.testkit.client.Retry;
+import dev.packtable.testkit.cluster.LocalCluster;
+import dev.packtable.testkit.process.Parallel;
+import dev.packtable.testkit.process.Timing;
 import java.io.IOException;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;

@@ -2,20 +2,20 @@ package dev.packtable.bench.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.packtable.bench.client.Endpoint;
-import dev.packtable.bench.client.WrongAnswerException;
-import dev.packtable.bench.cluster.RestClient;
 import dev.packtable.bench.host.PacktableHost;
 import dev.packtable.bench.load.Target;
-import dev.packtable.bench.process.Directories;
-import dev.packtable.bench.process.Parallel;
-import dev.packtable.bench.process.Subprocess;
-import dev.packtable.bench.process.Timing;
 import dev.packtable.bench.report.Goal;
 import dev.packtable.bench.testbed.Testbed;
 import dev.packtable.bench.workload.BaseHistory;
 import dev.packtable.bench.workload.HostedRepository;
 import dev.packtable.bench.workload.PackVerifier;
+import dev.packtable.testkit.client.Endpoint;
+import dev.packtable.testkit.client.WrongAnswerException;
+import dev.packtable.testkit.cluster.RestClient;
+import dev.packtable.testkit.process.Directories;
+import dev.packtable.testkit.process.Parallel;
+import dev.packtable.testkit.process.Subprocess;
+import dev.packtable.testkit.process.Timing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

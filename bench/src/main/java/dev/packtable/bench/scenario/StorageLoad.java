@@ -2,11 +2,11 @@ package dev.packtable.bench.scenario;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.packtable.bench.cluster.LocalCluster;
 import dev.packtable.bench.load.Measurement;
-import dev.packtable.bench.process.Parallel;
 import dev.packtable.bench.report.Report;
 import dev.packtable.bench.testbed.Testbed;
+import dev.packtable.testkit.cluster.LocalCluster;
+import dev.packtable.testkit.process.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;

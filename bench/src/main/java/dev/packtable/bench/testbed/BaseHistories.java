@@ -1,11 +1,11 @@
 package dev.packtable.bench.testbed;
 
 import dev.packtable.bench.history.HistoryGenerator;
-import dev.packtable.bench.process.Directories;
-import dev.packtable.bench.process.Parallel;
 import dev.packtable.bench.workload.BaseHistory;
 import dev.packtable.bench.workload.Pool;
 import dev.packtable.bench.workload.Population;
+import dev.packtable.testkit.process.Directories;
+import dev.packtable.testkit.process.Parallel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,16 +1,16 @@
 package dev.packtable.bench.testbed;
 
-import dev.packtable.bench.client.Retry;
 import dev.packtable.bench.host.GitHost;
 import dev.packtable.bench.host.PacktableHost;
-import dev.packtable.bench.process.Parallel;
-import dev.packtable.bench.process.ProcessUsage;
-import dev.packtable.bench.process.Progress;
-import dev.packtable.bench.process.Timing;
 import dev.packtable.bench.report.Report;
+import dev.packtable.bench.usage.ProcessUsage;
 import dev.packtable.bench.workload.Ageing;
 import dev.packtable.bench.workload.Pool;
 import dev.packtable.bench.workload.Population;
+import dev.packtable.testkit.client.Retry;
+import dev.packtable.testkit.process.Parallel;
+import dev.packtable.testkit.process.Progress;
+import dev.packtable.testkit.process.Timing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

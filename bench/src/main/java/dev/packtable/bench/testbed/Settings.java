@@ -2,8 +2,8 @@ package dev.packtable.bench.testbed;
 
 import dev.packtable.bench.host.JGitServer;
 import dev.packtable.bench.load.ServiceLimits;
-import dev.packtable.bench.process.Subprocess;
 import dev.packtable.bench.report.Report;
+import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

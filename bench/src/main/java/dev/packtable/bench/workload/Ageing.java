@@ -1,9 +1,9 @@
 package dev.packtable.bench.workload;
 
-import dev.packtable.bench.client.Retry;
 import dev.packtable.bench.host.GitServer;
-import dev.packtable.bench.process.Parallel;
-import dev.packtable.bench.process.Progress;
+import dev.packtable.testkit.client.Retry;
+import dev.packtable.testkit.process.Parallel;
+import dev.packtable.testkit.process.Progress;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,10 +1,10 @@
 package dev.packtable.bench.workload;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.packtable.bench.client.RefUpdate;
 import dev.packtable.bench.host.GitServer;
-import dev.packtable.bench.process.Parallel;
-import dev.packtable.bench.process.Subprocess;
+import dev.packtable.testkit.client.RefUpdate;
+import dev.packtable.testkit.process.Parallel;
+import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

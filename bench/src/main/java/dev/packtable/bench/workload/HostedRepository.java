@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
-import dev.packtable.bench.client.GitClient;
-import dev.packtable.bench.client.ReceivedPack;
-import dev.packtable.bench.client.Retry;
-import dev.packtable.bench.client.WrongAnswerException;
 import dev.packtable.bench.host.GitServer;
 import dev.packtable.bench.workload.Branch.Revision;
 import dev.packtable.bench.workload.Request.Transfer;
+import dev.packtable.testkit.client.GitClient;
+import dev.packtable.testkit.client.ReceivedPack;
+import dev.packtable.testkit.client.Retry;
+import dev.packtable.testkit.client.WrongAnswerException;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package dev.packtable.bench.workload;
 
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
-import dev.packtable.bench.process.Subprocess;
+import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.eclipse.jgit.lib.AnyObjectId;

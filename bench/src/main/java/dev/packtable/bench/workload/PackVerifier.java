@@ -1,10 +1,10 @@
 package dev.packtable.bench.workload;
 
-import dev.packtable.bench.client.WrongAnswerException;
 import dev.packtable.bench.host.GitServer;
 import dev.packtable.bench.host.StockGitHost;
-import dev.packtable.bench.process.Directories;
-import dev.packtable.bench.process.Subprocess;
+import dev.packtable.testkit.client.WrongAnswerException;
+import dev.packtable.testkit.process.Directories;
+import dev.packtable.testkit.process.Subprocess;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

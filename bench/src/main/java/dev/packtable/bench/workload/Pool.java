@@ -1,8 +1,8 @@
 package dev.packtable.bench.workload;
 
-import dev.packtable.bench.client.Retry;
 import dev.packtable.bench.host.GitHost;
-import dev.packtable.bench.process.Parallel;
+import dev.packtable.testkit.client.Retry;
+import dev.packtable.testkit.process.Parallel;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -4,9 +4,9 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.bench.history.SourceText;
-import dev.packtable.bench.pack.PackEntry;
 import dev.packtable.bench.workload.Snapshot.Directory;
 import dev.packtable.bench.workload.Snapshot.Node;
+import dev.packtable.testkit.pack.PackEntry;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.packtable.bench.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.packtable.bench.process.Subprocess;
+import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,9 +3,9 @@ package dev.packtable.bench.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.packtable.bench.client.WrongAnswerException;
 import dev.packtable.bench.history.HistoryGenerator;
-import dev.packtable.bench.process.Subprocess;
+import dev.packtable.testkit.client.WrongAnswerException;
+import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -1,5 +1,0 @@
-/** Checks a recorded history against the invariants. It sees only the history, never the cluster. */
-@NullMarked
-package dev.packtable.bench.chaos.check;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Injects faults into a local cluster from outside: signals, TCP proxies, files and configuration. */
-@NullMarked
-package dev.packtable.bench.chaos.fault;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The history of a run: what each client sent and received, and when. Depends on no other package. */
-@NullMarked
-package dev.packtable.bench.chaos.record;
-
-import org.jspecify.annotations.NullMarked;

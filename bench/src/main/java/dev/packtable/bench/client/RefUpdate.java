@@ -1,6 +1,0 @@
-package dev.packtable.bench.client;
-
-import org.eclipse.jgit.lib.ObjectId;
-
-/** One command of a push. The zero ID as {@code oldId} creates the ref, and as {@code newId} deletes it. */
-public record RefUpdate(String name, ObjectId oldId, ObjectId newId) {}

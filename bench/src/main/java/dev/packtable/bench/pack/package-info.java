@@ -1,5 +1,0 @@
-/** Encodes Git objects and packs on the client side. Depends only on JGit. */
-@NullMarked
-package dev.packtable.bench.pack;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,121 @@
+package dev.packtable.chaos.fault;
+
+import dev.packtable.chaos.record.HistoryFile;
+import dev.packtable.chaos.record.Request;
+import dev.packtable.chaos.record.Response;
+import dev.packtable.chaos.workload.Probes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Injects one fault at a time, and keeps the schedule within the fault model. Not thread-safe. */
+public final class FaultInjector {
+    private final ChaosCluster cluster;
+    private final Probes probes;
+    private final HistoryFile history;
+    private final SplittableRandom seeds;
+
+    /** Flipped bits can stay undetected, so no other disk is damaged until this node's is replaced. */
+    private @Nullable String corruptNodeId;
+
+    public FaultInjector(ChaosCluster cluster, Probes probes, HistoryFile history, SplittableRandom seeds) {
+        this.cluster = cluster;
+        this.probes = probes;
+        this.history = history;
+        this.seeds = seeds;
+    }
+
+    /** Injects {@code fault} and removes it again. On return every node has been started, but need not be ready. */
+    public void injectFault(Fault fault) throws IOException {
+        SplittableRandom random = seeds.split();
+        List<String> storageIds = new ArrayList<>(cluster.listStorageIds());
+        Collections.shuffle(storageIds, random);
+        if (fault.damagesDisk() && corruptNodeId != null) {
+            Collections.swap(storageIds, 0, storageIds.indexOf(corruptNodeId));
+        }
+        corruptNodeId = switch (fault) {
+            case FLIP_CHUNK_BITS, FLIP_BITS -> storageIds.getFirst();
+            case EMPTY_DISK, LOSE_ONLY_REACHABLE_NODE, REPLACE_NODE -> null;
+            default -> corruptNodeId;
+        };
+        String frontendId = cluster.listFrontendIds()
+                .get(random.nextInt(cluster.getFrontends().size()));
+        Injection injection = new Injection(cluster, probes, history, random, storageIds, frontendId);
+        List<String> nodeIds =
+                Stream.concat(storageIds.stream(), Stream.of(frontendId)).toList();
+        Supplier<Response> call = () -> {
+            try {
+                runFault(fault, injection);
+                return Response.OK;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+        Request oneReplicaLoss = new Request.LoseOneReplica(cluster.listDefaultTimeoutFrontendIds());
+        try {
+            history.recordOperation(
+                    "test",
+                    new Request.InjectFault(fault.name(), nodeIds),
+                    fault.affectsOneReplica() ? () -> history.recordOperation("test", oneReplicaLoss, call) : call);
+        } catch (UncheckedIOException e) {
+            throw new IOException(fault + " failed: " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns whether the push was acknowledged before its front end had exchanged {@code transferCount} messages. */
+    public boolean killFrontendInPush(int transferCount) throws IOException {
+        return new ProcessFaults(new Injection(
+                        cluster,
+                        probes,
+                        history,
+                        seeds.split(),
+                        cluster.listStorageIds(),
+                        cluster.listFrontendIds().getFirst()))
+                .killFrontendInPush(transferCount);
+    }
+
+    private static void runFault(Fault fault, Injection injection) throws IOException {
+        ProcessFaults processes = new ProcessFaults(injection);
+        NetworkFaults network = new NetworkFaults(injection);
+        DiskFaults disks = new DiskFaults(injection);
+        PlacementFaults placement = new PlacementFaults(injection);
+        switch (fault) {
+            case KILL_NODE -> processes.killStorageNodes(1);
+            case KILL_TWO_NODES -> processes.killStorageNodes(2);
+            case PAUSE_NODE -> processes.pauseStorageNode();
+            case PAUSE_FRONTEND -> processes.pauseFrontend();
+            case KILL_FRONTEND_IN_PUSH -> processes.killFrontendAtRandomStep();
+            case RESTART_CLUSTER -> processes.restartCluster();
+            case PARTITION -> network.partitionBothWays();
+            case ONE_WAY_PARTITION -> network.partitionOneWay();
+            case RANDOM_LINKS -> network.blockRandomLinks();
+            case LOSE_QUORUM -> network.loseQuorum();
+            case DELAY -> network.delayLinks();
+            case CORRUPT_REPLIES -> network.corruptReplies();
+            case FULL_DISK -> disks.fillDisks();
+            case WRITE_ERRORS -> disks.failWrites();
+            case OLD_DISK -> disks.restartWithOldDisk();
+            case OLD_DISK_ELECTION -> disks.offerElectionWithOldDisk();
+            case EMPTY_DISK -> disks.restartWithEmptyDisk();
+            case LOSE_ONLY_REACHABLE_NODE -> disks.loseOnlyReachableNode();
+            case FLIP_CHUNK_BITS -> disks.flipBits(0);
+            case FLIP_BITS -> disks.flipBits(0.25);
+            case TRUNCATE_LOGS -> disks.truncateLogs();
+            case DEAD_NODE -> placement.exceedDeadNodeTimeout();
+            case REPLACE_NODE -> placement.replaceNode();
+            case SPLIT_TABLETS -> placement.splitTablets();
+            case OVERLOAD -> network.overloadFrontend();
+            case KILL_FRONTENDS -> processes.killFrontends();
+            case KILLS_DURING_MOVES -> placement.killNodesDuringMoves();
+            case LOSE_NODE -> placement.loseNode();
+            case LOSE_ZONE -> processes.loseZone();
+            case ROLLING_RESTART -> processes.restartNodesInBatches();
+        }
+    }
+}

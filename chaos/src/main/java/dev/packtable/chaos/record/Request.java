@@ -1,0 +1,56 @@
+package dev.packtable.chaos.record;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What an operation asked for. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface Request {
+    /** A request of a client, as opposed to a step of the test. */
+    sealed interface OnRepository extends Request {
+        String repository();
+    }
+
+    record CreateRepository(String repository) implements OnRepository {}
+
+    /** A fork or a rename, each of which creates {@code repository} from the refs of {@code source}. */
+    record CopyRepository(String repository, String source, boolean removesSource) implements OnRepository {}
+
+    record DeleteRepository(String repository) implements OnRepository {}
+
+    record UpdateSettings(String repository, Map<String, Object> settings) implements OnRepository {}
+
+    record ListRefs(String repository) implements OnRepository {}
+
+    /**
+     * An atomic update.
+     *
+     * @param parentIds the parent of each new commit, by commit ID; the zero ID for a root commit
+     * @param baseId the commit that the request relies on without sending it, or the zero ID
+     * @param mayForce whether the repository may allow updates that are not fast-forwards
+     */
+    record UpdateRefs(
+            String repository, List<RefChange> changes, Map<String, String> parentIds, String baseId, boolean mayForce)
+            implements OnRepository {}
+
+    /** A read of {@code commitIds}, or of objects that only they and their descendants reach. */
+    record ReadObjects(String repository, Set<String> commitIds, boolean fullClone) implements OnRepository {}
+
+    record ReadRefLog(String repository) implements OnRepository {}
+
+    record RunMaintenance(String repository, List<String> tasks) implements OnRepository {}
+
+    /** Lasts from the injection of a fault until its removal. */
+    record InjectFault(String fault, List<String> nodeIds) implements Request {}
+
+    /** An interval throughout which no storage node could reach another. */
+    record LoseQuorum() implements Request {}
+
+    /** An interval in which at most one replica of each tablet was faulty, so {@code frontendIds} had to serve. */
+    record LoseOneReplica(List<String> frontendIds) implements Request {}
+
+    /** A step of the test, whose failure violates {@code invariant}. */
+    record Assertion(Invariant invariant, String description) implements Request {}
+}

@@ -1,0 +1,30 @@
+package dev.packtable.chaos.record;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What an operation returned.
+ *
+ * @param refs the result of {@link Request.ListRefs}, otherwise empty
+ * @param logEntries the result of {@link Request.ReadRefLog}, otherwise empty
+ */
+public record Response(Outcome outcome, String detail, Map<String, String> refs, List<List<RefChange>> logEntries) {
+    public static final Response OK = of(Outcome.OK, "");
+
+    public static Response of(Outcome outcome, String detail) {
+        return new Response(outcome, detail, Map.of(), List.of());
+    }
+
+    public static Response ofRefs(Map<String, String> refs) {
+        return new Response(Outcome.OK, "", refs, List.of());
+    }
+
+    public static Response ofLog(List<List<RefChange>> logEntries) {
+        return new Response(Outcome.OK, "", Map.of(), logEntries);
+    }
+
+    public boolean hasSucceeded() {
+        return outcome == Outcome.OK;
+    }
+}

@@ -1,0 +1,36 @@
+package dev.packtable.chaos.workload;
+
+import dev.packtable.testkit.process.Subprocess;
+import dev.packtable.testkit.process.Timing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * Scoped tokens for the repositories of an {@link AccessRound}.
+ *
+ * @param outsider has {@code admin} permission, but only on names that start with {@link #OUTSIDER_PREFIX}
+ * @param expired had {@code admin} permission on every repository
+ */
+record AccessTokens(String reader, String writer, String outsider, String expired) {
+    static final String SCOPE_PREFIX = "access/";
+    static final String OUTSIDER_PREFIX = "outsider/";
+
+    static AccessTokens createTokens(Path clusterDirectory) throws IOException {
+        Path launcher = Path.of(System.getProperty("packtable.home"), "bin", "packtable");
+        Subprocess command = Subprocess.of(launcher, "token", "create", "--subject=chaos", "--dir", clusterDirectory);
+        AccessTokens tokens = new AccessTokens(
+                createToken(command, "read", SCOPE_PREFIX, "24h"),
+                createToken(command, "write", SCOPE_PREFIX, "24h"),
+                createToken(command, "admin", OUTSIDER_PREFIX, "24h"),
+                createToken(command, "admin", "", "1s"));
+        Timing.sleep(Duration.ofSeconds(1));
+        return tokens;
+    }
+
+    private static String createToken(Subprocess command, String permission, String namePrefix, String lifetime)
+            throws IOException {
+        return command.run("--permission", permission, "--repository", namePrefix + "*", "--lifetime", lifetime)
+                .strip();
+    }
+}

@@ -1,0 +1,49 @@
+package dev.packtable.chaos.workload;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+
+import dev.packtable.chaos.record.Response;
+import java.util.Collection;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** A filter of {@code git clone}, and the objects of {@link GeneratedCommit}s that pass it. */
+enum CloneFilter {
+    NONE("--no-filter"),
+    NO_BLOBS("--filter=blob:none"),
+    SMALL_BLOBS("--filter=blob:limit=" + GeneratedCommit.MIN_LARGE_BLOB_BYTES),
+    NO_TREES("--filter=tree:0"),
+    ROOT_TREES("--filter=tree:1");
+
+    final String option;
+
+    CloneFilter(String option) {
+        this.option = option;
+    }
+
+    /** Returns the outcome of a clone of {@code tips} that received {@code receivedIds}. */
+    Response checkObjects(Collection<GeneratedCommit> tips, Set<ObjectId> receivedIds) {
+        Set<ObjectId> expectedIds = tips.stream()
+                .flatMap(GeneratedCommit::streamAncestry)
+                .distinct()
+                .flatMap(commit -> commit.newObjects.stream())
+                .map(GeneratedCommit.NewObject::object)
+                .filter(this::includesObject)
+                .map(object -> object.id)
+                .collect(Collectors.toSet());
+        return PackInspector.classifyDifference(
+                expectedIds.stream().filter(id -> !receivedIds.contains(id)).toList(),
+                receivedIds.stream().filter(id -> !expectedIds.contains(id)).toList());
+    }
+
+    private boolean includesObject(RawObject object) {
+        return switch (this) {
+            case NONE -> true;
+            case NO_BLOBS, ROOT_TREES -> object.type != OBJ_BLOB;
+            case SMALL_BLOBS -> object.content.length < GeneratedCommit.MIN_LARGE_BLOB_BYTES;
+            case NO_TREES -> object.type == OBJ_COMMIT;
+        };
+    }
+}

@@ -1,0 +1,52 @@
+package dev.packtable.chaos.workload;
+
+import dev.packtable.chaos.record.Outcome;
+import dev.packtable.chaos.record.Response;
+import dev.packtable.testkit.client.RefusedException;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Maps errors to outcomes. An error message that is not listed here is a violation. */
+final class ErrorClassifier {
+    private static final List<Map.Entry<Pattern, Outcome>> RULES = List.of(
+            createRule("data loss|did not send all necessary objects", Outcome.MISSING_OBJECTS),
+            createRule("outcome unknown", Outcome.UNKNOWN),
+            createRule(
+                    "deleted during the request|pool \\S+ was deleted|preempted|"
+                            + "outlasted the grace period|source repository \\S+ is not in the pool of",
+                    Outcome.PREEMPTED),
+            createRule("HTTP 503|retry later", Outcome.REFUSED),
+            createRule("repository \\S+ not found", Outcome.NOT_FOUND),
+            createRule("fatal: no matching remote head", Outcome.NO_REFS),
+            createRule("it has changed|refname conflict|already exists|stale info", Outcome.CONFLICT),
+            createRule(
+                    "not our ref|missing necessary objects|unresolved deltas: base|'\\p{XDigit}{40}' not found",
+                    Outcome.UNREACHABLE),
+            createRule("non-fast-forward", Outcome.NON_FAST_FORWARD));
+
+    private ErrorClassifier() {}
+
+    static Response classifyMessage(String message) {
+        Outcome outcome = RULES.stream()
+                .filter(rule -> rule.getKey().matcher(message).find())
+                .map(Map.Entry::getValue)
+                .findFirst()
+                .orElse(Outcome.UNEXPECTED_ERROR);
+        return Response.of(outcome, message);
+    }
+
+    static Response classifyException(IOException exception) {
+        return switch (exception) {
+            case RefusedException _ -> classifyMessage(String.valueOf(exception.getMessage()));
+            case ConnectException _ -> Response.of(Outcome.REFUSED, exception.toString());
+            default -> Response.of(Outcome.UNKNOWN, exception.toString());
+        };
+    }
+
+    private static Map.Entry<Pattern, Outcome> createRule(String regex, Outcome outcome) {
+        return Map.entry(Pattern.compile(regex), outcome);
+    }
+}

@@ -1,0 +1,295 @@
+package dev.packtable.chaos.workload;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.packtable.chaos.record.HistoryFile;
+import dev.packtable.chaos.record.Invariant;
+import dev.packtable.chaos.record.Outcome;
+import dev.packtable.chaos.record.RefChange;
+import dev.packtable.chaos.record.Request;
+import dev.packtable.chaos.record.Response;
+import dev.packtable.testkit.client.Endpoint;
+import dev.packtable.testkit.client.GitClient;
+import dev.packtable.testkit.client.HttpConnection;
+import dev.packtable.testkit.client.RefUpdate;
+import dev.packtable.testkit.client.RefusedException;
+import dev.packtable.testkit.client.WrongAnswerException;
+import dev.packtable.testkit.cluster.RestClient;
+import dev.packtable.testkit.process.Parallel;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.nio.channels.Channels;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/** Sends requests to one front end, and records each in the history. Thread-safe. No method retries. */
+final class RecordingClient {
+    private static final ObjectMapper JSON =
+            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+    /** The interfaces that list refs. */
+    enum Listing {
+        LS_REFS,
+        RECEIVE_PACK,
+        REST
+    }
+
+    interface Call {
+        Response sendRequest() throws IOException;
+    }
+
+    private final String frontendId;
+    private final Endpoint endpoint;
+    private final RestClient rest;
+    private final HistoryFile history;
+    private final @Nullable Expectation expectation;
+
+    RecordingClient(String frontendId, Endpoint endpoint, HistoryFile history) {
+        this(frontendId, endpoint, history, null);
+    }
+
+    private RecordingClient(
+            String frontendId, Endpoint endpoint, HistoryFile history, @Nullable Expectation expectation) {
+        this.frontendId = frontendId;
+        this.endpoint = endpoint;
+        this.rest = new RestClient(endpoint);
+        this.history = history;
+        this.expectation = expectation;
+    }
+
+    RecordingClient withToken(String token) {
+        Endpoint scoped = new Endpoint(endpoint.url(), token, endpoint.socketFactory(), endpoint.timeout());
+        return new RecordingClient(frontendId, scoped, history, expectation);
+    }
+
+    /** Returns a client that records each request on a repository as an assertion of {@code newExpectation}. */
+    RecordingClient withExpectation(Expectation newExpectation) {
+        return new RecordingClient(frontendId, endpoint, history, newExpectation);
+    }
+
+    String getFrontendId() {
+        return frontendId;
+    }
+
+    Endpoint getEndpoint() {
+        return endpoint;
+    }
+
+    Response createRepository(String name) {
+        return recordRest(new Request.CreateRepository(name), () -> postRepository(JSON.createObjectNode(), name));
+    }
+
+    Response forkRepository(String source, String name) {
+        return recordRest(
+                new Request.CopyRepository(name, source, false),
+                () -> postRepository(JSON.createObjectNode().put("fork_of", source), name));
+    }
+
+    Response renameRepository(String source, String name) {
+        return recordRest(
+                new Request.CopyRepository(name, source, true),
+                () -> rest.updateRepository(source, Map.of("name", name)));
+    }
+
+    Response updateSettings(String name, Map<String, Object> settings) {
+        return recordRest(new Request.UpdateSettings(name, settings), () -> rest.updateRepository(name, settings));
+    }
+
+    Response deleteRepository(String name) {
+        return recordRest(new Request.DeleteRepository(name), () -> rest.deleteRepository(name));
+    }
+
+    /** Passes the report to {@code reportConsumer} if there is one. */
+    Response runMaintenance(String name, List<String> tasks, Consumer<JsonNode> reportConsumer) {
+        return recordCall("rest", new Request.RunMaintenance(name, tasks), () -> {
+            JsonNode report = rest.runMaintenance(name, tasks.toArray(String[]::new));
+            reportConsumer.accept(report);
+            boolean hasLoss = report.required("lost_object_count").asLong() > 0
+                    || !report.required("affected_repositories").isEmpty();
+            return Response.of(hasLoss ? Outcome.MISSING_OBJECTS : Outcome.OK, report.toString());
+        });
+    }
+
+    Response listRefs(String name, Listing listing) {
+        return recordCall(listing.name().toLowerCase(Locale.ROOT), new Request.ListRefs(name), () -> {
+            Map<String, String> refs = new TreeMap<>();
+            if (listing == Listing.REST) {
+                getJson(name, "refs?page_size=1000")
+                        .required("refs")
+                        .forEach(ref -> refs.put(
+                                ref.required("name").asText(),
+                                ref.required("id").asText()));
+            } else {
+                try (GitClient git = new GitClient(endpoint, name)) {
+                    (listing == Listing.LS_REFS ? git.listRefs("refs/") : git.listRefsForPush())
+                            .forEach((refName, id) -> refs.put(refName, id.name()));
+                }
+            }
+            return Response.ofRefs(refs);
+        });
+    }
+
+    /** Sends the request without a token with which git starts. Every repository of the workload is private. */
+    void requestChallenge(String name) {
+        Request request = new Request.Assertion(Invariant.TOKEN_REQUIRED, name + " answers 401 or 503 without a token");
+        recordCall("challenge", request, () -> {
+            HttpURLConnection connection = (HttpURLConnection) endpoint.url()
+                    .resolve("/" + name + ".git/info/refs?service=git-upload-pack")
+                    .toURL()
+                    .openConnection();
+            if (connection instanceof HttpsURLConnection tlsConnection
+                    && endpoint.socketFactory() instanceof SSLSocketFactory socketFactory) {
+                tlsConnection.setSSLSocketFactory(socketFactory);
+            }
+            connection.setReadTimeout((int) endpoint.timeout().toMillis());
+            try {
+                return switch (connection.getResponseCode()) {
+                    case HttpURLConnection.HTTP_UNAUTHORIZED -> Response.OK;
+                    case HttpURLConnection.HTTP_UNAVAILABLE -> Response.of(Outcome.REFUSED, "HTTP 503");
+                    default -> Response.of(Outcome.UNEXPECTED_ERROR, "HTTP " + connection.getResponseCode());
+                };
+            } finally {
+                connection.disconnect();
+            }
+        });
+    }
+
+    Response sendPush(String name, Push push) {
+        RefChange change = push.change();
+        RefUpdate update =
+                new RefUpdate(change.name(), ObjectId.fromString(change.oldId()), ObjectId.fromString(change.newId()));
+        return recordCall("push", push.toRequest(name), () -> {
+            try (GitClient git = new GitClient(endpoint, name)) {
+                String reason =
+                        git.pushPack(List.of(update), push.pack().toByteArray()).get(change.name());
+                return reason == null ? Response.OK : ErrorClassifier.classifyMessage(reason);
+            }
+        });
+    }
+
+    /** Sets refs through REST. All {@code changes} have the same new ID, which {@code source} must reach. */
+    Response updateRefs(String name, List<RefChange> changes, String source) {
+        boolean isLocal = source.equals(name);
+        String baseId = isLocal ? changes.getFirst().newId() : RefChange.ZERO_ID;
+        ObjectNode body = JSON.createObjectNode().put("source", isLocal ? null : source);
+        body.set("updates", JSON.valueToTree(changes));
+        return recordCall(
+                "rest",
+                new Request.UpdateRefs(name, changes, Map.of(), baseId, WorkloadState.allowsForcePush(name)),
+                () -> {
+                    try {
+                        rest.sendRequest("POST", getPath(name, "refs"), body);
+                        return Response.OK;
+                    } catch (RefusedException e) {
+                        Response response = ErrorClassifier.classifyException(e);
+                        boolean mayDescribeSource =
+                                response.outcome() == Outcome.NOT_FOUND || response.outcome() == Outcome.UNREACHABLE;
+                        return mayDescribeSource && !isLocal
+                                ? Response.of(Outcome.PREEMPTED, response.detail())
+                                : response;
+                    }
+                });
+    }
+
+    Response cloneRepository(String name, Map<String, String> refs) {
+        Request.ReadObjects request = new Request.ReadObjects(name, Set.copyOf(refs.values()), true);
+        return fetchPack(
+                request, request.commitIds().stream().map(ObjectId::fromString).toList(), GeneratedCommit.NONE, false);
+    }
+
+    Response fetchPack(Request.ReadObjects request, List<ObjectId> wants, GeneratedCommit have, boolean isShallow) {
+        List<ObjectId> haves = have == GeneratedCommit.NONE ? List.of() : List.of(ObjectId.fromString(have.id));
+        return recordCall(isShallow ? "shallow fetch" : "fetch", request, () -> {
+            ByteArrayOutputStream pack = new ByteArrayOutputStream();
+            try (GitClient git = new GitClient(endpoint, request.repository())) {
+                git.fetchPack(wants, haves, isShallow ? List.of("deepen 1") : List.of(), Channels.newChannel(pack));
+            }
+            return PackInspector.inspectPack(pack.toByteArray(), wants, have, isShallow);
+        });
+    }
+
+    Response readFile(String name, GeneratedCommit commit, Map.Entry<String, RawObject> file) {
+        return recordCall("rest", new Request.ReadObjects(name, Set.of(commit.id), false), () -> {
+            try (HttpConnection connection = new HttpConnection(endpoint)) {
+                String path = getPath(name, "raw?revision=" + commit.id + "&path=" + file.getKey());
+                byte[] content =
+                        connection.sendRequest("GET", path, Map.of(), null).readAllBytes();
+                return Arrays.equals(content, file.getValue().content)
+                        ? Response.OK
+                        : Response.of(
+                                Outcome.CORRUPT_OBJECTS,
+                                "wrong content for blob " + file.getValue().id.name());
+            }
+        });
+    }
+
+    Response readRefLog(String name) {
+        return recordCall("rest", new Request.ReadRefLog(name), () -> {
+            List<List<RefChange>> entries = new ArrayList<>();
+            String cursor = "";
+            for (String nextCursor = "0"; !nextCursor.equals(cursor); ) {
+                cursor = nextCursor;
+                JsonNode page = getJson(name, "ref-log?page_size=1000&cursor=" + cursor);
+                for (JsonNode entry : page.required("entries")) {
+                    entries.add(List.of(JSON.treeToValue(entry.required("updates"), RefChange[].class)));
+                }
+                nextCursor = page.required("next_cursor").asText();
+            }
+            return Response.ofLog(entries);
+        });
+    }
+
+    Response recordCall(String protocol, Request request, Call call) {
+        String channel = frontendId + " " + protocol;
+        if (expectation != null && request instanceof Request.OnRepository) {
+            return history.recordOperation(
+                    channel, expectation.toAssertion(request), () -> expectation.checkResponse(runCall(call)));
+        }
+        return history.recordOperation(channel, request, () -> runCall(call));
+    }
+
+    Response recordRest(Request request, Parallel.Task call) {
+        return recordCall("rest", request, () -> {
+            call.run();
+            return Response.OK;
+        });
+    }
+
+    private static Response runCall(Call call) {
+        try {
+            return call.sendRequest();
+        } catch (IOException e) {
+            return ErrorClassifier.classifyException(e);
+        } catch (WrongAnswerException e) {
+            return Response.of(Outcome.CORRUPT_OBJECTS, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void postRepository(ObjectNode body, String name) throws IOException {
+        rest.sendRequest(
+                "POST",
+                "/api/v1/repositories",
+                body.put("name", name).put("allow_force_push", WorkloadState.allowsForcePush(name)));
+    }
+
+    private JsonNode getJson(String name, String resource) throws IOException {
+        return JSON.readTree(rest.sendRequest("GET", getPath(name, resource), null));
+    }
+
+    private static String getPath(String name, String resource) {
+        return "/api/v1/repositories/" + name + "/-/" + resource;
+    }
+}

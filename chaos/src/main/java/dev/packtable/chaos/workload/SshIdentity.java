@@ -1,0 +1,45 @@
+package dev.packtable.chaos.workload;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.packtable.testkit.client.Endpoint;
+import dev.packtable.testkit.cluster.RestClient;
+import dev.packtable.testkit.process.Subprocess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.eclipse.jgit.util.QuotedString;
+
+/** An SSH key that may write to every repository of a local cluster. */
+record SshIdentity(Path privateKeyFile) {
+    static final String API_PATH = "/api/v1/ssh-keys";
+
+    static SshIdentity generateKey(Path privateKeyFile) throws IOException {
+        Subprocess.of("ssh-keygen").run("-q", "-t", "ed25519", "-N", "", "-f", privateKeyFile);
+        return new SshIdentity(privateKeyFile);
+    }
+
+    /** Returns the key's ID. */
+    String registerKey(Endpoint frontend) throws IOException {
+        Map<String, Object> body = Map.ofEntries(
+                Map.entry("subject", "chaos"),
+                Map.entry("permission", "write"),
+                Map.entry("repositories", List.of("*")),
+                Map.entry("public_key", Files.readString(Path.of(privateKeyFile + ".pub"))));
+        String response = new RestClient(frontend).sendRequest("POST", API_PATH, body);
+        return new ObjectMapper().readTree(response).required("id").asText();
+    }
+
+    /** In a local cluster, a front end serves SSH on the port after its HTTP port. */
+    static String getGitUrl(Endpoint frontend, String repository) {
+        return "ssh://git@" + frontend.url().getHost() + ":" + (frontend.url().getPort() + 1) + "/" + repository;
+    }
+
+    /** Returns a value of {@code GIT_SSH_COMMAND} that uses none of the user's configuration, keys or known hosts. */
+    String getCommand() {
+        return "ssh -F /dev/null -o BatchMode=yes -o IdentitiesOnly=yes -o IdentityAgent=none"
+                + " -o UserKnownHostsFile=/dev/null -o StrictHostKeyChecking=no -i "
+                + QuotedString.BOURNE.quote(privateKeyFile.toString());
+    }
+}

@@ -1,0 +1,154 @@
+package dev.packtable.chaos.workload;
+
+import dev.packtable.chaos.record.HistoryFile;
+import dev.packtable.testkit.cluster.LocalCluster;
+import dev.packtable.testkit.process.Parallel;
+import dev.packtable.testkit.process.Timing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
+
+/**
+ * Closed-loop clients. Each is bound to a group of front ends, so a front end that hangs does not stop the load on the
+ * other groups. In a small cluster, each front end is a group.
+ */
+public final class Workload implements AutoCloseable {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+    private static final int MAX_THINK_TIME_MILLIS = 300;
+    private static final int MAX_CONCURRENT_REQUEST_COUNT = 8;
+
+    /** The cost of checking a history is exponential in the number of concurrent writes. */
+    private static final int MAX_GROUP_COUNT = 8;
+
+    private interface Round {
+        void runRound(RecordingClient client, RandomGenerator random) throws IOException;
+    }
+
+    private final WorkloadState state;
+    private final List<RecordingClient> clients;
+    private final SplittableRandom seeds;
+    private final ExecutorService executor = Executors.newCachedThreadPool();
+    private final Map<RecordingClient, Semaphore> concurrentRequests = new ConcurrentHashMap<>();
+    private final Queue<Exception> failures = new ConcurrentLinkedQueue<>();
+    private volatile boolean isStopped;
+
+    public Workload(List<LocalCluster.Node> frontends, HistoryFile history, SplittableRandom seeds, int textBlobBytes) {
+        state = new WorkloadState(textBlobBytes);
+        this.seeds = seeds;
+        clients = frontends.stream()
+                .map(node -> new RecordingClient(node.id(), node.endpoint().withTimeout(REQUEST_TIMEOUT), history))
+                .toList();
+    }
+
+    /** Returns requests for the thread that injects faults. */
+    public Probes createProbes() {
+        return new Probes(clients, state, seeds.split());
+    }
+
+    /** Requires {@link Probes#createRepositories}. */
+    public void startClients(int clientsPerGroup) {
+        startClients(clientsPerGroup, (client, random) -> ClientRound.runRound(this, client, random));
+    }
+
+    private void startClients(int clientsPerGroup, Round round) {
+        for (List<RecordingClient> group : groupFrontends(clients)) {
+            for (int index = 0; index < clientsPerGroup; index++) {
+                SplittableRandom random = seeds.split();
+                startTask(() -> {
+                    for (int roundIndex = 0; !isStopped; roundIndex++) {
+                        round.runRound(group.get(roundIndex % group.size()), random);
+                        Timing.sleep(Duration.ofMillis(random.nextInt(MAX_THINK_TIME_MILLIS)));
+                    }
+                });
+            }
+        }
+    }
+
+    /** Adds one client per group that uses only stock git. Requires {@link Probes#createRepositories} and SSH. */
+    public void startStockGitClients(Path privateKeyFile) throws IOException {
+        SshIdentity identity = SshIdentity.generateKey(privateKeyFile);
+        identity.registerKey(clients.getFirst().getEndpoint());
+        startClients(1, new StockGitRound(state, identity)::runRound);
+    }
+
+    /** Adds three clients per group that check access control. Requires SSH, and a {@link PreReceiveServer} as the callback. */
+    public void startAccessClients(Path clusterDirectory) throws IOException {
+        AccessTokens tokens = AccessTokens.createTokens(clusterDirectory);
+        Path keyDirectory = Files.createDirectory(clusterDirectory.resolve("ssh-client-keys"));
+        startClients(2, (client, random) -> new AccessRound(clients, tokens, random).runRound(client));
+        startClients(1, new KeyRevocationRound(state, clients, keyDirectory)::runRound);
+    }
+
+    static List<List<RecordingClient>> groupFrontends(List<RecordingClient> clients) {
+        return clients.stream()
+                .gather(Gatherers.windowFixed(Math.ceilDiv(clients.size(), MAX_GROUP_COUNT)))
+                .toList();
+    }
+
+    /** Waits for the requests in progress. Throws if a client has crashed, which invalidates the run. */
+    public void stopClients() {
+        isStopped = true;
+        executor.close();
+        Exception failure = failures.poll();
+        if (failure != null) {
+            throw new IllegalStateException("a client failed", failure);
+        }
+    }
+
+    @Override
+    public void close() {
+        stopClients();
+    }
+
+    WorkloadState getState() {
+        return state;
+    }
+
+    /** Starts a request on a random front end, unless too many are waiting for that one. */
+    void sendConcurrently(RandomGenerator random, Consumer<RecordingClient> request) {
+        RecordingClient client = clients.get(random.nextInt(clients.size()));
+        Semaphore permits =
+                concurrentRequests.computeIfAbsent(client, _ -> new Semaphore(MAX_CONCURRENT_REQUEST_COUNT));
+        if (permits.tryAcquire()) {
+            startTask(() -> {
+                request.accept(client);
+                permits.release();
+            });
+        }
+    }
+
+    /** Lists a fork or renamed repository before any client can change it, so that the history has its first refs. */
+    void publishCopy(String name, RecordingClient client) {
+        if (client.listRefs(name, RecordingClient.Listing.LS_REFS).hasSucceeded()) {
+            state.addName(name);
+        }
+    }
+
+    private void startTask(Parallel.Task task) {
+        try {
+            executor.execute(() -> {
+                try {
+                    task.run();
+                } catch (IOException | RuntimeException e) {
+                    failures.add(e);
+                }
+            });
+        } catch (RejectedExecutionException e) {
+            // The clients are stopping, so the task is not needed.
+        }
+    }
+}

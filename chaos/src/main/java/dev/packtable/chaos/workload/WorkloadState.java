@@ -1,0 +1,74 @@
+package dev.packtable.chaos.workload;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** The repository names and commits that the clients share. Thread-safe. A listed name may be stale, as a user's is. */
+final class WorkloadState {
+    static final String MAIN = "refs/heads/main";
+    private static final String FORCE_OWNER = "force/";
+
+    /** These are never renamed or deleted. */
+    static final List<String> PERMANENT_NAMES = List.of("strict/root", FORCE_OWNER + "root");
+
+    private static final int RECENT_COMMIT_COUNT = 500;
+
+    private final List<String> names = new ArrayList<>(PERMANENT_NAMES);
+    private final List<GeneratedCommit> commits = new ArrayList<>();
+    private final Map<String, GeneratedCommit> commitsById = new HashMap<>();
+    private final int textBlobBytes;
+    private int nextNameIndex;
+
+    WorkloadState(int textBlobBytes) {
+        this.textBlobBytes = textBlobBytes;
+    }
+
+    static boolean allowsForcePush(String name) {
+        return name.startsWith(FORCE_OWNER);
+    }
+
+    synchronized String createName(boolean allowsForcePush) {
+        return (allowsForcePush ? FORCE_OWNER : "strict/") + "copy-" + nextNameIndex++;
+    }
+
+    synchronized void addName(String name) {
+        if (!names.contains(name)) {
+            names.add(name);
+        }
+    }
+
+    synchronized void removeName(String name) {
+        if (!PERMANENT_NAMES.contains(name)) {
+            names.remove(name);
+        }
+    }
+
+    synchronized int countNames() {
+        return names.size();
+    }
+
+    /** Prefers older names, so that a few repositories are contended. */
+    synchronized String selectName(RandomGenerator random) {
+        return names.get(Math.min(random.nextInt(names.size()), random.nextInt(names.size())));
+    }
+
+    synchronized GeneratedCommit createCommit(GeneratedCommit parent, RandomGenerator random) {
+        GeneratedCommit commit = new GeneratedCommit(parent, textBlobBytes, random);
+        commits.add(commit);
+        commitsById.put(commit.id, commit);
+        return commit;
+    }
+
+    /** Returns {@link GeneratedCommit#NONE} for an ID that this process did not generate. */
+    synchronized GeneratedCommit getCommit(String id) {
+        return commitsById.getOrDefault(id, GeneratedCommit.NONE);
+    }
+
+    /** Selects a commit of any repository. It may have been rejected, or have become garbage. */
+    synchronized GeneratedCommit selectRecentCommit(RandomGenerator random) {
+        return commits.get(commits.size() - 1 - random.nextInt(Math.min(commits.size(), RECENT_COMMIT_COUNT)));
+    }
+}

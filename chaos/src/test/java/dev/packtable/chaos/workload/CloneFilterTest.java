@@ -1,0 +1,35 @@
+package dev.packtable.chaos.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.chaos.record.Outcome;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.Test;
+
+class CloneFilterTest {
+    private final Random random = new Random(1);
+    private final GeneratedCommit root = new GeneratedCommit(GeneratedCommit.NONE, random);
+    private final GeneratedCommit tip = new GeneratedCommit(root, random);
+    private final Set<ObjectId> commitIds = Set.of(ObjectId.fromString(root.id), ObjectId.fromString(tip.id));
+
+    @Test
+    void acceptsExactlyTheFilteredObjects() {
+        assertThat(CloneFilter.NO_TREES.checkObjects(List.of(tip), commitIds).outcome())
+                .isEqualTo(Outcome.OK);
+    }
+
+    @Test
+    void rejectsBloblessCloneWithoutTrees() {
+        assertThat(CloneFilter.NO_BLOBS.checkObjects(List.of(tip), commitIds).outcome())
+                .isEqualTo(Outcome.MISSING_OBJECTS);
+    }
+
+    @Test
+    void rejectsUnreachableCommit() {
+        assertThat(CloneFilter.NO_TREES.checkObjects(List.of(root), commitIds).outcome())
+                .isEqualTo(Outcome.EXCESS_OBJECTS);
+    }
+}
