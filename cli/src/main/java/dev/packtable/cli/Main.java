@@ -12,6 +12,7 @@ import dev.packtable.cli.demo.DemoCommand;
 import dev.packtable.cli.node.FrontendCommand;
 import dev.packtable.cli.node.StorageCommand;
 import dev.packtable.cli.support.CommandException;
+import dev.packtable.cli.support.Urls;
 import dev.packtable.cli.transfer.ExportCommand;
 import dev.packtable.cli.transfer.ImportCommand;
 import dev.packtable.store.InvalidRequestException;
@@ -20,6 +21,7 @@ import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -61,6 +63,7 @@ public final class Main {
                 .registerConverter(Duration.class, createConverter(Durations::parse))
                 .registerConverter(ByteSize.class, createConverter(ByteSize::parse))
                 .registerConverter(RepositoryName.class, createConverter(RepositoryName::new))
+                .registerConverter(URI.class, createConverter(Urls::parse))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception))

@@ -2,9 +2,9 @@ package dev.packtable.cli.client;
 
 import dev.packtable.cli.launcher.LocalCluster;
 import dev.packtable.cli.support.CommandException;
+import dev.packtable.cli.support.TextFiles;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -45,10 +45,26 @@ public final class EndpointOptions {
         if (url.getHost() == null || !url.toString().matches("https?://[^@?#]+")) {
             throw new CommandException("--url must have the form http[s]://HOST[:PORT], without credentials");
         }
-        String token = tokenFile == null ? System.getenv("PACKTABLE_TOKEN") : Files.readString(tokenFile);
+        return new Endpoint(url, readToken(), caFile);
+    }
+
+    /** No error quotes the token, or the argument of {@code --token-file}, which may be a token by mistake. */
+    private String readToken() {
+        String token;
+        try {
+            token = tokenFile == null ? System.getenv("PACKTABLE_TOKEN") : TextFiles.readString(tokenFile);
+        } catch (IOException e) {
+            throw new CommandException("--token-file must name a readable file that holds the token", e);
+        }
         if (token == null) {
             throw new CommandException("--url needs a token; pass --token-file or set PACKTABLE_TOKEN");
         }
-        return new Endpoint(url, token.strip(), caFile);
+        // PACKTABLE_TOKEN=$(cat FILE) keeps the file's byte order mark.
+        token = token.replaceFirst("^\\x{FEFF}", "").strip();
+        if (!token.matches("\\p{Print}+")) {
+            throw new CommandException((tokenFile == null ? "PACKTABLE_TOKEN" : tokenFile)
+                    + " must hold only the token, as one line of ASCII text");
+        }
+        return token;
     }
 }

@@ -17,10 +17,11 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import dev.packtable.cli.support.CommandException;
+import dev.packtable.cli.support.TextFiles;
+import dev.packtable.cli.support.Urls;
 import dev.packtable.cluster.Address;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -31,16 +32,16 @@ import org.yaml.snakeyaml.error.MarkedYAMLException;
 
 /**
  * Binds a YAML file to a record. A component that is not {@link Optional} is required, an unknown, repeated or empty key
- * is an error, and a relative path starts at the file's directory.
+ * is an error, and a relative path starts at the file's directory. An error quotes no value that could be a secret.
  */
 public final class ConfigReader {
     private final Path file;
-    private final byte[] content;
+    private final String content;
     private final ObjectMapper mapper;
 
     private ConfigReader(Path file) throws IOException {
         this.file = file;
-        this.content = Files.readAllBytes(file);
+        this.content = TextFiles.readString(file);
         Function<String, Path> resolvePath = text -> file.toAbsolutePath().resolveSibling(text);
         this.mapper = YAMLMapper.builder()
                 .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -54,7 +55,7 @@ public final class ConfigReader {
                         .addDeserializer(Address.class, new ScalarDeserializer<>(Address::parse))
                         .addDeserializer(ByteSize.class, new ScalarDeserializer<>(ByteSize::parse))
                         .addDeserializer(Duration.class, new ScalarDeserializer<>(Durations::parse))
-                        .addDeserializer(URI.class, new ScalarDeserializer<>(URI::create))
+                        .addDeserializer(URI.class, new ScalarDeserializer<>(Urls::parse))
                         .addDeserializer(Path.class, new ScalarDeserializer<>(resolvePath))
                         .addDeserializer(
                                 ReadableFile.class, new ScalarDeserializer<>(resolvePath.andThen(ReadableFile::new)))
@@ -144,7 +145,7 @@ public final class ConfigReader {
             JsonNode value = mapper.readTree(content).at(key);
             return value.isMissingNode() || value.isNull()
                     ? "a value is required"
-                    : "expected " + describeType(mismatch.getTargetType()) + ", found " + value;
+                    : "expected " + describeType(mismatch.getTargetType());
         }
         return error.getCause() == null
                 ? error.getOriginalMessage()

@@ -7,7 +7,8 @@ import java.nio.file.Path;
 public record ReadableFile(Path path) {
     public ReadableFile {
         if (!Files.isRegularFile(path) || !Files.isReadable(path)) {
-            throw new IllegalArgumentException(path + " is not a readable file");
+            // The path is not quoted, since it may be a private key itself.
+            throw new IllegalArgumentException("expected the path of a readable file");
         }
     }
 }

@@ -1,7 +1,7 @@
 package dev.packtable.cli.config;
 
+import dev.packtable.cli.support.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A credential that is read from its own file, so that configuration files hold none. */
@@ -11,9 +11,10 @@ public record Secret(String value) {
     static Secret read(Path file) {
         String value;
         try {
-            value = Files.readString(file).strip();
+            value = TextFiles.readString(file).strip();
         } catch (IOException e) {
-            throw new IllegalArgumentException(file + " is not a readable text file", e);
+            // The path is not quoted, since it may be the secret itself.
+            throw new IllegalArgumentException("expected the path of a readable file that holds the secret", e);
         }
         if (value.length() < MIN_LENGTH) {
             throw new IllegalArgumentException(

@@ -1,9 +1,11 @@
 package dev.packtable.cli.support;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -28,7 +30,8 @@ public final class HttpClients {
     }
 
     private static SSLContext createSslContext(Path caFile) throws IOException {
-        try (InputStream input = Files.newInputStream(caFile)) {
+        try (InputStream input =
+                new ByteArrayInputStream(TextFiles.readString(caFile).getBytes(UTF_8))) {
             KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
             trustStore.load(null, null);
             for (Certificate certificate :

@@ -1,13 +1,13 @@
 package dev.packtable.cli.support;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The JSON conventions of the REST API, {@code cluster.json} and {@code --json} output. */
@@ -22,12 +22,15 @@ public final class Json {
     /** Reads a file whose {@code format_version} field must be {@code expectedVersion}. */
     public static <T> T readVersionedFile(Path file, int expectedVersion, Class<T> type) throws IOException {
         try {
-            JsonNode content = MAPPER.readTree(Files.readAllBytes(file));
+            JsonNode content = MAPPER.readTree(TextFiles.readString(file));
             int version = content.path("format_version").asInt();
             if (version != expectedVersion) {
                 throw new CommandException(file + " has format_version " + version + "; expected " + expectedVersion);
             }
             return MAPPER.treeToValue(content, type);
+        } catch (JsonParseException e) {
+            // The parser's message quotes the input, which can hold a token.
+            throw new CommandException(file + ":" + e.getLocation().getLineNr() + ": invalid JSON", e);
         } catch (JsonProcessingException e) {
             throw new CommandException(file + ": " + e.getOriginalMessage(), e);
         }

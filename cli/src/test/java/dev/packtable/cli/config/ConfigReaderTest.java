@@ -8,6 +8,7 @@ import dev.packtable.cluster.Address;
 import dev.packtable.cluster.Member;
 import dev.packtable.cluster.StorageNodeConfig;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads the example files of {@code deploy/}, as they are and with one mistake each. */
 class ConfigReaderTest {
@@ -95,6 +97,36 @@ class ConfigReaderTest {
         assertThatThrownBy(() -> readStorageExample(regex, replacement.translateEscapes()))
                 .isInstanceOf(CommandException.class)
                 .hasMessageStartingWith(directory.resolve("storage.yaml") + ":" + expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+    void readsFilesWithByteOrderMarkAndCrlf(Charset charset) throws IOException {
+        StorageSettings expected = readStorageExample("", "");
+        for (String name : List.of("storage.yaml", "cluster-secret")) {
+            Path file = directory.resolve(name);
+            Files.writeString(file, "\uFEFF" + Files.readString(file).replace("\n", "\r\n"), charset);
+        }
+
+        assertThat(ConfigReader.read(directory.resolve("storage.yaml"), StorageSettings.class))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "admin_token_file: SECRET",
+                "admin_token_file: [SECRET]",
+                "tls: {private_key_file: SECRET}",
+                "tls: SECRET",
+                "pre_receive_url: https://user:SECRET@forge/a b"
+            })
+    void quotesNoMisplacedSecret(String line) throws IOException {
+        Path file = Files.writeString(directory.resolve("frontend.yaml"), line.replace("SECRET", SECRET));
+
+        assertThatThrownBy(() -> ConfigReader.read(file, FrontendSettings.class))
+                .hasMessageStartingWith(file + ":1: " + line.substring(0, line.indexOf(':')))
+                .hasMessageNotContaining(SECRET);
     }
 
     private StorageSettings readStorageExample(String regex, String replacement) throws IOException {
