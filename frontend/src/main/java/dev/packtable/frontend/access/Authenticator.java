@@ -1,5 +1,6 @@
 package dev.packtable.frontend.access;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.packtable.frontend.request.Problem;
@@ -24,27 +25,33 @@ public final class Authenticator {
         if (authorization == null) {
             return Grant.ANONYMOUS;
         }
-        String token = extractToken(authorization);
-        return MessageDigest.isEqual(token.getBytes(UTF_8), adminToken)
-                ? Grant.CLUSTER_ADMIN
-                : signer.verifyToken(token);
-    }
-
-    private static String extractToken(String authorization) {
         int schemeEnd = authorization.indexOf(' ') + 1;
         String credentials = authorization.substring(schemeEnd).strip();
-        return switch (authorization.substring(0, schemeEnd).toLowerCase(Locale.ROOT)) {
-            case "bearer " -> credentials;
-            case "basic " -> extractPassword(credentials);
+        Optional<Grant> grant = switch (authorization.substring(0, schemeEnd).toLowerCase(Locale.ROOT)) {
+            case "bearer " -> findGrant(credentials);
+            case "basic " -> findBasicGrant(decodeBase64(credentials));
             default ->
                 throw new ProblemException(Problem.UNAUTHORIZED, "the authorization scheme must be Bearer or Basic");
         };
+        return grant.orElseThrow(() -> new ProblemException(Problem.UNAUTHORIZED, "the token is invalid or has expired"));
     }
 
-    private static String extractPassword(String credentials) {
+    /** The token is the password, or the user name as in {@code https://TOKEN@host/} and {@code TOKEN:x-oauth-basic}. */
+    private Optional<Grant> findBasicGrant(String userAndPassword) {
+        int separatorIndex = userAndPassword.indexOf(':');
+        return findGrant(userAndPassword.substring(separatorIndex + 1))
+                .or(() -> findGrant(userAndPassword.substring(0, Math.max(0, separatorIndex))));
+    }
+
+    private Optional<Grant> findGrant(String token) {
+        return MessageDigest.isEqual(token.getBytes(UTF_8), adminToken)
+                ? Optional.of(Grant.CLUSTER_ADMIN)
+                : signer.verifyToken(token);
+    }
+
+    private static String decodeBase64(String credentials) {
         try {
-            String userAndPassword = new String(Base64.getDecoder().decode(credentials), UTF_8);
-            return userAndPassword.substring(userAndPassword.indexOf(':') + 1);
+            return new String(Base64.getDecoder().decode(credentials), UTF_8);
         } catch (IllegalArgumentException e) {
             throw new ProblemException(Problem.UNAUTHORIZED, "the Basic credentials are not valid Base64");
         }

@@ -1,5 +1,8 @@
 package dev.packtable.frontend.access;
 
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nimbusds.jose.JOSEException;
@@ -30,6 +33,9 @@ public final class TokenSigner {
     /** As a Basic password, a token of this length still fits the limit on HTTP headers. */
     private static final int MAX_TOKEN_LENGTH = 8_192;
 
+    /** How far the signer's clock may be ahead. It applies to {@code nbf}; {@code exp} is exact. */
+    private static final int MAX_CLOCK_SKEW_SECONDS = 60;
+
     private static final String AUDIENCE = "packtable";
     private static final String PERMISSION_CLAIM = "permission";
     private static final String REPOSITORIES_CLAIM = "repositories";
@@ -45,7 +51,7 @@ public final class TokenSigner {
         key = new SecretKeySpec(keyBytes, "HmacSHA256");
         var claimsVerifier = new DefaultJWTClaimsVerifier<SecurityContext>(
                 AUDIENCE, null, Set.of("sub", "exp", PERMISSION_CLAIM, REPOSITORIES_CLAIM));
-        claimsVerifier.setMaxClockSkew(0);
+        claimsVerifier.setMaxClockSkew(MAX_CLOCK_SKEW_SECONDS);
         processor.setJWSKeySelector(new SingleKeyJWSKeySelector<>(JWSAlgorithm.HS256, key));
         processor.setJWTClaimsSetVerifier(claimsVerifier);
     }
@@ -72,15 +78,38 @@ public final class TokenSigner {
         return token;
     }
 
-    Grant verifyToken(String token) {
+    /** Returns nothing if {@code token} is malformed, wrongly signed, expired or not yet valid. */
+    Optional<Grant> verifyToken(String token) {
         try {
-            JWTClaimsSet claims = processor.process(SignedJWT.parse(token), null);
-            return new Grant(
+            SignedJWT jwt = SignedJWT.parse(token);
+            JWTClaimsSet claims = processor.process(jwt, null);
+            if (!jwt.getPayload().toJSONObject().entrySet().stream().allMatch(TokenSigner::hasValidType)
+                    || !claims.getExpirationTime().toInstant().isAfter(Instant.now())) {
+                return Optional.empty();
+            }
+            return Optional.of(new Grant(
                     claims.getSubject(),
                     Permission.valueOf(claims.getStringClaim(PERMISSION_CLAIM).toUpperCase(Locale.ROOT)),
-                    claims.getStringListClaim(REPOSITORIES_CLAIM));
+                    claims.getStringListClaim(REPOSITORIES_CLAIM)));
         } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
-            throw new ProblemException(Problem.UNAUTHORIZED, "the token is invalid or has expired");
+            return Optional.empty();
         }
+    }
+
+    /** Nimbus skips the check of a null time, lets a large time overflow, and converts a numeric subject to a string. */
+    private static boolean hasValidType(Map.Entry<String, Object> claim) {
+        Object value = claim.getValue();
+        return switch (claim.getKey()) {
+            case "exp", "nbf", "iat" ->
+                value instanceof Number seconds && Math.abs(seconds.doubleValue()) < Long.MAX_VALUE / 1_000.0;
+            case "sub", PERMISSION_CLAIM -> value instanceof String;
+            case "aud" -> value instanceof String || isStringList(value);
+            case REPOSITORIES_CLAIM -> isStringList(value);
+            default -> true;
+        };
+    }
+
+    private static boolean isStringList(Object value) {
+        return value instanceof List<?> elements && elements.stream().allMatch(String.class::isInstance);
     }
 }
