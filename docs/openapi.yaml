@@ -43,10 +43,9 @@ paths:
                   next_page_token: {$ref: "#/components/schemas/PageToken"}
         default: {$ref: "#/components/responses/Problem"}
 
-  /api/v1/repositories/{owner}/{name}:
+  /api/v1/repositories/{repository}:
     parameters:
-      - $ref: "#/components/parameters/Owner"
-      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Repository"
     get:
       operationId: get_repository
       summary: Get the settings and the size of the pool.
@@ -71,10 +70,9 @@ paths:
         "204": {description: Deleted.}
         default: {$ref: "#/components/responses/Problem"}
 
-  /api/v1/repositories/{owner}/{name}/-/maintenance:
+  /api/v1/repositories/{repository}/-/maintenance:
     parameters:
-      - $ref: "#/components/parameters/Owner"
-      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Repository"
     post:
       operationId: run_maintenance
       summary: Run tasks on the repository's pool. Needs admin permission.
@@ -107,10 +105,9 @@ paths:
                   problem: {$ref: "#/components/schemas/Problem"}
         default: {$ref: "#/components/responses/Problem"}
 
-  /api/v1/repositories/{owner}/{name}/-/refs:
+  /api/v1/repositories/{repository}/-/refs:
     parameters:
-      - $ref: "#/components/parameters/Owner"
-      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Repository"
     get:
       operationId: list_refs
       summary: List refs.
@@ -153,10 +150,9 @@ paths:
                   updates: {type: array, items: {$ref: "#/components/schemas/RefUpdate"}}
         default: {$ref: "#/components/responses/Problem"}
 
-  /api/v1/repositories/{owner}/{name}/-/ref-log:
+  /api/v1/repositories/{repository}/-/ref-log:
     parameters:
-      - $ref: "#/components/parameters/Owner"
-      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Repository"
     get:
       operationId: read_ref_log
       summary: Read ref updates in the order in which they took effect. Needs read permission.
@@ -181,10 +177,9 @@ paths:
         "204": {description: Cleared.}
         default: {$ref: "#/components/responses/Problem"}
 
-  /api/v1/repositories/{owner}/{name}/-/commit:
+  /api/v1/repositories/{repository}/-/commit:
     parameters:
-      - $ref: "#/components/parameters/Owner"
-      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Repository"
     get:
       operationId: get_commit
       summary: Get one commit.
@@ -198,10 +193,9 @@ paths:
               schema: {$ref: "#/components/schemas/Commit"}
         default: {$ref: "#/components/responses/Problem"}
 
-  /api/v1/repositories/{owner}/{name}/-/log:
+  /api/v1/repositories/{repository}/-/log:
     parameters:
-      - $ref: "#/components/parameters/Owner"
-      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Repository"
     get:
       operationId: list_commits
       summary: List a commit and its ancestors.
@@ -221,10 +215,9 @@ paths:
                   next_page_token: {$ref: "#/components/schemas/PageToken"}
         default: {$ref: "#/components/responses/Problem"}
 
-  /api/v1/repositories/{owner}/{name}/-/tree:
+  /api/v1/repositories/{repository}/-/tree:
     parameters:
-      - $ref: "#/components/parameters/Owner"
-      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Repository"
     get:
       operationId: list_tree
       summary: List one directory.
@@ -245,10 +238,9 @@ paths:
                   next_page_token: {$ref: "#/components/schemas/PageToken"}
         default: {$ref: "#/components/responses/Problem"}
 
-  /api/v1/repositories/{owner}/{name}/-/raw:
+  /api/v1/repositories/{repository}/-/raw:
     parameters:
-      - $ref: "#/components/parameters/Owner"
-      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Repository"
     get:
       operationId: get_blob
       summary: Get a file's bytes.
@@ -261,10 +253,9 @@ paths:
           content: {application/octet-stream: {}}
         default: {$ref: "#/components/responses/Problem"}
 
-  /api/v1/repositories/{owner}/{name}/-/diff:
+  /api/v1/repositories/{repository}/-/diff:
     parameters:
-      - $ref: "#/components/parameters/Owner"
-      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Repository"
     get:
       operationId: get_diff
       summary: Compare two commits.
@@ -285,10 +276,9 @@ paths:
                   files: {type: array, items: {$ref: "#/components/schemas/FileChange"}}
         default: {$ref: "#/components/responses/Problem"}
 
-  /api/v1/repositories/{owner}/{name}/-/archive:
+  /api/v1/repositories/{repository}/-/archive:
     parameters:
-      - $ref: "#/components/parameters/Owner"
-      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Repository"
     get:
       operationId: get_archive
       summary: Download a commit's files.
@@ -406,11 +396,15 @@ paths:
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer, description: Reads of a public repository need no token.}
-    basic: {type: http, scheme: basic, description: Any user name with a token as the password.}
+    basic: {type: http, scheme: basic, description: A token as the password or as the user name.}
 
   parameters:
-    Owner: {name: owner, in: path, required: true, schema: {type: string}}
-    Name: {name: name, in: path, required: true, schema: {type: string}}
+    Repository:
+      name: repository
+      in: path
+      required: true
+      description: The whole name, such as acme/app or group/team/app. Its slashes may be percent-encoded.
+      schema: {type: string}
     Prefix: {name: prefix, in: query, schema: {type: string}}
     PageSize: {name: page_size, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     PageToken: {name: page_token, in: query, schema: {type: string}}
@@ -457,7 +451,7 @@ components:
       properties:
         pool: {$ref: "#/components/schemas/Pool"}
     Pool:
-      description: The live segments of the pool, on one replica.
+      description: The live segments of the pool, on one replica. Every field but id needs admin permission on *.
       type: object
       properties:
         id: {type: string}

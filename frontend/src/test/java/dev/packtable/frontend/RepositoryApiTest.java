@@ -66,6 +66,44 @@ final class RepositoryApiTest extends FrontendTestBase {
     }
 
     @Test
+    void servesNestedNames() throws Exception {
+        String token = TestFrontend.createToken(Permission.ADMIN, "acme/*");
+        for (String name : List.of("acme/app/wiki", "acme/team/info/refs", "acme" + "/a".repeat(125) + "b")) {
+            frontend.callApi(token, "POST", "/repositories", "{'name':'" + name + "','fork_of':'acme/app'}")
+                    .assertStatus(201);
+
+            assertThat(frontend.callApi(token, "GET", "/repositories/" + name, "")
+                            .getJson()
+                            .get("name")
+                            .asText())
+                    .isEqualTo(name);
+            assertThat(frontend.callApi(token, "GET", "/repositories/" + name + "/-/refs", "")
+                            .getText())
+                    .contains(tipId);
+            assertThat(runGit("ls-remote " + frontend.getGitUrl(token, name))).contains(tipId);
+        }
+        assertThat(listNames(TestFrontend.createToken(Permission.READ, "acme/team/*", "acme/app"), ""))
+                .containsExactly("acme/app", "acme/team/info/refs");
+        for (String name :
+                List.of("a/-/b", "a.git/b", "a/b.git/c", "a//b", "a/../b", "api/v1/a", "ab" + "/a".repeat(127))) {
+            frontend.callApi("POST", "/repositories", "{'name':'" + name + "'}").assertStatus(400);
+            frontend.callApi("PATCH", APP, "{'name':'" + name + "'}").assertStatus(400);
+        }
+    }
+
+    @Test
+    void showsPoolFiguresOnlyToClusterAdmin() throws Exception {
+        String token = TestFrontend.createToken(Permission.ADMIN, "acme/*");
+
+        for (TestFrontend.Response response : List.of(
+                frontend.callApi(TestFrontend.createToken(Permission.WRITE, "*"), "GET", APP, ""),
+                frontend.callApi(token, "PATCH", APP, "{}"),
+                frontend.callApi(token, "POST", "/repositories", "{'name':'acme/fork','fork_of':'acme/app'}"))) {
+            assertThat(response.getJson().get("pool").fieldNames()).toIterable().containsExactly("id");
+        }
+    }
+
+    @Test
     void refusesBadBodies() throws Exception {
         for (String body : List.of(
                 "",

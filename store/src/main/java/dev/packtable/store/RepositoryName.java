@@ -2,17 +2,36 @@ package dev.packtable.store;
 
 import java.util.regex.Pattern;
 
-/** A validated {@code owner/name}. Names are case-sensitive. */
+/** A validated name of two or more levels, such as {@code owner/name} or {@code group/team/app}. Case-sensitive. */
 public record RepositoryName(String value) {
-    private static final String COMPONENT = "(?!\\.{1,2}(/|$))[A-Za-z0-9_.][A-Za-z0-9_.-]{0,99}";
-    private static final Pattern SYNTAX = Pattern.compile(COMPONENT + "/" + COMPONENT);
+    private static final int MAX_LENGTH = 255;
+    private static final String LEVEL = "(?!\\.{1,2}(/|$))[A-Za-z0-9_.][A-Za-z0-9_.-]{0,99}";
+    private static final Pattern SYNTAX = Pattern.compile(LEVEL + "(/" + LEVEL + ")+");
+
+    /** The Git URL of such a name would be a URL of the REST API. */
+    private static final String RESERVED_PREFIX = "api/v1/";
 
     public RepositoryName {
-        if (!SYNTAX.matcher(value).matches() || value.endsWith(".git")) {
-            throw new InvalidRequestException(
-                    "a repository name must be OWNER/NAME without a .git suffix; each part has"
-                            + " 1 to 100 letters, digits, '.', '_' or '-', and does not start with '-'");
+        if (value.length() > MAX_LENGTH || !SYNTAX.matcher(value).matches() || value.endsWith(".git")) {
+            throw new InvalidRequestException("a repository name must be OWNER/NAME or have more levels, with at most "
+                    + MAX_LENGTH + " characters and no .git suffix; each level has 1 to 100 letters, digits, '.', '_'"
+                    + " or '-', and does not start with '-'");
         }
+        if (value.startsWith(RESERVED_PREFIX)) {
+            throw new InvalidRequestException("a repository name must not start with " + RESERVED_PREFIX);
+        }
+    }
+
+    /** Parses a name that a repository is about to get. Only an existing name can have a level that ends in .git. */
+    public static RepositoryName parseNew(String value) {
+        if (value.contains(".git/")) {
+            throw new InvalidRequestException("no level of a new repository name may end in .git");
+        }
+        return new RepositoryName(value);
+    }
+
+    public String getLastLevel() {
+        return value.substring(value.lastIndexOf('/') + 1);
     }
 
     @Override

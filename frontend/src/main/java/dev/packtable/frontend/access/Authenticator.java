@@ -1,6 +1,5 @@
 package dev.packtable.frontend.access;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.packtable.frontend.request.Problem;
@@ -8,6 +7,7 @@ import dev.packtable.frontend.request.ProblemException;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an HTTP {@code Authorization} header into a {@link Grant}, without reading storage. Thread-safe. */
@@ -33,7 +33,8 @@ public final class Authenticator {
             default ->
                 throw new ProblemException(Problem.UNAUTHORIZED, "the authorization scheme must be Bearer or Basic");
         };
-        return grant.orElseThrow(() -> new ProblemException(Problem.UNAUTHORIZED, "the token is invalid or has expired"));
+        return grant.orElseThrow(
+                () -> new ProblemException(Problem.UNAUTHORIZED, "the token is invalid or has expired"));
     }
 
     /** The token is the password, or the user name as in {@code https://TOKEN@host/} and {@code TOKEN:x-oauth-basic}. */

@@ -12,7 +12,7 @@ import java.util.Locale;
  * What a caller may do.
  *
  * @param subject who the caller is, in the forge's own terms
- * @param repositories the scope, as patterns: {@code owner/name}, {@code owner/*} or {@code *}
+ * @param repositories the scope, as patterns: {@code owner/name}, {@code owner/*} (at every depth) or {@code *}
  */
 public record Grant(String subject, Permission permission, List<String> repositories) {
     private static final int MAX_SUBJECT_LENGTH = 255;
@@ -75,7 +75,7 @@ public record Grant(String subject, Permission permission, List<String> reposito
 
     private static void checkPattern(String pattern) {
         try {
-            var _ = new RepositoryName(pattern.equals("*") ? "owner/name" : pattern.replaceFirst("/\\*\\z", "/name"));
+            var _ = new RepositoryName(pattern.equals("*") ? "owner/name" : pattern.replaceFirst("/\\*\\z", "/x"));
         } catch (InvalidRequestException e) {
             throw new InvalidRequestException(
                     "repository pattern '" + pattern + "' is not OWNER/NAME, OWNER/* or *", e);

@@ -17,7 +17,7 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
     private static final int MAX_PAGE_SIZE = 1_000;
 
     RepositoryName getRepositoryName() {
-        return new RepositoryName(exchange.getPathParameter("owner") + "/" + exchange.getPathParameter("name"));
+        return new RepositoryName(exchange.getPathParameter("repository"));
     }
 
     /** Returns the repository name in the path, or throws if the caller lacks {@code permission} on it. */

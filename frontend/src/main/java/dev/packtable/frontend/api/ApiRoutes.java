@@ -28,7 +28,7 @@ import java.util.Locale;
 
 /** The endpoints of the REST API. Each request is authenticated and admitted here, and authorized by its endpoint. */
 public final class ApiRoutes {
-    private static final String REPOSITORY = "/repositories/{owner}/{name}";
+    private static final String REPOSITORY = "/repositories/{repository}";
     private static final String PAGING = "page_size&page_token";
 
     @FunctionalInterface
@@ -103,9 +103,7 @@ public final class ApiRoutes {
                 refuseBrowserCredentials(exchange);
             }
             exchange.checkQueryParameters(parameterNames);
-            String fairnessKey = path.startsWith(REPOSITORY)
-                    ? exchange.getPathParameter("owner") + "/" + exchange.getPathParameter("name")
-                    : kind;
+            String fairnessKey = path.startsWith(REPOSITORY) ? exchange.getPathParameter("repository") : kind;
             try (AdmissionPermit permit = admission.createPermit(exchange.getRequest(), fairnessKey)) {
                 permit.acquireSlot(Workload.SMALL);
                 endpoint.serve(new ApiCall(exchange, grant, permit, authenticator));

@@ -87,7 +87,7 @@ final class BrowseEndpoints {
         ArchiveFormat format = ArchiveFormat.fromExtension(extension);
         RevCommit commit = browser.resolveCommit(getRevision(call));
         call.permit().acquireSlot(Workload.LARGE);
-        String directoryName = call.exchange().getPathParameter("name") + "-"
+        String directoryName = call.getRepositoryName().getLastLevel() + "-"
                 + commit.abbreviate(12).name();
         call.exchange()
                 .setHeader(

@@ -29,7 +29,7 @@ final class RepositoryEndpoints {
 
     void createRepository(ApiCall call) throws IOException {
         RepositoryChange change = call.readBody(RepositoryChange.class);
-        RepositoryName name = new RepositoryName(Json.requireField(change.name(), "name"));
+        RepositoryName name = RepositoryName.parseNew(Json.requireField(change.name(), "name"));
         call.grant().requirePermission(Permission.ADMIN, name);
         // Computed for a fork too, so that an invalid field is refused before the fork exists.
         RepositorySettings settings = change.applyTo(RepositorySettings.createDefault(name));
@@ -38,7 +38,7 @@ final class RepositoryEndpoints {
                 : forkRepository(call.grant(), new RepositoryName(change.forkOf()), name, change);
         call.exchange().setStatus(HttpResponseStatus.CREATED.code());
         call.exchange().setHeader(HttpHeaderNames.LOCATION, "/api/v1/repositories/" + name);
-        call.sendJson(RepositoryJson.from(repository));
+        call.sendJson(RepositoryJson.from(repository, call.grant()));
     }
 
     /** Reads only the ranges in the caller's scope, so that neither a page nor its token shows another name. */
@@ -58,7 +58,7 @@ final class RepositoryEndpoints {
     }
 
     void getRepository(ApiCall call) throws IOException {
-        call.sendJson(RepositoryJson.from(access.openReadable(call.grant(), call.getRepositoryName())));
+        call.sendJson(RepositoryJson.from(access.openReadable(call.grant(), call.getRepositoryName()), call.grant()));
     }
 
     void updateRepository(ApiCall call) throws IOException {
@@ -67,10 +67,10 @@ final class RepositoryEndpoints {
         if (change.forkOf() != null) {
             throw new InvalidRequestException("fork_of cannot be changed");
         }
-        if (change.name() != null) {
-            call.grant().requirePermission(Permission.ADMIN, new RepositoryName(change.name()));
+        if (change.name() != null && !change.name().equals(name.value())) {
+            call.grant().requirePermission(Permission.ADMIN, RepositoryName.parseNew(change.name()));
         }
-        call.sendJson(RepositoryJson.from(store.updateSettings(name, change::applyTo)));
+        call.sendJson(RepositoryJson.from(store.updateSettings(name, change::applyTo), call.grant()));
     }
 
     void deleteRepository(ApiCall call) {

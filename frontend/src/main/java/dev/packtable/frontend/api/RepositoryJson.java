@@ -2,11 +2,13 @@ package dev.packtable.frontend.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.PoolStatistics;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositorySettings;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A repository in a response. A listing omits {@code pool}, which would cost a read per repository. */
@@ -18,12 +20,14 @@ record RepositoryJson(
         boolean allowForcePush,
         List<String> hiddenRefPrefixes,
         List<String> protectedRefPrefixes,
-        @Nullable PoolStatistics pool) {
-    static RepositoryJson from(Repository repository) {
-        return from(repository.getSettings(), repository.getPoolStatistics());
+        @Nullable Object pool) {
+    /** The size of a pool depends on its private members, so only an admin of all repositories gets more than its ID. */
+    static RepositoryJson from(Repository repository, Grant grant) {
+        PoolStatistics pool = repository.getPoolStatistics();
+        return from(repository.getSettings(), grant.isClusterAdmin() ? pool : Map.of("id", pool.id()));
     }
 
-    static RepositoryJson from(RepositorySettings settings, @Nullable PoolStatistics pool) {
+    static RepositoryJson from(RepositorySettings settings, @Nullable Object pool) {
         return new RepositoryJson(
                 settings.name().value(),
                 Latin1Strings.toText(settings.defaultBranch()),

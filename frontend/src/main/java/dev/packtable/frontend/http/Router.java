@@ -16,6 +16,9 @@ import java.util.regex.Pattern;
 public final class Router {
     private static final int RETRY_AFTER_SECONDS = 2;
 
+    /** Two or more segments. It ends before {@code /-/}, and does not match a path of the REST API. */
+    private static final String REPOSITORY_REGEX = "(?!api/v1/repositories/)(?<repository>[^/]+/(?:(?!/-/).){1,300})";
+
     private record CompiledRoute(Route route, Pattern pathPattern) {}
 
     private final List<CompiledRoute> routes;
@@ -91,7 +94,10 @@ public final class Router {
     }
 
     private static CompiledRoute compileRoute(Route route) {
-        String regex = route.pathTemplate().replace(".", "\\.").replaceAll("\\{(\\w+)}", "(?<$1>[^/]+)");
+        String regex = route.pathTemplate()
+                .replace(".", "\\.")
+                .replace("{repository}", REPOSITORY_REGEX)
+                .replaceAll("\\{(\\w+)}", "(?<$1>[^/]+)");
         return new CompiledRoute(route, Pattern.compile(regex));
     }
 }

@@ -26,7 +26,7 @@ import java.util.zip.GZIPInputStream;
 
 /** The three endpoints under {@code /OWNER/NAME.git}. Thread-safe. */
 public final class SmartHttpRoutes {
-    private static final String BASE_PATH = "/{owner}/{name}.git/";
+    private static final String BASE_PATH = "/{repository}.git/";
     /** git reads the refusal of a push only after it has sent the whole pack. */
     private static final Duration MAX_SKIP_TIME = Duration.ofMinutes(2);
 
@@ -96,8 +96,7 @@ public final class SmartHttpRoutes {
     private GitCall createCall(Exchange exchange, GitService service) {
         Supplier<Grant> grantReader =
                 () -> authenticator.authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
-        RepositoryName name =
-                new RepositoryName(exchange.getPathParameter("owner") + "/" + exchange.getPathParameter("name"));
+        RepositoryName name = new RepositoryName(exchange.getPathParameter("repository"));
         return new GitCall(service, name, grantReader, exchange.getHeader("git-protocol"), true);
     }
 

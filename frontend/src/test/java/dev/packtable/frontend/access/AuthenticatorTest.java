@@ -1,23 +1,24 @@
 package dev.packtable.frontend.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
+import com.nimbusds.jose.crypto.MACSigner;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import org.junit.jupiter.params.provider.ValueSource;
-import com.nimbusds.jose.crypto.MACSigner;
-import com.nimbusds.jose.JWSAlgorithm;
 import java.util.stream.Collectors;
-import java.time.Instant;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JWSObject;
 import org.junit.jupiter.api.Test;
-import java.util.Base64;
-import com.nimbusds.jose.JWSHeader;
-import static org.assertj.core.api.Assertions.assertThat;
-import com.nimbusds.jose.Payload;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class AuthenticatorTest {
     private static final String ADMIN_TOKEN = "admin-token-for-tests";
@@ -39,7 +40,8 @@ final class AuthenticatorTest {
     void allowsClockSkewForStartButNotForExpiry() throws Exception {
         long now = Instant.now().getEpochSecond();
 
-        assertThat(authenticator.authenticate("Bearer " + signToken("nbf", now + 50))).isEqualTo(GRANT);
+        assertThat(authenticator.authenticate("Bearer " + signToken("nbf", now + 50)))
+                .isEqualTo(GRANT);
         assertRefused("Bearer " + signToken("nbf", now + 300));
         assertRefused("Bearer " + signToken("exp", now - 1));
     }
@@ -67,7 +69,8 @@ final class AuthenticatorTest {
 
     /** Signs the claims of {@link #GRANT}, with {@code claim} set to the JSON text of {@code value}. */
     private static String signToken(String claim, Object value) throws JOSEException {
-        Map<String, Object> claims = new HashMap<>(Map.of("aud", "\"packtable\"", "sub", "\"user-1\"", "exp", 1L << 33));
+        Map<String, Object> claims =
+                new HashMap<>(Map.of("aud", "\"packtable\"", "sub", "\"user-1\"", "exp", 1L << 33));
         claims.put("permission", "\"read\"");
         claims.put("repositories", "[\"acme/*\"]");
         claims.put(claim, value);
