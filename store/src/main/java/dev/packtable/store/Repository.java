@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  * <p>An object that this repository's refs do not reach is treated exactly like one that does not exist.
  */
 public interface Repository {
+    /** Returns 32 hexadecimal digits that survive a rename, a detach and a restore, and are never reused. */
+    String getId();
+
+    /** Identifies the sequences of the ref log. It is like {@link #getId}, except that a restore changes it. */
+    String getRefLogId();
+
     RepositorySettings getSettings();
 
     /** Returns a key that is equal for two instances only if their settings and refs are. Reads nothing. */
@@ -58,7 +64,7 @@ public interface Repository {
      */
     List<RefResult> push(PushRequest request, @Nullable InputStream pack, ProgressListener progress) throws IOException;
 
-    /** Updates refs like a push, to objects that {@code source}, a member of the same pool, reaches. Copies no bytes. */
+    /** Updates refs like a push, also to objects that {@code source}, a member of the pool, reaches. Copies no bytes. */
     List<RefResult> pushFrom(Repository source, PushRequest request);
 
     /**

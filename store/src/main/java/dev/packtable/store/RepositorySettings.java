@@ -3,28 +3,35 @@ package dev.packtable.store;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an owner can change about a repository.
  *
- * @param defaultBranch the branch that HEAD names, as a byte string without {@code refs/heads/}
+ * @param chosenDefaultBranch the branch that HEAD names, as a byte string without {@code refs/heads/}; null to let the
+ *     first push of a branch choose it
  * @param hiddenRefPrefixes the store leaves these refs out of forks; the front end hides them from clients
  * @param protectedRefPrefixes only an admin may update these refs, or hidden ones
  */
 public record RepositorySettings(
         RepositoryName name,
-        String defaultBranch,
+        @Nullable String chosenDefaultBranch,
         boolean isPublic,
         boolean allowForcePush,
         List<String> hiddenRefPrefixes,
         List<String> protectedRefPrefixes) {
     public static RepositorySettings createDefault(RepositoryName name) {
-        return new RepositorySettings(name, "main", false, false, List.of(), List.of());
+        return new RepositorySettings(name, null, false, false, List.of(), List.of());
+    }
+
+    public String defaultBranch() {
+        return Objects.requireNonNullElse(chosenDefaultBranch, "main");
     }
 
     public String getHeadTarget() {
-        return R_HEADS + defaultBranch;
+        return R_HEADS + defaultBranch();
     }
 
     /** Returns whether only an admin may send {@code command}. Creating {@code a} would block the prefix {@code a/b}. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** All repositories of a cluster. Thread-safe. Each change is visible to every instance once its method returns. */
 public interface RepositoryStore extends AutoCloseable {
@@ -19,7 +20,12 @@ public interface RepositoryStore extends AutoCloseable {
      *
      * @throws NameTakenException here and in every other method, if the new name is in use
      */
-    Repository create(RepositorySettings settings);
+    default Repository create(RepositorySettings settings) {
+        return create(settings, null);
+    }
+
+    /** Creates a repository. A {@code restoredId} becomes its ID, and the caller ensures that no other has that. */
+    Repository create(RepositorySettings settings, @Nullable String restoredId);
 
     /** Creates a private repository in the pool of {@code parent}, with its branches, tags and default branch. */
     default Repository fork(RepositoryName parent, RepositoryName name) {
@@ -31,11 +37,21 @@ public interface RepositoryStore extends AutoCloseable {
      *
      * @param parentCheck gets the settings that the parent has at that write, and throws to refuse the fork
      */
+    default Repository fork(
+            RepositoryName parent,
+            RepositoryName name,
+            Consumer<RepositorySettings> parentCheck,
+            UnaryOperator<RepositorySettings> change) {
+        return fork(parent, name, parentCheck, change, null);
+    }
+
+    /** Forks, with a {@code restoredId} as in {@link #create(RepositorySettings, String)}. */
     Repository fork(
             RepositoryName parent,
             RepositoryName name,
             Consumer<RepositorySettings> parentCheck,
-            UnaryOperator<RepositorySettings> change);
+            UnaryOperator<RepositorySettings> change,
+            @Nullable String restoredId);
 
     /** Changes settings, the name included. {@code change} runs again after a conflict. */
     Repository updateSettings(RepositoryName name, UnaryOperator<RepositorySettings> change);
@@ -43,7 +59,7 @@ public interface RepositoryStore extends AutoCloseable {
     void delete(RepositoryName name);
 
     /** Returns, in order, the first {@code limit} names that start with {@code prefix} and sort after {@code after}. */
-    List<RepositorySettings> list(String prefix, String after, int limit);
+    List<Repository> list(String prefix, String after, int limit);
 
     /** Runs {@code tasks} on the repository's pool, and returns when they are done. */
     MaintenanceReport runMaintenance(RepositoryName name, Set<MaintenanceTask> tasks, ProgressListener progress);

@@ -151,7 +151,7 @@ class InterleavingTest {
                 }
             }
             assertThat(fixture.store.list("", "", 10))
-                    .extracting(RepositorySettings::name)
+                    .extracting(repository -> repository.getSettings().name())
                     .containsExactly(FORK, NEW_NAME, UPSTREAM);
         }
     }
@@ -232,8 +232,8 @@ class InterleavingTest {
     }
 
     private static void assertAllClonesAreExact(StoreFixture fixture) throws IOException {
-        for (RepositorySettings member : fixture.store.list("", "", 10)) {
-            fixture.assertCloneIsExact(member.name());
+        for (Repository member : fixture.store.list("", "", 10)) {
+            fixture.assertCloneIsExact(member.getSettings().name());
         }
         assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.VERIFY).affectedRepositories())
                 .isEmpty();

@@ -27,7 +27,7 @@ record RepositoryChange(
     RepositorySettings applyTo(RepositorySettings settings) {
         return new RepositorySettings(
                 name == null ? settings.name() : new RepositoryName(name),
-                defaultBranch == null ? settings.defaultBranch() : parseBranch(defaultBranch),
+                defaultBranch == null ? settings.chosenDefaultBranch() : parseBranch(defaultBranch),
                 requireNonNullElse(isPublic, settings.isPublic()),
                 requireNonNullElse(allowForcePush, settings.allowForcePush()),
                 hiddenRefPrefixes == null ? settings.hiddenRefPrefixes() : parsePrefixes(hiddenRefPrefixes),

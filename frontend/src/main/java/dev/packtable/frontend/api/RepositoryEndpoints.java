@@ -91,15 +91,21 @@ final class RepositoryEndpoints {
     private List<RepositorySettings> listMatches(String pattern, String prefix, String after, int limit) {
         if (!pattern.endsWith("*")) {
             return pattern.startsWith(prefix) && pattern.compareTo(after) > 0
-                    ? store.list(pattern, "", 1).stream()
+                    ? listSettings(pattern, "", 1).stream()
                             .filter(settings -> settings.name().value().equals(pattern))
                             .toList()
                     : List.of();
         }
         String scopePrefix = pattern.substring(0, pattern.length() - 1);
         if (prefix.startsWith(scopePrefix)) {
-            return store.list(prefix, after, limit);
+            return listSettings(prefix, after, limit);
         }
-        return scopePrefix.startsWith(prefix) ? store.list(scopePrefix, after, limit) : List.of();
+        return scopePrefix.startsWith(prefix) ? listSettings(scopePrefix, after, limit) : List.of();
+    }
+
+    private List<RepositorySettings> listSettings(String prefix, String after, int limit) {
+        return store.list(prefix, after, limit).stream()
+                .map(Repository::getSettings)
+                .toList();
     }
 }

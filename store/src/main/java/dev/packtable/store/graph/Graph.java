@@ -49,7 +49,8 @@ public final class Graph {
         this(pool, Int2ObjectMaps.emptyMap());
     }
 
-    Graph(Pool pool, Int2ObjectMap<GraphNode> unpublishedNodes) {
+    /** Extends the history of {@code pool} by the nodes of a push. */
+    public Graph(Pool pool, Int2ObjectMap<GraphNode> unpublishedNodes) {
         this.pool = pool;
         this.unpublishedNodes = unpublishedNodes;
     }

@@ -49,6 +49,11 @@ public final class GraphBuilder {
         nodeBytes += completed.getSerializedSize();
     }
 
+    /** Returns the added nodes by number. */
+    public Int2ObjectMap<GraphNode> getNodes() {
+        return nodes;
+    }
+
     /** Returns the serialized size of the added nodes. */
     public long getNodeBytes() {
         return nodeBytes;

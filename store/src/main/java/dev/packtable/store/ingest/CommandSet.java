@@ -1,5 +1,7 @@
 package dev.packtable.store.ingest;
 
+import static org.eclipse.jgit.lib.Constants.R_HEADS;
+
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefResult;
@@ -8,6 +10,7 @@ import dev.packtable.store.format.Limits;
 import dev.packtable.store.refs.RefNames;
 import dev.packtable.store.refs.RefSet;
 import dev.packtable.store.refs.RepositoryState;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,8 +20,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.eclipse.jgit.lib.Constants;
 
-/** The commands of one push, and which of them are rejected so far. Not thread-safe. */
+/** The commands of one push, and which of them are rejected so far. Not thread-safe: each attempt has a copy. */
 final class CommandSet {
     private static final long STORED_REF_OVERHEAD_BYTES = 40;
 
@@ -33,6 +37,13 @@ final class CommandSet {
         Set<String> names = new HashSet<>();
         rejectIf(command -> !names.add(command.name()), "the push has several commands for this ref");
         rejectIf(command -> !RefNames.isValid(command.name()), "funny refname");
+    }
+
+    CommandSet(CommandSet other) {
+        request = other.request;
+        rejections.putAll(other.rejections);
+        pending = other.pending;
+        isPolicyApplied = other.isPolicyApplied;
     }
 
     List<RefCommand> getPending() {
@@ -75,6 +86,26 @@ final class CommandSet {
                 command ->
                         command.isCreate() && !command.isDelete() && !tryCreate(command.name(), refs, deleted, created),
                 "refname conflict: a ref cannot be a prefix of another");
+    }
+
+    /** Puts the default branch first, and then {@code master}, the most likely other default. */
+    static Comparator<RefCommand> orderByDefaultBranch(RepositoryState state) {
+        List<String> preferredNames =
+                List.of(R_HEADS + Constants.MASTER, state.getSettings().getHeadTarget());
+        return Comparator.comparingInt(command -> -preferredNames.lastIndexOf(command.name()));
+    }
+
+    boolean hasRejections() {
+        return !rejections.isEmpty();
+    }
+
+    void rejectNonFastForwards(RepositoryState state, Set<String> nonFastForwardRefs) {
+        if (!state.getRecord().getAllowForcePush()) {
+            rejectIf(
+                    command -> nonFastForwardRefs.contains(command.name())
+                            && !request.forcedRefNames().contains(command.name()),
+                    "non-fast-forward");
+        }
     }
 
     /** Asks the caller's policy, the first time only. */

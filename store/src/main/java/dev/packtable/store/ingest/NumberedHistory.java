@@ -5,7 +5,6 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import dev.packtable.store.format.DeltaSource;
-import dev.packtable.store.graph.Graph;
 import dev.packtable.store.graph.GraphBuilder;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SegmentContent;
@@ -16,6 +15,7 @@ import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Codecs;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -23,6 +23,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -40,8 +41,25 @@ final class NumberedHistory {
     private final int[] supersedingEntries;
     private final GraphBuilder graph;
 
-    /** {@code tipIds} must be connected. The first is the one that clones check out. */
-    NumberedHistory(
+    /**
+     * Numbers what {@code tipIds} reach.
+     *
+     * @param tipIds connected tips; the first is the one that clones check out
+     * @param allocator returns the first of a given count of consecutive numbers
+     */
+    static NumberedHistory compute(
+            RepositoryState state,
+            SpooledPack pack,
+            PoolMatch match,
+            PushedHistory history,
+            List<ObjectId> tipIds,
+            IntUnaryOperator allocator) {
+        NumberedHistory numbered = new NumberedHistory(state, pack, match, history, tipIds);
+        numbered.buildGraph(allocator);
+        return numbered;
+    }
+
+    private NumberedHistory(
             RepositoryState state, SpooledPack pack, PoolMatch match, PushedHistory history, List<ObjectId> tipIds) {
         this.state = state;
         this.pack = pack;
@@ -52,10 +70,13 @@ final class NumberedHistory {
                 .filter(entry -> history.findNode(entry) == null || history.isConnected(entry))
                 .toArray();
         graph = new GraphBuilder(state.getPool());
+    }
+
+    private void buildGraph(IntUnaryOperator allocator) {
         List<PushedNode> order = history.sortParentsFirst(tips).stream()
                 .filter(node -> node.isConnected)
                 .toList();
-        assignNumbers(order);
+        assignNumbers(order, allocator);
         for (PushedNode node : order) {
             addGraphNode(node);
             pack.reserveNodes(order.size(), graph.getNodeBytes());
@@ -73,21 +94,13 @@ final class NumberedHistory {
                 : requireNonNull(history.getReferences().findExternal(handle));
     }
 
-    /** Returns the pool's graph, extended by this history. */
-    Graph getGraph() {
-        return graph.getGraph();
+    /** Returns the new graph nodes by number. */
+    Int2ObjectMap<GraphNode> getNodes() {
+        return graph.getNodes();
     }
 
     boolean isReachableFrom(ObjectId tipId, int number) {
         return graph.getGraph().isReachableFrom(getObject(history.getTipHandle(tipId)), number);
-    }
-
-    /** Returns everything that the tips and the stored objects reach. */
-    RoaringBitmap computeReachable() {
-        RoaringBitmap reachable = graph.getGraph()
-                .computeReachable(Arrays.stream(tips).mapToObj(this::getObject).toList());
-        reachable.or(listSuperseded());
-        return reachable;
     }
 
     RefRecord createRefRecord(ObjectId tipId) {
@@ -137,11 +150,11 @@ final class NumberedHistory {
                 : new RoaringBitmap();
     }
 
-    private RoaringBitmap listSuperseded() {
+    RoaringBitmap listSuperseded() {
         return toBitmap(supersedingEntries);
     }
 
-    private void assignNumbers(List<PushedNode> order) {
+    private void assignNumbers(List<PushedNode> order, IntUnaryOperator allocator) {
         IntList entries = new IntArrayList();
         IntConsumer addIfNew = handle -> {
             if (handle >= 0 && numbers[handle] == SegmentContent.NO_NUMBER && !numberedEntries.get(handle)) {
@@ -156,8 +169,7 @@ final class NumberedHistory {
             addIfNew.accept(node.handle);
         }
         Arrays.stream(tips).forEach(addIfNew);
-        int firstNumber =
-                state.getPool().getContext().numbers().allocate(state.getId().pool(), entries.size());
+        int firstNumber = allocator.applyAsInt(entries.size());
         for (int i = 0; i < entries.size(); i++) {
             numbers[entries.getInt(i)] = firstNumber + i;
         }

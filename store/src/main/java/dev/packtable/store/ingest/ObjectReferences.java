@@ -3,7 +3,6 @@ package dev.packtable.store.ingest;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.refs.RepositoryState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,15 +19,15 @@ final class ObjectReferences {
     /** The expected type of a ref's target. */
     static final int ANY_TYPE = 0;
 
-    private final RepositoryState state;
+    private final PushSnapshot snapshot;
     private final PackIndex packIndex;
     private final Map<Reference, Integer> externalHandles = new HashMap<>();
     private final List<Reference> externalReferences = new ArrayList<>();
     private final Map<ObjectId, NumberedObject> reachableObjects = new ConcurrentHashMap<>();
     private int resolvedCount;
 
-    ObjectReferences(RepositoryState state, PackIndex packIndex) {
-        this.state = state;
+    ObjectReferences(PushSnapshot snapshot, PackIndex packIndex) {
+        this.snapshot = snapshot;
         this.packIndex = packIndex;
     }
 
@@ -41,7 +40,7 @@ final class ObjectReferences {
         synchronized (this) {
             return externalHandles.computeIfAbsent(new Reference(id, expectedType), reference -> {
                 externalReferences.add(reference);
-                state.getPool().getContext().memory().checkLimit(externalReferences.size());
+                snapshot.getPool().getContext().memory().checkLimit(externalReferences.size());
                 return -externalReferences.size();
             });
         }
@@ -53,7 +52,7 @@ final class ObjectReferences {
                 .skip(resolvedCount)
                 .map(Reference::id)
                 .toList();
-        reachableObjects.putAll(state.findReachable(ids));
+        reachableObjects.putAll(snapshot.findReachable(ids));
         resolvedCount = externalReferences.size();
     }
 
@@ -72,7 +71,7 @@ final class ObjectReferences {
         }
         if (findExternal(handle) == null) {
             reachableObjects.putAll(
-                    state.findReachable(List.of(getReference(handle).id())));
+                    snapshot.findReachable(List.of(getReference(handle).id())));
         }
         NumberedObject object = findExternal(handle);
         return object == null ? DeltaSource.NO_BASE : SpooledPack.toPoolKey(object.number());

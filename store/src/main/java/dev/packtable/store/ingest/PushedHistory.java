@@ -14,7 +14,6 @@ import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.ProgressCounter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -43,7 +42,7 @@ final class PushedHistory {
             Math.min(16_000_000, Runtime.getRuntime().maxMemory() / 64);
     private static final int LINK_LIMIT_PER_OBJECT = 20;
 
-    private final RepositoryState state;
+    private final PushSnapshot snapshot;
     private final SpooledPack pack;
     private final PoolMatch match;
     private final ObjectReferences references;
@@ -53,21 +52,30 @@ final class PushedHistory {
     private final Int2ObjectMap<PushedNode> nodes = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, Boolean> connectedDuplicates = new HashMap<>();
 
-    PushedHistory(
-            RepositoryState state,
-            PackIndex packIndex,
-            PoolMatch match,
-            List<ObjectId> tipIds,
-            ProgressListener progress) {
-        this.state = state;
+    private PushedHistory(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match) {
+        this.snapshot = snapshot;
         this.match = match;
         pack = packIndex.getPack();
-        references = new ObjectReferences(state, packIndex);
-        graph = new Graph(state.getPool());
+        references = new ObjectReferences(snapshot, packIndex);
+        graph = new Graph(snapshot.getPool());
         remainingTreeBytes = new AtomicLong(Limits.getMaxComparedTreeBytes(IntStream.range(0, pack.getEntryCount())
                 .filter(entry -> pack.getType(entry) == OBJ_TREE)
                 .mapToLong(pack::getObjectSize)
                 .sum()));
+    }
+
+    static PushedHistory compute(
+            PushSnapshot snapshot,
+            PackIndex packIndex,
+            PoolMatch match,
+            List<ObjectId> tipIds,
+            ProgressListener progress) {
+        PushedHistory history = new PushedHistory(snapshot, packIndex, match);
+        history.checkConnectivity(tipIds, progress);
+        return history;
+    }
+
+    private void checkConnectivity(List<ObjectId> tipIds, ProgressListener progress) {
         parseNodes();
         int[] tips = getTipHandles(tipIds);
         references.resolvePending();
@@ -151,11 +159,11 @@ final class PushedHistory {
 
     private boolean isDuplicateConnected(int entry) {
         int number = match.numbers()[entry];
-        if (state.getReachable().contains(number)) {
+        if (snapshot.isReachable(number)) {
             return true;
         }
         RoaringBitmap needed = graph.computeReachable(List.of(new NumberedObject(number, pack.getType(entry))));
-        needed.andNot(state.getReachable());
+        needed.andNot(snapshot.state().getReachable());
         needed.andNot(match.duplicates());
         return needed.isEmpty();
     }

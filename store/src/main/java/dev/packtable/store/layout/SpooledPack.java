@@ -1,5 +1,6 @@
 package dev.packtable.store.layout;
 
+import static dev.packtable.store.format.DeltaSource.NO_BASE;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
 import dev.packtable.store.format.ContentReader;
@@ -61,6 +62,12 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     /** Reads the pool's objects from a newer manifest. */
     public void setPool(Pool pool) {
         poolObjects = new PoolObjects(pool);
+    }
+
+    /** Returns whether the pool still stores every object that an entry is a delta against. */
+    public boolean hasAllBases() {
+        return Arrays.stream(baseKeys, 0, entryCount)
+                .allMatch(key -> key >= NO_BASE || poolObjects.pool().isStored(toNumber(key)));
     }
 
     public Spool getSpool() {

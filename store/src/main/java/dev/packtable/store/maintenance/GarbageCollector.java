@@ -39,12 +39,14 @@ import org.roaringbitmap.RoaringBitmap;
 final class GarbageCollector {
     private final StoreContext context;
     private final Pool initialPool;
+    private final ConsistencyCheck consistency;
     private final RoaringBitmap marked = new RoaringBitmap();
     private final Set<RepositoryVersion> markedVersions = new HashSet<>();
 
     GarbageCollector(Pool pool) {
         context = pool.getContext();
         initialPool = pool;
+        consistency = new ConsistencyCheck(pool);
     }
 
     /** Returns the number of objects that died. */
@@ -71,6 +73,7 @@ final class GarbageCollector {
     private void markMembers() {
         new PoolMembers(context, initialPool.getId()).forEach(member -> {
             if (markedVersions.add(member.getVersion())) {
+                consistency.checkMember(member);
                 marked.or(member.getReachable());
             }
         });

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolReferences;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.LeaseRecord;
@@ -66,7 +67,9 @@ final class Lease implements AutoCloseable {
         cellVersion = read.findFirst(0).map(VersionedCell::version).orElse(0L);
     }
 
+    /** All maintenance takes a lease first, so this also refuses a pool that a later release has written to. */
     static Optional<Lease> tryAcquire(StoreContext context, PoolId pool, Kind kind) {
+        new PoolReferences(context.tables().metadata()).checkSchema(pool);
         ReadResult read = context.readMetadata(pool, RangeQuery.ofKey(kind.getKey()));
         Lease lease = new Lease(context, pool, kind, read);
         if (findActive(read.cells().getFirst()).isPresent() || !lease.tryExtend()) {
@@ -87,9 +90,16 @@ final class Lease implements AutoCloseable {
     }
 
     static Optional<LeaseRecord> findActive(List<VersionedCell> cells) {
+        return findActive(cells, DURATION);
+    }
+
+    /** An expiry that is over twice {@code duration} away came from a wrong clock, and counts as past. */
+    static Optional<LeaseRecord> findActive(List<VersionedCell> cells, Duration duration) {
+        long nowMillis = System.currentTimeMillis();
         return cells.stream()
                 .map(cell -> Codecs.parseRecord(LeaseRecord.parser(), cell.value()))
-                .filter(record -> record.getExpiryEpochMillis() > System.currentTimeMillis())
+                .filter(record -> record.getExpiryEpochMillis() > nowMillis
+                        && record.getExpiryEpochMillis() <= nowMillis + 2 * duration.toMillis())
                 .findFirst();
     }
 

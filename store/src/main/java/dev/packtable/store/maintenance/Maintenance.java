@@ -9,9 +9,9 @@ import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.RepositoryId;
 import dev.packtable.store.pool.StoreContext;
-import dev.packtable.store.refs.RefFold;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.refs.StagedRefs;
 import dev.packtable.store.support.Tasks;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
@@ -46,6 +46,7 @@ public final class Maintenance implements AutoCloseable {
         this.context = context;
         this.interruptedWorkResolver = interruptedWorkResolver;
         tasks = new BackgroundTasks(context.metrics());
+        context.metrics().counter(ConsistencyCheck.FAILURE_METRIC);
         compactor = new Compactor(new DeletionQueue(context, tasks));
         if (context.options().isMaintenanceAutomatic()) {
             tasks.scheduleRecurring(
@@ -70,14 +71,14 @@ public final class Maintenance implements AutoCloseable {
     public void onPush(RepositoryState state, boolean hasDroppedHistory) {
         scheduleCompaction(state.getPool());
         RepositoryId id = state.getId();
-        if (state.getOverlaySize() >= RefFold.MAX_OVERLAY_SIZE || (hasDroppedHistory && state.hasSnapshots())) {
+        if (state.getOverlaySize() >= StagedRefs.MAX_OVERLAY_SIZE || (hasDroppedHistory && state.hasSnapshots())) {
             scheduleAutomatic(
                     "fold refs",
                     id,
                     Duration.ZERO,
                     () -> RepositoryState.read(context, id)
                             .filter(current -> current.getRecordVersion() == state.getRecordVersion())
-                            .ifPresent(current -> RefFold.write(current, List.of(), new Graph(current.getPool()))
+                            .ifPresent(current -> StagedRefs.write(current, List.of(), new Graph(current.getPool()))
                                     .addTo(current.startWrite())
                                     .tryCommit()));
         }

@@ -20,10 +20,10 @@ import dev.packtable.store.proto.RefSnapshot;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RefEntry;
-import dev.packtable.store.refs.RefFold;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RefSet;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.refs.StagedRefs;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.ReadResult;
@@ -182,7 +182,7 @@ final class MemberSalvage {
     }
 
     private PoolWrite startRefWrite(RepositoryState base, List<RefEntry> updates, List<RefCommand> commands) {
-        RefFold fold = RefFold.write(base, updates, new Graph(pool));
+        StagedRefs fold = StagedRefs.write(base, updates, new Graph(pool));
         PoolWrite write = fold.addTo(state.startWrite())
                 .requireNoneNewer(PoolCell.REF.getRange(state.getId().member()))
                 .put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY)

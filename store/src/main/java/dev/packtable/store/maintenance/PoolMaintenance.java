@@ -5,6 +5,7 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolRead;
+import dev.packtable.store.pool.PoolReferences;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.LeaseRecord;
@@ -153,6 +154,7 @@ record PoolMaintenance(StoreContext context, PoolId poolId, Compactor compactor)
 
     /** A pool without members cannot gain one, since a fork needs a parent. The sweep deletes its index cells. */
     private void deletePool(Pool pool) {
+        new PoolReferences(context.tables().metadata()).checkSchema(poolId);
         context.writeMetadata(pool.getId(), List.of(), List.of(Mutation.deleteRange(KeyRange.ALL)));
     }
 

@@ -10,6 +10,7 @@ import dev.packtable.table.VersionedCell;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Reads the repositories of a pool in pages. Each repository is read at one instant, but not all at the same one. */
 record PoolMembers(StoreContext context, PoolId pool) {
@@ -17,17 +18,22 @@ record PoolMembers(StoreContext context, PoolId pool) {
 
     /** Returns the oldest member, which is upstream unless that was deleted. */
     Optional<RepositoryState> findOldest() {
-        return readStates(readCells(PoolCell.REPOSITORY.getRange(), 1)).stream().findFirst();
+        return readAll(1).findFirst();
     }
 
     void forEach(Consumer<RepositoryState> visitor) {
+        readAll(PAGE_SIZE).forEach(visitor);
+    }
+
+    /** Omits the pointers that detaches have left. */
+    private Stream<RepositoryState> readAll(int pageSize) {
         KeyRange range = PoolCell.REPOSITORY.getRange();
-        for (List<VersionedCell> cells = readCells(range, PAGE_SIZE);
-                !cells.isEmpty();
-                cells = readCells(range, PAGE_SIZE)) {
-            readStates(cells).forEach(visitor);
-            range = range.startAfter(cells.getLast().key());
-        }
+        return Stream.iterate(
+                        readCells(range, pageSize),
+                        cells -> !cells.isEmpty(),
+                        cells -> readCells(range.startAfter(cells.getLast().key()), pageSize))
+                .flatMap(cells -> readStates(cells).stream())
+                .filter(state -> !state.hasMoved());
     }
 
     private List<VersionedCell> readCells(KeyRange range, int limit) {

@@ -63,7 +63,8 @@ final class Sweeper {
                 .build();
         Condition unclaimed = new Condition.VersionEquals(
                 SWEEP_KEY, cell.map(VersionedCell::version).orElse(0L));
-        return Lease.findActive(cell.stream().toList()).isEmpty()
+        return Lease.findActive(cell.stream().toList(), context.options().sweepInterval())
+                        .isEmpty()
                 && metadata.write(
                                 SWEEP_KEY,
                                 List.of(unclaimed),
@@ -83,8 +84,9 @@ final class Sweeper {
         ownersByPool.forEach((pool, owners) -> {
             try {
                 findGarbageOwners(pool, owners);
-            } catch (DataLossException e) {
-                LOG.error("cannot sweep pool {}; run verify: {}", pool, e.getMessage());
+            } catch (DataLossException | IllegalStateException e) {
+                context.metrics().counter("packtable.maintenance.failures").increment();
+                LOG.error("cannot sweep pool {}: {}", pool, e.getMessage());
             }
         });
         return ownersByPool.keySet();
@@ -111,14 +113,19 @@ final class Sweeper {
         if (owners.isEmpty()) {
             return;
         }
+        references.checkSchema(poolId);
+        // A detach stores a chunk before it creates its pool, so an absent pool can still gain later owners.
+        long absentPoolFloor =
+                context.readMetadata(poolId, PoolCell.EPOCH.createQuery()).version() + 1;
         PoolRead.execute(context, poolId, PoolCell.SWEEP.createQuery()).ifPresent(Sweeper::raiseOwnerFloor);
         Optional<Pool> pool = PoolRead.execute(context, poolId).map(PoolRead::pool);
         long floor = pool.map(found -> found.getManifest().getEpoch().getOwnerFloor())
-                .orElse(Long.MAX_VALUE);
+                .orElse(absentPoolFloor);
         // Read after the floor: an owner below it that is unreferenced now stays so.
         owners.removeAll(references.readOwners(poolId));
         owners.removeIf(owner -> owner.startVersion() >= floor);
         if (!owners.isEmpty()) {
+            pool.ifPresent(found -> new PoolMembers(context, poolId).forEach(new ConsistencyCheck(found)::checkMember));
             RoaringBitmap live = pool.map(Pool::listLiveNumbers).orElseGet(RoaringBitmap::new);
             garbageIndexCells.put(
                     poolId,

@@ -24,9 +24,12 @@ import org.roaringbitmap.RoaringBitmap;
  * pay for a metadata write.
  */
 public final class NumberAllocator {
+    /** No allocated number is this high. */
+    public static final int MAX_NUMBER = 2_000_000_000;
+
     private static final int MIN_BLOCK_SIZE = 256;
     private static final int MAX_BLOCK_SIZE = 16_384;
-    private static final int MAX_NUMBER = 2_000_000_000;
+
     private static final int MAX_POOL_COUNT = 20_000;
 
     /** Covers the numbers that are reserved but have no index cell: unused blocks, and those of running pushes. */

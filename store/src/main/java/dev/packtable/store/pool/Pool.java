@@ -104,8 +104,22 @@ public final class Pool {
         return result;
     }
 
+    /** Returns whether a segment holds {@code number}, even as a dead object. */
+    public boolean isStored(int number) {
+        return findSegment(number) != null;
+    }
+
     public boolean isLive(int number) {
-        return findSegment(number) != null && !getDead().contains(number);
+        return isStored(number) && !getDead().contains(number);
+    }
+
+    /** Throws {@link DanglingReferenceException} unless each of {@code numbers} is live. */
+    public void checkLive(RoaringBitmap numbers) {
+        partition(numbers);
+        if (RoaringBitmap.intersects(numbers, getDead())) {
+            throw new DanglingReferenceException("GC has removed object number "
+                    + RoaringBitmap.and(numbers, getDead()).first() + " from pool " + id);
+        }
     }
 
     /** Reads a stored bitmap, which the caller must not modify. */

@@ -4,6 +4,10 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.RangeQuery;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 
 /** The kinds of cell in a pool's metadata partition. A key is the kind's byte, followed by the suffix named here. */
 public enum PoolCell {
@@ -62,5 +66,21 @@ public enum PoolCell {
     /** Returns the member that the suffix of {@code key} starts with. */
     public static long parseMember(ByteString key) {
         return key.substring(1).asReadOnlyByteBuffer().getLong();
+    }
+
+    /** Returns the key ranges between the known kinds. */
+    static List<KeyRange> listUnknownRanges() {
+        List<KeyRange> ranges = new ArrayList<>();
+        ByteString start = KeyRange.ALL.start();
+        for (PoolCell kind : Arrays.stream(values())
+                .sorted(Comparator.comparingInt(kind -> kind.prefix))
+                .toList()) {
+            if (!start.equals(kind.getKey())) {
+                ranges.add(new KeyRange(start, kind.getKey()));
+            }
+            start = kind.getRange().end();
+        }
+        ranges.add(new KeyRange(start, KeyRange.ALL.end()));
+        return ranges;
     }
 }

@@ -1,6 +1,9 @@
 package dev.packtable.store.pool;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
 import dev.packtable.store.chunk.OwnerId;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.proto.EpochRecord;
@@ -10,6 +13,7 @@ import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.MetadataTable;
+import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
 import dev.packtable.table.VersionedCell;
 import java.util.HashSet;
@@ -32,6 +36,19 @@ public record PoolReferences(MetadataTable metadata) {
         return Stream.of(record.getSharedRefs(), record.getPrivateRefs())
                 .flatMap(snapshot ->
                         Stream.concat(snapshot.getLayersList().stream(), Stream.of(snapshot.getReachable())));
+    }
+
+    /** Throws {@link IllegalStateException} if {@code pool} has a kind of cell that this release does not know. */
+    public void checkSchema(PoolId pool) {
+        List<RangeQuery> queries = PoolCell.listUnknownRanges().stream()
+                .map(range -> new RangeQuery(range, 0, 1))
+                .toList();
+        for (List<VersionedCell> cells : metadata.read(pool.toBytes(), queries).cells()) {
+            if (!cells.isEmpty()) {
+                throw new IllegalStateException("pool %s has a cell of the unknown kind 0x%02x; upgrade this front end"
+                        .formatted(pool, cells.getFirst().key().byteAt(0)));
+            }
+        }
     }
 
     /** Returns all referenced owners, at one instant. */
@@ -63,17 +80,27 @@ public record PoolReferences(MetadataTable metadata) {
     private static Stream<StoredValue> listValues(PoolCell kind, ByteString cell) {
         return switch (kind) {
             case EPOCH -> {
-                EpochRecord epoch = Codecs.parseRecord(EpochRecord.parser(), cell);
+                EpochRecord epoch = parseKnownFields(EpochRecord.parser(), cell);
                 yield Stream.of(epoch.getDead(), epoch.getCondemned());
             }
             case PUSHED_SEGMENT, COMPACTED_SEGMENT ->
-                Stream.of(Codecs.parseRecord(SegmentRecord.parser(), cell).getHeader());
-            case REPOSITORY -> listSnapshotValues(Codecs.parseRecord(RepositoryRecord.parser(), cell));
-            case LARGE_REF_LOG -> Stream.of(Codecs.parseRecord(StoredValue.parser(), cell));
+                Stream.of(parseKnownFields(SegmentRecord.parser(), cell).getHeader());
+            case REPOSITORY -> listSnapshotValues(parseKnownFields(RepositoryRecord.parser(), cell));
+            case LARGE_REF_LOG -> Stream.of(parseKnownFields(StoredValue.parser(), cell));
             case REF_LOG_ARCHIVE ->
-                Codecs.parseRecord(RefLogArchive.parser(), cell).getPagesList().stream()
+                parseKnownFields(RefLogArchive.parser(), cell).getPagesList().stream()
                         .map(RefLogArchive.Page::getRecords);
             default -> throw new IllegalArgumentException("cells of kind " + kind + " refer to no chunks");
         };
+    }
+
+    /** A field of a later release could refer to chunks. */
+    private static <T extends Message> T parseKnownFields(Parser<T> parser, ByteString cell) {
+        T record = Codecs.parseRecord(parser, cell);
+        if (!record.equals(Codecs.parseRecord(DiscardUnknownFieldsParser.wrap(parser), cell))) {
+            throw new IllegalStateException(
+                    "a " + record.getDescriptorForType().getName() + " has an unknown field; upgrade this front end");
+        }
+        return record;
     }
 }

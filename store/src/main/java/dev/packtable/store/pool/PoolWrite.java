@@ -63,6 +63,14 @@ public final class PoolWrite {
 
     /** Returns whether the write was applied. */
     public boolean tryCommit() {
+        if (mutations.stream()
+                        .filter(mutation -> mutation instanceof Mutation.Put put
+                                && put.key().startsWith(PoolCell.PUSHED_SEGMENT.getKey()))
+                        .count()
+                > 1) {
+            throw new IllegalArgumentException(
+                    "one write can publish only one pushed segment, since its version is that segment's rank");
+        }
         return pool.getContext()
                 .writeMetadata(pool.getId(), conditions, mutations)
                 .isApplied();

@@ -7,6 +7,7 @@ import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.proto.RefSnapshot;
 import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The visible branches and tags of a repository, in the form in which a new fork stores them. */
 public record InheritedRefs(RefSnapshot snapshot, List<RefEntry> overlay) {
@@ -19,7 +20,12 @@ public record InheritedRefs(RefSnapshot snapshot, List<RefEntry> overlay) {
                 .map(entry -> RefEntry.ofDeletion(entry.name()))
                 .toList();
         RefNamespace shared = parent.getSharedNamespace(hiddenRefs);
-        if (hiddenRefs.isEmpty() && shared.changes().size() <= 2 * RefFold.MAX_OVERLAY_SIZE) {
+        parent.getPool()
+                .checkLive(RoaringBitmap.bitmapOfUnordered(shared.changes().stream()
+                        .filter(ref -> !ref.isDeletion())
+                        .mapToInt(ref -> ref.record().getNumber())
+                        .toArray()));
+        if (hiddenRefs.isEmpty() && shared.changes().size() <= 2 * StagedRefs.MAX_OVERLAY_SIZE) {
             return new InheritedRefs(shared.snapshot(), shared.changes());
         }
         ChunkWriter writer = parent.getPool().createChunkWriter();

@@ -83,9 +83,16 @@ public final class RepositoryState {
 
     /** Reads the current state of this repository, which must still have its name: access is granted by name. */
     public RepositoryState refresh() {
-        return read(pool.getContext(), id)
-                .filter(current ->
-                        !current.hasMoved() && current.record.getName().equals(record.getName()))
+        return selectCurrent(readAll(pool.getContext(), id.pool(), List.of(id.member())));
+    }
+
+    /** Like {@link #refresh}, but takes the state from {@code members}, which the caller has just read. */
+    public RepositoryState selectCurrent(List<RepositoryState> members) {
+        return members.stream()
+                .filter(current -> current.id.equals(id)
+                        && !current.hasMoved()
+                        && current.record.getName().equals(record.getName()))
+                .findFirst()
                 .orElseThrow(() -> new UnavailableException(
                         "repository " + record.getName() + " was renamed, detached or deleted during the request"));
     }
@@ -96,6 +103,11 @@ public final class RepositoryState {
 
     public RepositoryId getId() {
         return id;
+    }
+
+    /** Returns the pool and member that this repository was created as. */
+    public ByteString getCreatedAs() {
+        return record.getCreatedAs().isEmpty() ? id.toBytes() : record.getCreatedAs();
     }
 
     public RepositoryRecord getRecord() {
@@ -113,7 +125,7 @@ public final class RepositoryState {
     public RepositorySettings getSettings() {
         return new RepositorySettings(
                 new RepositoryName(record.getName()),
-                Codecs.decodeRefName(record.getDefaultBranch()),
+                record.getIsDefaultBranchImplicit() ? null : Codecs.decodeRefName(record.getDefaultBranch()),
                 record.getIsPublic(),
                 record.getAllowForcePush(),
                 record.getHiddenRefPrefixesList().stream()

@@ -18,6 +18,7 @@ import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.pack.FetchPlanner;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolReferences;
 import dev.packtable.store.pool.RepositoryId;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.RepositoryRecord;
@@ -64,6 +65,8 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
 
     /** Returns the new pool. */
     PoolId detach(NameRegistry.ResolvedName resolved, ProgressListener progress) {
+        new PoolReferences(context.tables().metadata())
+                .checkSchema(resolved.state().getId().pool());
         RepositoryId copyId = RepositoryId.createRandom(PoolId.createRandom());
         // The sweep finds a pool only through its chunks.
         ChunkWriter writer = context.chunks().createWriter(OwnerId.createRandom(copyId.pool(), 0));
@@ -79,11 +82,20 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
         return copyId.pool();
     }
 
-    /** Does nothing unless {@code pool} is the copy of a detach whose front end has died. */
+    /** Finishes the detaches into and out of {@code pool} whose front ends have died. */
     void resolveIfInterrupted(PoolId pool) {
         if (readMarker(context, pool).isPresent() && !maintenance.isLeased(pool)) {
             tryResolveOutcome(pool);
         }
+        // While the copy has its marker, the pointer is the only proof that the move took effect.
+        names.listMembers(pool, record -> !record.getMovedTo().isEmpty()).stream()
+                .flatMap(id -> RepositoryState.read(context, id).stream())
+                .filter(pointer -> readMarker(
+                                context,
+                                RepositoryId.parse(pointer.getRecord().getMovedTo())
+                                        .pool())
+                        .isEmpty())
+                .forEach(this::removePointer);
     }
 
     private void moveRepository(RepositoryState initialSource, RepositoryId copyId, ProgressListener progress) {
@@ -112,6 +124,7 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
         copyRefs(source, readCopy(copyId), progress);
         RepositoryState copy = readCopy(copyId);
         RepositoryRecord record = source.getRecord().toBuilder()
+                .setCreatedAs(source.getCreatedAs())
                 .setSharedRefs(copy.getRecord().getSharedRefs())
                 .setPrivateRefs(copy.getRecord().getPrivateRefs())
                 .setSequenceOffset(source.getRecord().getSequenceOffset()
@@ -225,7 +238,9 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
     /** A copy without a pointer can be in use if the table has lost the deletion of its marker. */
     private boolean isInUse(RepositoryId copyId) {
         return names.listMembers(copyId.pool()).stream().anyMatch(member -> !member.equals(copyId))
-                || RepositoryState.read(context, copyId).filter(names::isNamed).isPresent();
+                || RepositoryState.read(context, copyId)
+                        .filter(copy -> copy.hasMoved() || names.isNamed(copy))
+                        .isPresent();
     }
 
     /** Points the name straight to the copy. Until that is done, readers follow the pointer. */

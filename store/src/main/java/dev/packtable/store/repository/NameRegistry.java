@@ -9,6 +9,7 @@ import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.RepositoryId;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.NameReservation;
+import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Backoff;
 import dev.packtable.store.support.Codecs;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,17 +61,24 @@ final class NameRegistry {
                 .orElseGet(() -> resolveName(name).state());
     }
 
+    /** Reads the repository that has {@code name}. It tries {@code likelyId} first, which a detach can have replaced. */
+    Optional<RepositoryState> findState(RepositoryName name, RepositoryId likelyId) {
+        return findRepository(name, likelyId).or(() -> tryResolveName(name).map(ResolvedName::state));
+    }
+
     /** Returns whether the name in the record of {@code state} leads to that repository. */
     boolean isNamed(RepositoryState state) {
-        try {
-            return resolveName(state.getSettings().name()).state().getId().equals(state.getId());
-        } catch (RepositoryNotFoundException e) {
-            return false;
-        }
+        return tryResolveName(state.getSettings().name())
+                .filter(resolved -> resolved.state().getId().equals(state.getId()))
+                .isPresent();
     }
 
     /** Reads a repository together with its reservation. */
     ResolvedName resolveName(RepositoryName name) {
+        return tryResolveName(name).orElseThrow(() -> new RepositoryNotFoundException(name));
+    }
+
+    private Optional<ResolvedName> tryResolveName(RepositoryName name) {
         Optional<Reservation> previous = Optional.empty();
         // The reservation is read again, because the repository can move to another pool between the two reads.
         for (var current = readReservation(name);
@@ -79,11 +88,11 @@ final class NameRegistry {
                     findRepository(name, current.get().id());
             if (repository.isPresent()) {
                 context.derivedCache().put(new NameKey(name), repository.get().getId());
-                return new ResolvedName(current.get(), repository.get());
+                return Optional.of(new ResolvedName(current.get(), repository.get()));
             }
             previous = current;
         }
-        throw new RepositoryNotFoundException(name);
+        return Optional.empty();
     }
 
     /** Points {@code name} to {@code id}. The write that gives the repository this name must require it to be unfenced. */
@@ -108,14 +117,11 @@ final class NameRegistry {
 
     /** Makes the reservation of {@code name} skip the pointers of detaches. Returns whether it needs none of them now. */
     boolean tryRedirect(RepositoryName name) {
-        try {
-            ResolvedName resolved = resolveName(name);
+        return tryResolveName(name).stream().allMatch(resolved -> {
             RepositoryId id = resolved.state().getId();
             return resolved.reservation().id().equals(id)
                     || tryReplace(name, resolved.reservation().version(), id).isPresent();
-        } catch (RepositoryNotFoundException e) {
-            return true;
-        }
+        });
     }
 
     private Optional<Reservation> tryReplace(RepositoryName name, long expectedVersion, RepositoryId id) {
@@ -152,7 +158,7 @@ final class NameRegistry {
         while (found.size() < limit) {
             RangeQuery query = new RangeQuery(range, 0, limit - found.size());
             List<Reservation> page = readFromAllPartitions(query);
-            Parallel.map(page, reservation -> findRepository(reservation.name(), reservation.id()))
+            Parallel.map(page, reservation -> findState(reservation.name(), reservation.id()))
                     .forEach(repository -> repository.ifPresent(found::add));
             if (page.size() < query.limit()) {
                 break;
@@ -164,7 +170,12 @@ final class NameRegistry {
 
     /** Returns all members of {@code pool}, whether or not a name leads to them. */
     List<RepositoryId> listMembers(PoolId pool) {
+        return listMembers(pool, _ -> true);
+    }
+
+    List<RepositoryId> listMembers(PoolId pool, Predicate<RepositoryRecord> isSelected) {
         return context.readMetadata(pool, PoolCell.REPOSITORY.createQuery()).cells().getFirst().stream()
+                .filter(cell -> isSelected.test(Codecs.parseRecord(RepositoryRecord.parser(), cell.value())))
                 .map(cell -> new RepositoryId(pool, PoolCell.parseMember(cell.key())))
                 .toList();
     }

@@ -34,6 +34,7 @@ import dev.packtable.store.support.Codecs;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +45,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Repository} of one {@link RepositoryState}. */
 record TableRepository(RepositoryState state, Maintenance maintenance) implements Repository {
+    @Override
+    public String getId() {
+        return state.getRecord().getRestoredId().isEmpty()
+                ? getRefLogId()
+                : state.getRecord().getRestoredId();
+    }
+
+    @Override
+    public String getRefLogId() {
+        return HexFormat.of().formatHex(state.getCreatedAs().toByteArray());
+    }
+
     @Override
     public RepositorySettings getSettings() {
         return state.getSettings();

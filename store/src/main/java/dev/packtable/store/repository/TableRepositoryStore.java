@@ -1,5 +1,6 @@
 package dev.packtable.store.repository;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
@@ -33,10 +34,12 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link RepositoryStore} on a set of tables. It holds only caches, so any number of instances can share them. */
 public final class TableRepositoryStore implements RepositoryStore {
@@ -62,16 +65,16 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     @Override
-    public Repository create(RepositorySettings settings) {
+    public Repository create(RepositorySettings settings, @Nullable String restoredId) {
         RepositoryId id = RepositoryId.createRandom(PoolId.createRandom());
         List<Mutation> cells = new ArrayList<>(Pool.listInitialCells());
         cells.add(new Mutation.Put(
                 PoolCell.REPOSITORY.getKey(id.member()),
-                applySettings(RepositoryRecord.newBuilder(), settings).toByteString()));
+                applySettings(startRecord(restoredId), settings).toByteString()));
         for (Backoff backoff = new Backoff("creating " + settings.name()); ; backoff.awaitRetry()) {
             Condition reserved = names.reserve(settings.name(), id).requireUnfenced();
             if (context.writeMetadata(id.pool(), List.of(reserved), cells).isApplied()) {
-                return openAfterWrite(id);
+                return openAfterWrite(id, settings.name(), id.toBytes());
             }
         }
     }
@@ -81,7 +84,8 @@ public final class TableRepositoryStore implements RepositoryStore {
             RepositoryName parentName,
             RepositoryName name,
             Consumer<RepositorySettings> parentCheck,
-            UnaryOperator<RepositorySettings> change) {
+            UnaryOperator<RepositorySettings> change,
+            @Nullable String restoredId) {
         RepositoryId id = null;
         for (Backoff backoff = new Backoff("creating " + name); ; backoff.awaitRetry()) {
             RepositoryState parent = names.getState(parentName);
@@ -93,10 +97,9 @@ public final class TableRepositoryStore implements RepositoryStore {
                 id = RepositoryId.createRandom(parent.getId().pool());
             }
             RepositorySettings settings = change.apply(new RepositorySettings(
-                    name, parent.getSettings().defaultBranch(), false, false, List.of(), List.of()));
+                    name, parent.getSettings().chosenDefaultBranch(), false, false, List.of(), List.of()));
             InheritedRefs refs = InheritedRefs.create(parent);
-            RepositoryRecord record =
-                    applySettings(RepositoryRecord.newBuilder().setSharedRefs(refs.snapshot()), settings);
+            RepositoryRecord record = applySettings(startRecord(restoredId).setSharedRefs(refs.snapshot()), settings);
             Condition reserved = names.reserve(settings.name(), id).requireUnfenced();
             PoolWrite write = parent.startWrite()
                     .require(reserved)
@@ -108,7 +111,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                         RepositoryState.getRefKey(id, ref.name()), ref.record().toByteString());
             }
             if (write.tryCommit()) {
-                return openAfterWrite(id);
+                return openAfterWrite(id, settings.name(), id.toBytes());
             }
         }
     }
@@ -129,7 +132,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                 if (isRenamed) {
                     names.release(resolved.reservation());
                 }
-                return openAfterWrite(state.getId());
+                return openAfterWrite(state.getId(), settings.name(), state.getCreatedAs());
             }
         }
     }
@@ -147,9 +150,9 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     @Override
-    public List<RepositorySettings> list(String prefix, String after, int limit) {
+    public List<Repository> list(String prefix, String after, int limit) {
         return names.list(prefix, after, limit).stream()
-                .map(RepositoryState::getSettings)
+                .<Repository>map(state -> new TableRepository(state, maintenance))
                 .toList();
     }
 
@@ -158,11 +161,16 @@ public final class TableRepositoryStore implements RepositoryStore {
             RepositoryName name, Set<MaintenanceTask> tasks, ProgressListener progress) {
         NameRegistry.ResolvedName resolved = names.resolveName(name);
         PoolId pool = resolved.state().getId().pool();
-        if (tasks.contains(MaintenanceTask.DETACH)) {
-            pool = createDetacher().detach(resolved, progress);
-            maintenance.scheduleGarbageCollection(resolved.state().getId().pool());
+        if (!tasks.contains(MaintenanceTask.DETACH)) {
+            return maintenance.runTasks(pool, tasks, progress);
         }
-        return maintenance.runTasks(pool, tasks, progress);
+        PoolId newPool = createDetacher().detach(resolved, progress);
+        maintenance.scheduleGarbageCollection(pool);
+        // The garbage of a detach is in the pool that the repository has left.
+        if (tasks.contains(MaintenanceTask.GC) && !names.listMembers(pool).isEmpty()) {
+            maintenance.runTasks(pool, Set.of(MaintenanceTask.GC), progress);
+        }
+        return maintenance.runTasks(newPool, tasks, progress);
     }
 
     public Salvager createSalvager() {
@@ -179,13 +187,25 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     /** A failure here must not look like a refusal, since the write has taken effect. */
-    private Repository openAfterWrite(RepositoryId id) {
+    private Repository openAfterWrite(RepositoryId id, RepositoryName name, ByteString createdAs) {
         try {
-            return new TableRepository(RepositoryState.read(context, id).orElseThrow(), maintenance);
+            RepositoryState state = RepositoryState.read(context, id)
+                    .filter(found -> !found.hasMoved())
+                    .or(() -> names.findState(name, id))
+                    .filter(found -> found.getCreatedAs().equals(createdAs))
+                    .orElseThrow();
+            return new TableRepository(state, maintenance);
         } catch (UnavailableException | NoSuchElementException e) {
             throw new UnknownOutcomeException(
                     "the change was applied, but the repository could not be read afterwards", e);
         }
+    }
+
+    private static RepositoryRecord.Builder startRecord(@Nullable String restoredId) {
+        if (restoredId != null && !restoredId.matches("[0-9a-f]{32}")) {
+            throw new InvalidRequestException("a repository ID must be 32 lowercase hexadecimal digits");
+        }
+        return RepositoryRecord.newBuilder().setRestoredId(Objects.requireNonNullElse(restoredId, ""));
     }
 
     private static RepositoryRecord applySettings(RepositoryRecord.Builder record, RepositorySettings settings) {
@@ -200,6 +220,7 @@ public final class TableRepositoryStore implements RepositoryStore {
         }
         return record.setName(settings.name().value())
                 .setDefaultBranch(Codecs.encodeRefName(settings.defaultBranch()))
+                .setIsDefaultBranchImplicit(settings.chosenDefaultBranch() == null)
                 .setIsPublic(settings.isPublic())
                 .setAllowForcePush(settings.allowForcePush())
                 .clearHiddenRefPrefixes()

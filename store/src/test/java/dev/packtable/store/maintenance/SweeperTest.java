@@ -1,24 +1,40 @@
 package dev.packtable.store.maintenance;
 
+import static dev.packtable.store.StoreFixture.FORK;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.pool.DanglingReferenceException;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolRead;
+import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.proto.LeaseRecord;
+import dev.packtable.store.proto.RefRecord;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
@@ -107,6 +123,88 @@ class SweeperTest {
             step++;
         }
         assertThat(step).as("the table calls of a push").isGreaterThan(4);
+    }
+
+    @Test
+    void sweepDuringADetachKeepsTheIndexOfTheNewPool(@TempDir Path directory) throws IOException {
+        AtomicInteger callCount = new AtomicInteger(1);
+        for (int step = 0; callCount.getAndSet(0) > step; step++) {
+            pushBase(directory);
+            Sweeper sweeper = new Sweeper(context);
+            int sweepStep = step;
+            try (RepositoryStore store = fixture.createHookedStore(() -> {
+                if (callCount.getAndIncrement() == sweepStep) {
+                    sweeper.findGarbage();
+                }
+            })) {
+                store.runMaintenance(UPSTREAM, Set.of(MaintenanceTask.DETACH), ProgressListener.NONE);
+            }
+            sweeper.deleteGarbage();
+            assertThat(fixture.createColdStore().open(UPSTREAM).findReachable(List.of(base)))
+                    .as("step %d", step)
+                    .containsExactly(base);
+        }
+    }
+
+    @Test
+    void poolWithACellOfALaterReleaseIsLeftAlone() {
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+        putCell(ByteString.copyFromUtf8("Z"), ByteString.EMPTY);
+        assertNothingIsDeleted("unknown kind 0x5a");
+    }
+
+    @Test
+    void inconsistentPoolIsLeftAlone() throws IOException {
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+        RefRecord dangling = RefRecord.newBuilder()
+                .setId(Codecs.encodeId(fixture.history.createBlob("a")))
+                .setType(OBJ_BLOB)
+                .setNumber(1000)
+                .build();
+        putCell(RepositoryState.getRefKey(fixture.getRepositoryId(UPSTREAM), MAIN), dangling.toByteString());
+        assertNothingIsDeleted("test/upstream is inconsistent");
+        assertThat(fixture.metrics.counter(ConsistencyCheck.FAILURE_METRIC).count())
+                .isEqualTo(2);
+        assertThatThrownBy(() -> fixture.store.fork(UPSTREAM, FORK)).isInstanceOf(DanglingReferenceException.class);
+    }
+
+    @Test
+    void claimFromAWrongClockDoesNotStopTheSweep() {
+        ByteString key = ByteString.copyFromUtf8("sweep");
+        LeaseRecord claim = LeaseRecord.newBuilder()
+                .setExpiryEpochMillis(Instant.now().plus(Duration.ofDays(365)).toEpochMilli())
+                .build();
+        fixture.tables.metadata().write(key, List.of(), List.of(new Mutation.Put(key, claim.toByteString())));
+        assertThat(new Sweeper(context).tryClaimPass()).isTrue();
+        assertThat(new Sweeper(context).tryClaimPass()).isFalse();
+    }
+
+    @Test
+    void writeOfTwoPushedSegmentsIsRefused() {
+        PoolWrite write = new PoolWrite(PoolRead.executeOrThrow(
+                                context, fixture.getRepositoryId(UPSTREAM).pool())
+                        .pool())
+                .put(PoolCell.PUSHED_SEGMENT.getKey(1), ByteString.EMPTY)
+                .put(PoolCell.PUSHED_SEGMENT.getKey(2), ByteString.EMPTY);
+        assertThatThrownBy(write::tryCommit).hasMessageContaining("only one pushed segment");
+    }
+
+    private void putCell(ByteString key, ByteString value) {
+        fixture.tables
+                .metadata()
+                .write(
+                        fixture.getRepositoryId(UPSTREAM).pool().toBytes(),
+                        List.of(),
+                        List.of(new Mutation.Put(key, value)));
+    }
+
+    private void assertNothingIsDeleted(String expectedMessage) {
+        var chunkKeys = Set.copyOf(fixture.chunks.getValues().keySet());
+        assertThatThrownBy(() -> fixture.runMaintenance(UPSTREAM, MaintenanceTask.GC))
+                .hasMessageContaining(expectedMessage);
+        sweepTwice();
+        assertThat(fixture.chunks.getValues().keySet()).isEqualTo(chunkKeys);
+        assertThat(fixture.objectIndex.getValues()).hasSize(3);
     }
 
     /** Returns whether the push made more than {@code step} calls to the tables. */

@@ -9,30 +9,34 @@ import dev.packtable.table.Mutation;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
- * New ref snapshots that are stored but not yet published. They hold the refs of {@code base}, and some updates.
- *
- * @param updatedNames the refs that differ from {@code base}
+ * New ref snapshots that are stored but not yet published. They hold the refs of {@code base} after {@code updates}.
  */
-public record RefFold(RepositoryState base, RepositoryRecord record, Set<String> updatedNames) {
-    /** The overlay size beyond which maintenance folds it. */
+public record StagedRefs(RepositoryState base, RepositoryRecord record, List<RefEntry> updates) {
+    /** The overlay size beyond which maintenance merges it into a layer. */
     public static final int MAX_OVERLAY_SIZE = 32;
 
     /** {@code graph} must hold the targets of {@code updates}. */
-    public static RefFold write(RepositoryState base, List<RefEntry> updates, Graph graph) {
+    public static StagedRefs write(RepositoryState base, List<RefEntry> updates, Graph graph) {
         ChunkWriter writer = base.getPool().createChunkWriter();
         RepositoryRecord record = base.getRecord().toBuilder()
                 .setSharedRefs(base.getSharedNamespace(updates).writeSnapshot(graph, writer))
                 .setPrivateRefs(base.getPrivateNamespace(updates).writeSnapshot(graph, writer))
                 .build();
         writer.flush();
-        return new RefFold(base, record, updates.stream().map(RefEntry::name).collect(Collectors.toSet()));
+        return new StagedRefs(base, record, updates);
     }
 
-    /** Returns whether this fold can be published on top of {@code current}. Pushes to other refs do not prevent it. */
-    public boolean isApplicableTo(RepositoryState current) {
-        return current.getRecordVersion() == base.getRecordVersion()
+    /**
+     * Returns whether publishing these snapshots on top of {@code current} applies exactly {@code newUpdates}, object
+     * numbers included. Pushes to other refs do not prevent it.
+     */
+    public boolean isApplicableTo(RepositoryState current, List<RefEntry> newUpdates) {
+        Set<String> updatedNames = updates.stream().map(RefEntry::name).collect(Collectors.toSet());
+        return updates.equals(newUpdates)
+                && current.getRecordVersion() == base.getRecordVersion()
                 && current.getPool().getManifest().getEpochVersion()
                         == base.getPool().getManifest().getEpochVersion()
                 && current.listOverlay(getBaseVersion()).stream()
@@ -43,6 +47,13 @@ public record RefFold(RepositoryState base, RepositoryRecord record, Set<String>
     public PoolWrite addTo(PoolWrite write) {
         return write.add(base.replaceRecord(record))
                 .add(new Mutation.Delete(PoolCell.REF.getRange(base.getId().member()), getBaseVersion()));
+    }
+
+    /** Reads back the stored bitmaps of what the refs reach. */
+    public RoaringBitmap readReachable() {
+        return RoaringBitmap.or(
+                base.getPool().readBitmap(record.getSharedRefs().getReachable()),
+                base.getPool().readBitmap(record.getPrivateRefs().getReachable()));
     }
 
     private long getBaseVersion() {

@@ -1,0 +1,89 @@
+package dev.packtable.store.ingest;
+
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.maintenance.IndexRebuild;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.refs.StagedRefs;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to apply a parsed push to one snapshot. Only its {@link Retry} passes anything on to the next. */
+record PushAttempt(
+        PushSnapshot snapshot,
+        PackIndex packIndex,
+        String subject,
+        boolean needsCollisionCheck,
+        ProgressListener listener) {
+    sealed interface Result {}
+
+    record Finished(PushOutcome outcome) implements Result {}
+
+    /**
+     * Where an attempt starts.
+     *
+     * @param staged the stored work of an earlier attempt, which is checked again before it is used
+     * @param refs the ref layer that was stored for {@code staged}
+     */
+    record Retry(
+            CommandSet commands,
+            boolean isFirst,
+            @Nullable StagedPush staged,
+            @Nullable StagedRefs refs) implements Result {
+        static Retry fromStart(CommandSet commands, boolean isFirst) {
+            return new Retry(commands, isFirst, null, null);
+        }
+    }
+
+    Result run(Retry retry) {
+        RepositoryState state = snapshot.state();
+        Pool pool = snapshot.getPool();
+        CommandSet commands = new CommandSet(retry.commands());
+        commands.checkAgainst(state);
+        StagedPush earlier = retry.staged();
+        if (earlier != null) {
+            commands.rejectNonFastForwards(state, earlier.nonFastForwardRefs());
+            if (commands.getPending().equals(earlier.commands()) && earlier.isPublishable(pool)) {
+                return commit(commands, earlier, retry.refs());
+            }
+        }
+        if (!retry.isFirst() && !packIndex.getPack().hasAllBases()) {
+            commands.rejectIf(_ -> true, "missing necessary objects");
+        }
+        if (commands.getPending().isEmpty()) {
+            return new Finished(new PushOutcome(commands.getResults(), null, false));
+        }
+        // Most small pushes have no duplicate, and staging reads the index rows anyway, so they try without a lookup.
+        boolean assumesAllNew =
+                retry.isFirst() && !hasOldTip(commands) && PoolMatch.isLikelyAllNew(pool, packIndex.getPack());
+        PoolMatch match = assumesAllNew ? PoolMatch.assumeAllNew(packIndex) : PoolMatch.compute(pool, packIndex);
+        // Counts of new objects would tell the client which of its objects a sibling fork has.
+        ProgressListener progress = pool.getManifest().getSegments().isEmpty() ? listener : ProgressListener.NONE;
+        ValidatedPush validated = new PushValidator(snapshot, packIndex, match, commands).validate(progress);
+        if (validated.commands().isEmpty()) {
+            return new Finished(new PushOutcome(commands.getResults(), null, false));
+        }
+        StagedPush staged = new SegmentStager(validated, needsCollisionCheck, progress).stage();
+        return staged.segment().stream().anyMatch(segment -> segment.hasDuplicates(pool))
+                ? Retry.fromStart(commands, /* isFirst= */ false)
+                : commit(commands, staged, null);
+    }
+
+    /** A resent tip is a duplicate, and under a new number it would fail the fast-forward check. */
+    private boolean hasOldTip(CommandSet commands) {
+        return commands.getPending().stream()
+                .anyMatch(command -> packIndex.findEntry(command.oldId()) != PackIndex.NOT_FOUND);
+    }
+
+    private Result commit(CommandSet commands, StagedPush staged, @Nullable StagedRefs earlierRefs) {
+        // The push's own index write may be how this front end learns of a recovery.
+        if (IndexRebuild.isDue(snapshot.getPool())) {
+            IndexRebuild.rebuildIndex(snapshot.getPool());
+            return Retry.fromStart(commands, /* isFirst= */ false);
+        }
+        PushCommitter committer = new PushCommitter(snapshot.state(), staged, subject);
+        StagedRefs refs = committer.stageRefs(earlierRefs);
+        return committer.tryCommit(refs)
+                ? new Finished(new PushOutcome(commands.getResults(), snapshot.state(), staged.hasDroppedHistory()))
+                : new Retry(commands, /* isFirst= */ false, staged, refs);
+    }
+}

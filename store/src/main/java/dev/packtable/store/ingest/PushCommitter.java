@@ -1,0 +1,94 @@
+package dev.packtable.store.ingest;
+
+import static org.eclipse.jgit.lib.Constants.R_HEADS;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.refs.RefLog;
+import dev.packtable.store.refs.RefOverlay;
+import dev.packtable.store.refs.RefTargetCheck;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.refs.StagedRefs;
+import dev.packtable.store.support.Codecs;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Publishes a staged push on top of {@code state}: one conditional write for its segment, refs and ref log record. */
+record PushCommitter(RepositoryState state, StagedPush push, String subject) {
+    /**
+     * Stores the refs as a layer, or returns null if the overlay can hold them. It reuses {@code earlierRefs} if it can, so
+     * that frequent small pushes do not starve a push of many refs.
+     */
+    @Nullable
+    StagedRefs stageRefs(@Nullable StagedRefs earlierRefs) {
+        if (RefOverlay.canHold(push.updates())) {
+            return null;
+        }
+        return earlierRefs != null && earlierRefs.isApplicableTo(state, push.updates())
+                ? earlierRefs
+                : StagedRefs.write(state, push.updates(), push.getGraph(state.getPool()));
+    }
+
+    /** Returns false after a conflict. {@code refs} is the result of {@link #stageRefs}. */
+    boolean tryCommit(@Nullable StagedRefs refs) {
+        Pool pool = state.getPool();
+        PoolWrite write = state.startWrite().rescue(() -> push.computeReachable(pool));
+        if (refs == null) {
+            push.updates().forEach(update -> RefOverlay.addCell(write, state, update));
+        } else {
+            refs.addTo(write)
+                    .requireNoneNewer(PoolCell.REF.getRange(state.getId().member()));
+        }
+        chooseDefaultBranch(refs == null ? state.getRecord() : refs.record())
+                .ifPresent(record -> write.add(state.replaceRecord(record)));
+        RefLog.append(write, state, push.commands(), subject);
+        push.segment().ifPresent(segment -> segment.addTo(write, pool));
+        if (push.hasDroppedHistory()) {
+            write.put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY);
+        }
+        checkPublishedRefs(refs);
+        if (!write.tryCommit()) {
+            return false;
+        }
+        push.segment().ifPresent(segment -> segment.onPublished(pool));
+        return true;
+    }
+
+    /** Returns {@code record} with a pushed branch as its default, if nobody has chosen one. */
+    private Optional<RepositoryRecord> chooseDefaultBranch(RepositoryRecord record) {
+        if (!record.getIsDefaultBranchImplicit()) {
+            return Optional.empty();
+        }
+        RepositorySettings settings = state.getSettings();
+        return push.commands().stream()
+                .filter(command ->
+                        !command.isDelete() && command.name().startsWith(R_HEADS) && !settings.isHidden(command.name()))
+                .min(CommandSet.orderByDefaultBranch(state))
+                .map(command -> record.toBuilder()
+                        .setDefaultBranch(Codecs.encodeRefName(command.name().substring(R_HEADS.length())))
+                        .clearIsDefaultBranchImplicit()
+                        .build());
+    }
+
+    private void checkPublishedRefs(@Nullable StagedRefs refs) {
+        RefTargetCheck.checkTargets(
+                state.getPool(),
+                refs == null ? push.updates() : refs.updates(),
+                numbers ->
+                        push.segment().map(segment -> segment.findIds(numbers)).orElseGet(Int2ObjectMaps::emptyMap));
+        if (refs != null) {
+            RoaringBitmap reachable = refs.readReachable();
+            push.segment()
+                    .map(StagedSegment::content)
+                    .ifPresent(content -> content.storedEntries().stream()
+                            .forEach(entry -> reachable.remove(content.numbers()[entry])));
+            state.getPool().checkLive(reachable);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package dev.packtable.store.ingest;
+
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.table.UnavailableException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one attempt of a push knows of its pool, from one linearizable read.
+ *
+ * @param state the repository that the push updates
+ * @param source another member, whose objects the push may rely on too
+ */
+record PushSnapshot(RepositoryState state, @Nullable RepositoryState source) {
+    Pool getPool() {
+        return state.getPool();
+    }
+
+    /** Returns whether the push may rely on an object without sending it. */
+    boolean isReachable(int number) {
+        return state.getReachable().contains(number)
+                || (source != null && source.getReachable().contains(number));
+    }
+
+    Map<ObjectId, NumberedObject> findReachable(Collection<ObjectId> ids) {
+        if (source == null) {
+            return state.findReachable(ids);
+        }
+        return getPool().getContext().index().find(getPool().getId(), ids, this::isReachable);
+    }
+
+    PushSnapshot refresh() {
+        if (source == null) {
+            return new PushSnapshot(state.refresh(), null);
+        }
+        List<RepositoryState> members = RepositoryState.readAll(
+                getPool().getContext(),
+                getPool().getId(),
+                List.of(state.getId().member(), source.getId().member()));
+        RepositoryState currentSource = source.selectCurrent(members);
+        // The client may have been allowed to read the source only because it was public.
+        if (source.getRecord().getIsPublic() && !currentSource.getRecord().getIsPublic()) {
+            throw new UnavailableException(
+                    "repository " + source.getRecord().getName() + " became private during the request");
+        }
+        return new PushSnapshot(state.selectCurrent(members), currentSource);
+    }
+}

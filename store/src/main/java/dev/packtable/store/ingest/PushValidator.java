@@ -1,0 +1,71 @@
+package dev.packtable.store.ingest;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.R_HEADS;
+
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.RefCommand;
+import dev.packtable.store.pool.NumberAllocator;
+import dev.packtable.store.refs.RefSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** Decides which commands of a push are acceptable in one snapshot. Writes nothing. Not thread-safe. */
+record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match, CommandSet commands) {
+    /** Rejects in {@code commands} what fails a check, and returns the history of the others. */
+    ValidatedPush validate(ProgressListener progress) {
+        PushedHistory history = PushedHistory.compute(snapshot, packIndex, match, listTipIds(), progress);
+        commands.rejectIf(
+                command -> !command.isDelete() && !history.isConnected(history.getTipHandle(command.newId())),
+                "missing necessary objects");
+        commands.rejectIf(
+                command -> !command.isDelete()
+                        && command.name().startsWith(R_HEADS)
+                        && history.getReferences().getType(history.getTipHandle(command.newId())) != OBJ_COMMIT,
+                "a branch must point to a commit");
+        Set<String> nonFastForwardRefs = findNonFastForwards(history);
+        commands.rejectNonFastForwards(snapshot.state(), nonFastForwardRefs);
+        commands.applyPolicy();
+        if (commands.hasRejections()) {
+            // A creation can depend on a rejected deletion.
+            commands.checkAgainst(snapshot.state());
+        }
+        return new ValidatedPush(
+                snapshot, packIndex, match, history, commands.getPending(), listTipIds(), nonFastForwardRefs);
+    }
+
+    private Set<String> findNonFastForwards(PushedHistory history) {
+        List<RefCommand> updates = commands.getPending().stream()
+                .filter(command -> !command.isCreate() && !command.isDelete())
+                .toList();
+        if (updates.isEmpty()) {
+            return Set.of();
+        }
+        // Provisional numbers keep a rejected push from using up those of the pool.
+        NumberedHistory numbered = NumberedHistory.compute(
+                snapshot.state(),
+                packIndex.getPack(),
+                match,
+                history,
+                updates.stream().map(RefCommand::newId).toList(),
+                _ -> NumberAllocator.MAX_NUMBER);
+        RefSet refs = snapshot.state().getRefs();
+        return updates.stream()
+                .filter(command -> !numbered.isReachableFrom(
+                        command.newId(),
+                        refs.find(command.name()).orElseThrow().record().getNumber()))
+                .map(RefCommand::name)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the new IDs, that of the default branch first. */
+    private List<ObjectId> listTipIds() {
+        return commands.getPending().stream()
+                .filter(command -> !command.isDelete())
+                .sorted(CommandSet.orderByDefaultBranch(snapshot.state()))
+                .map(RefCommand::newId)
+                .toList();
+    }
+}

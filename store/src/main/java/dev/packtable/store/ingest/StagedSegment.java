@@ -1,0 +1,87 @@
+package dev.packtable.store.ingest;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.chunk.OwnerId;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.layout.SegmentBuilder;
+import dev.packtable.store.layout.SegmentContent;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.table.Condition;
+import dev.packtable.table.MetadataTable;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Map;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The stored but unpublished segment of a push.
+ *
+ * <p>It keeps the invariant that an object has one live number in a pool. Each push reads the index rows that it writes,
+ * so of two pushes with a common new object at least one sees the other. That one publishes only if the other has not,
+ * and fences the other in the same write. The loser starts over, and then finds the object as a duplicate.
+ *
+ * @param competitors the numbers that other writers gave to this segment's objects
+ */
+record StagedSegment(
+        OwnerId owner, SegmentContent content, SegmentBuilder.Result stored, Map<OwnerId, RoaringBitmap> competitors) {
+    static final int MAX_SMALL_OBJECT_COUNT = 1024;
+
+    /** Returns the IDs of those of {@code numbers} that this segment holds. */
+    Int2ObjectMap<ObjectId> findIds(RoaringBitmap numbers) {
+        Int2ObjectMap<ObjectId> ids = new Int2ObjectOpenHashMap<>();
+        content.storedEntries().stream()
+                .filter(entry -> numbers.contains(content.numbers()[entry]))
+                .forEach(entry ->
+                        ids.put(content.numbers()[entry], content.pack().getId(entry)));
+        return ids;
+    }
+
+    /** Returns whether the segment can still be published, after a conflict. */
+    boolean isPublishable(Pool pool) {
+        MetadataTable metadata = pool.getContext().tables().metadata();
+        return owner.startVersion() >= pool.getManifest().getEpoch().getOwnerFloor()
+                && metadata.readCell(pool.getId().toBytes(), PoolCell.SEGMENT_FENCE.getKey(owner.nonce()))
+                        .isEmpty()
+                && !RoaringBitmap.intersects(pool.getDead(), stored.externalBases())
+                && !hasDuplicates(pool);
+    }
+
+    /** Returns whether {@code pool} holds one of this segment's objects under another number. */
+    boolean hasDuplicates(Pool pool) {
+        return competitors.values().stream().flatMapToInt(RoaringBitmap::stream).anyMatch(pool::isLive);
+    }
+
+    void addTo(PoolWrite write, Pool pool) {
+        write.require(Condition.requireAbsent(PoolCell.SEGMENT_FENCE.getKey(owner.nonce())))
+                .put(
+                        PoolCell.PUSHED_SEGMENT.getKey(owner.nonce()),
+                        stored.record().toByteString());
+        competitors.forEach((competitor, numbers) -> {
+            if (!RoaringBitmap.andNot(numbers, pool.getDead()).isEmpty()) {
+                write.require(Condition.requireAbsent(PoolCell.PUSHED_SEGMENT.getKey(competitor.nonce())))
+                        .requireNoneNewer(PoolCell.COMPACTED_SEGMENT.getRange())
+                        .put(PoolCell.SEGMENT_FENCE.getKey(competitor.nonce()), ByteString.EMPTY);
+            }
+        });
+    }
+
+    /** Caches the numbers of a published segment, which the next push to the same branch will look up. */
+    void onPublished(Pool pool) {
+        pool.getContext().metrics().counter("packtable.pushed.segment.bytes").increment((double)
+                stored.record().getStoredBytes());
+        if (content.storedEntries().cardinality() <= MAX_SMALL_OBJECT_COUNT) {
+            content.storedEntries().stream()
+                    .forEach(entry -> pool.getContext()
+                            .index()
+                            .addToCache(
+                                    pool.getId(),
+                                    content.pack().getId(entry),
+                                    new NumberedObject(
+                                            content.numbers()[entry],
+                                            content.pack().getType(entry))));
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package dev.packtable.store.refs;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.table.KeyRange;
+import java.util.List;
+
+/** Writes a few refs as metadata cells, which override a repository's snapshots. */
+public final class RefOverlay {
+    private static final int MAX_UPDATE_COUNT = 32;
+    private static final int MAX_NAME_BYTES = 255;
+
+    private RefOverlay() {}
+
+    public static boolean canHold(List<RefEntry> updates) {
+        return updates.size() <= MAX_UPDATE_COUNT
+                && updates.stream().allMatch(update -> update.name().length() <= MAX_NAME_BYTES);
+    }
+
+    /** Adds {@code update} to {@code write}, on the condition that no change since {@code state} collides with it. */
+    public static void addCell(PoolWrite write, RepositoryState state, RefEntry update) {
+        ByteString key = RepositoryState.getRefKey(state.getId(), update.name());
+        write.requireNoneNewer(KeyRange.ofKey(key)).put(key, update.record().toByteString());
+        if (state.getRefs().find(update.name()).isEmpty()) {
+            write.requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(state.getId(), update.name() + '/')));
+            for (String ancestor : RefNames.listAncestors(update.name())) {
+                write.requireNoneNewer(KeyRange.ofKey(RepositoryState.getRefKey(state.getId(), ancestor)));
+            }
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package dev.packtable.store;
+
+import static dev.packtable.store.StoreFixture.FORK;
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A repository stays the same one, and stays visible, through renames and detaches. */
+class RepositoryIdentityTest {
+    private static final RepositoryName NEW_NAME = new RepositoryName("test/new");
+
+    private StoreFixture fixture;
+
+    @BeforeEach
+    void createStore(@TempDir Path directory) {
+        fixture = new StoreFixture(directory);
+    }
+
+    @Test
+    void idSurvivesRenameDetachAndRestoreButIsNotReused() {
+        Repository original = fixture.store.open(UPSTREAM);
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.DETACH);
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.DETACH);
+        Repository renamed = fixture.store.updateSettings(UPSTREAM, _ -> RepositorySettings.createDefault(NEW_NAME));
+        assertThat(renamed.getId()).isEqualTo(original.getId());
+        assertThat(renamed.getRefLogId()).isEqualTo(original.getRefLogId());
+
+        fixture.store.delete(NEW_NAME);
+        assertThat(fixture.store
+                        .create(RepositorySettings.createDefault(NEW_NAME))
+                        .getId())
+                .isNotEqualTo(original.getId());
+        Repository restored = fixture.store.create(original.getSettings(), original.getId());
+        assertThat(restored.getId()).isEqualTo(original.getId());
+        assertThat(restored.getRefLogId()).isNotEqualTo(original.getRefLogId());
+    }
+
+    @Test
+    void listingDuringADetachIsComplete() {
+        detachAtEachStep(store -> assertThat(store.list("", "", 10)).hasSize(1));
+    }
+
+    @Test
+    void updateDuringADetachReturnsTheNewSettings() {
+        var settings = new RepositorySettings(UPSTREAM, "trunk", true, true, List.of(), List.of());
+        detachAtEachStep(store -> assertThat(
+                        store.updateSettings(UPSTREAM, _ -> settings).getSettings())
+                .isEqualTo(settings));
+    }
+
+    @Test
+    void gcWithADetachCollectsTheFormerPool() throws IOException {
+        fixture.store.fork(UPSTREAM, FORK);
+        fixture.push(FORK, MAIN, fixture.history.createCommit(Map.of("a", "a")));
+        fixture.runMaintenance(FORK, MaintenanceTask.DETACH, MaintenanceTask.GC);
+        assertThat(fixture.getObjectCount(UPSTREAM)).isZero();
+        fixture.assertCloneIsExact(FORK);
+    }
+
+    @Test
+    void onlyADefaultBranchThatNobodyChoseFollowsTheFirstPush() throws IOException {
+        ObjectId commit = fixture.history.createCommit(Map.of("a", "a"));
+        fixture.store.create(RepositorySettings.createDefault(NEW_NAME));
+        for (RepositoryName name : List.of(UPSTREAM, NEW_NAME)) {
+            for (String ref : List.of("refs/tags/v1", "refs/heads/master", MAIN)) {
+                fixture.push(name, ref, commit);
+            }
+        }
+        assertThat(fixture.store.open(NEW_NAME).getSettings().defaultBranch()).isEqualTo("master");
+        assertThat(fixture.store.open(UPSTREAM).getSettings().defaultBranch()).isEqualTo("main");
+    }
+
+    private void detachAtEachStep(PausedOperation.Operation operation) {
+        boolean hasMoreSteps = true;
+        for (int step = 0; hasMoreSteps; step++) {
+            try (var paused = new PausedOperation(fixture, step, operation)) {
+                fixture.runMaintenance(UPSTREAM, MaintenanceTask.DETACH);
+                paused.finish();
+                hasMoreSteps = paused.wasPaused();
+            }
+        }
+    }
+}
