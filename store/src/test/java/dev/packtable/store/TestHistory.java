@@ -56,6 +56,13 @@ public final class TestHistory {
         return new Random(seed).longs(40).mapToObj(Long::toHexString).collect(Collectors.joining("\n"));
     }
 
+    /** Returns incompressible content, with one byte in each {@code char}. */
+    public static String createRandomBytes(Random random, int length) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return new String(bytes, ISO_8859_1);
+    }
+
     /** Commits the union of the parents' files with {@code changes}. An empty content deletes a file. */
     public ObjectId createCommit(Map<String, String> changes, ObjectId... parents) throws IOException {
         Map<String, String> files = new TreeMap<>();
@@ -144,6 +151,11 @@ public final class TestHistory {
 
     /** Indexes {@code pack} as a client that has exactly what {@code haves} reach, and returns the IDs of its entries. */
     public List<ObjectId> indexPack(byte[] pack, Collection<ObjectId> haves) throws IOException {
+        return List.copyOf(parsePack(pack, haves).keySet());
+    }
+
+    /** Like {@link #indexPack}, but also returns the header of each entry. */
+    public Map<ObjectId, EntryHeader> parsePack(byte[] pack, Collection<ObjectId> haves) throws IOException {
         try (InMemoryRepository client = createRepository();
                 ObjectInserter clientInserter = client.newObjectInserter()) {
             if (!haves.isEmpty()) {
@@ -160,24 +172,25 @@ public final class TestHistory {
             assertThat(Set.copyOf(ids))
                     .as("distinct objects")
                     .hasSize(ByteBuffer.wrap(pack).getInt(8));
-            if (parser.getObjectCount() > ids.size()) {
-                assertBasesPrecedeDeltas(pack, parser.getSortedObjectList(null));
-            }
-            return ids;
+            return parseHeaders(pack, parser.getSortedObjectList(null));
         }
     }
 
-    /** Stock git needs this order to complete a thin pack. JGit does not. */
-    private static void assertBasesPrecedeDeltas(byte[] pack, List<PackedObjectInfo> objects) {
+    /** Asserts that bases precede their deltas, which other clients than JGit need. */
+    private static Map<ObjectId, EntryHeader> parseHeaders(byte[] pack, List<PackedObjectInfo> objects) {
         Map<ObjectId, Integer> offsets = new HashMap<>();
         objects.stream()
                 .filter(object -> object.getOffset() < pack.length - OBJECT_ID_LENGTH)
                 .forEach(object -> offsets.put(object.copy(), (int) object.getOffset()));
-        for (int offset : offsets.values()) {
-            ObjectId baseId = EntryHeader.parse(ByteBuffer.wrap(pack).position(offset)::get)
-                    .baseId();
-            assertThat(offsets.getOrDefault(baseId, 0)).isLessThan(offset);
-        }
+        Map<ObjectId, EntryHeader> headers = new HashMap<>();
+        offsets.forEach((id, offset) -> {
+            EntryHeader header = EntryHeader.parse(ByteBuffer.wrap(pack).position(offset)::get);
+            assertThat(offsets.getOrDefault(header.baseId(), 0))
+                    .as("offset of the base of %s", id)
+                    .isLessThan(offset);
+            headers.put(id, header);
+        });
+        return headers;
     }
 
     private Map<String, String> getFiles(ObjectId commit) {

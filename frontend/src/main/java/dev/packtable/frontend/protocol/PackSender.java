@@ -31,12 +31,13 @@ final class PackSender {
         this.preamble = preamble;
     }
 
+    /** As from stock git, these lines have no LF. libgit2 refuses one. */
     static void writeShallowUpdate(PacketWriter writer, ShallowUpdate update) throws IOException {
         for (ObjectId id : update.shallowIds()) {
-            writer.writeLine("shallow " + id.name());
+            writer.writePacket("shallow " + id.name());
         }
         for (ObjectId id : update.unshallowIds()) {
-            writer.writeLine("unshallow " + id.name());
+            writer.writePacket("unshallow " + id.name());
         }
     }
 

@@ -106,7 +106,7 @@ final class PacketWriter {
         return maxBandPacketBytes > 0;
     }
 
-    private void writePacket(String payload) throws IOException {
+    void writePacket(String payload) throws IOException {
         dataBand.endPacket();
         output.write(encodePacket(payload));
     }

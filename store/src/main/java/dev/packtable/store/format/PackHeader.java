@@ -8,7 +8,7 @@ import org.eclipse.jgit.lib.Constants;
 
 /** The first 12 bytes of a pack. */
 public record PackHeader(int version, long objectCount) {
-    private static final int BYTES = 12;
+    public static final int BYTES = 12;
 
     public static PackHeader of(int objectCount) {
         return new PackHeader(2, objectCount);

@@ -1,193 +1,229 @@
 package dev.packtable.store.pack;
 
-import dev.packtable.store.chunk.ChunkAddress;
-import dev.packtable.store.format.DeltaSource;
+import static dev.packtable.store.format.DeltaSource.NO_BASE;
+
 import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectInfo;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the selected entries of one data chunk into pack bytes. Not thread-safe.
+ * Writes the selected entries of one data chunk to a pack. Not thread-safe.
  *
- * <p>It copies runs of entries, rewrites only the header of a delta whose distance to its base changed, and re-encodes
- * only a delta whose base the client will not have, or a large entry of a thin pack.
+ * <p>It copies runs of entries, rewrites only the header of a delta whose distance to its base is not the stored one, and
+ * re-encodes only a delta whose base the client will not have, or a large entry of a thin pack.
+ *
+ * <p>As from stock git, a base in the pack precedes its deltas, which refer to it by offset if the client allows that.
+ * Other clients depend on both: see journal/pack-order.md.
  */
 final class ChunkSlicer {
-    private static final int MAX_EAGER_REENCODED_BYTES = 1 << 20;
+    private static final int MAX_PREENCODED_BYTES = 1 << 20;
 
     private final PackPlan plan;
     private final ChunkSelection selection;
+    private final BitSet entries;
     private final DataChunk chunk;
-    private final WholeObjectEncoder encoder;
-    private final List<PackPart> parts;
-    private final int[] outputOffsets;
-    private int outputOffset;
+    private final PackOutput output;
+    private final BitSet deferredEntries = new BitSet();
+    private final Int2ObjectMap<List<ByteBuffer>> preencodedEntries = new Int2ObjectOpenHashMap<>();
+    private final long[] outputOffsets;
     private int runStart;
     private int runEnd;
-    private int reencodedBytes;
-
-    /** Distances to earlier entries are unknown, because a deferred part of unknown size follows them. */
-    private int firstMeasuredEntry;
-
     private byte @Nullable [] localIndex;
 
-    ChunkSlicer(
-            PackPlan plan,
-            ChunkSelection selection,
-            DataChunk chunk,
-            WholeObjectEncoder encoder,
-            List<PackPart> parts) {
+    ChunkSlicer(PackPlan plan, ChunkSelection selection, DataChunk chunk, PackOutput output) {
         this.plan = plan;
         this.selection = selection;
         this.chunk = chunk;
-        this.encoder = encoder;
-        this.parts = parts;
-        outputOffsets = new int[selection.entries().length()];
+        this.output = output;
+        entries = selection.entries();
+        outputOffsets = new long[entries.length()];
     }
 
-    void appendParts() {
-        BitSet entries = selection.entries();
-        for (int start = entries.nextSetBit(0); start >= 0; ) {
+    /** Re-encodes a bounded number of the entries that will be sent whole. Does not access the output, so it can run early. */
+    void preencodeEntries() {
+        long encodedBytes = 0;
+        for (int entry = entries.nextSetBit(0);
+                entry >= 0 && encodedBytes < MAX_PREENCODED_BYTES;
+                entry = entries.nextSetBit(entry + 1)) {
+            if (isBaseOmitted(entry)
+                    && !(plan.isThin()
+                            && plan.qualifiesForNewDelta(readInfo(entry).size()))) {
+                List<ByteBuffer> parts = encodeWholeObject(entry);
+                preencodedEntries.put(entry, parts);
+                encodedBytes += parts.stream().mapToLong(ByteBuffer::remaining).sum();
+            }
+        }
+    }
+
+    /**
+     * Writes the entries, except the deltas whose base is still to be written, which it returns. If a read fails outside
+     * the payload of an entry that spans chunks, the output ends at an entry boundary.
+     */
+    ChunkSelection writeEntries() throws IOException {
+        for (int start = entries.nextSetBit(0); start >= 0; start = entries.nextSetBit(start)) {
             int end = entries.nextClearBit(start);
             while (start < end) {
                 start = copyUnchangedEntries(start, end);
                 if (start < end) {
-                    outputOffsets[start] = outputOffset;
-                    appendEntry(start++);
+                    writeEntry(start++);
                 }
             }
-            start = entries.nextSetBit(end);
         }
         flushRun();
-        if (reencodedBytes == 0) {
-            for (ChunkAddress continuation : selection.chunk().continuations()) {
-                parts.add(new PackPart.Deferred(() -> List.of(ByteBuffer.wrap(readChunk(continuation)))));
-            }
+        return new ChunkSelection(selection.chunk(), deferredEntries);
+    }
+
+    private boolean isBaseOmitted(int entry) {
+        int localBase = chunk.getLocalBase(entry);
+        if (localBase >= 0 && entries.get(localBase)) {
+            return false;
         }
+        int base = chunk.getBaseNumber(entry);
+        return base != NO_BASE
+                && !plan.isSelected(base)
+                && !plan.getClientBases().contains(base);
     }
 
     /** Copies selected entries from {@code start} until one may need a change, and returns its index or {@code end}. */
-    private int copyUnchangedEntries(int start, int end) {
+    private int copyUnchangedEntries(int start, int end) throws IOException {
         int firstUsableBase = plan.allowsOffsetDeltas() ? start : end;
-        int shift = outputOffset - chunk.getOffset(start);
+        long shift = getPosition() - chunk.getOffset(start);
         int entry = start;
-        for (; entry < end && !plan.isWorthNewDelta(chunk.getEntrySize(entry)); entry++) {
+        for (; entry < end && !plan.qualifiesForNewDelta(chunk.getEntrySize(entry)); entry++) {
             int localBase = chunk.getLocalBase(entry);
-            if (localBase >= 0 ? localBase < firstUsableBase : !hasUsableBase(entry)) {
+            if (localBase >= 0 ? localBase < firstUsableBase : chunk.getBaseNumber(entry) != NO_BASE) {
                 break;
             }
-            outputOffsets[entry] = chunk.getOffset(entry) + shift;
+            addEntry(entry, chunk.getOffset(entry) + shift);
         }
-        copyThrough(entry - 1, chunk.getOffset(start));
+        if (entry > start) {
+            copyThrough(entry - 1, chunk.getOffset(start));
+        }
         return entry;
     }
 
-    private void appendEntry(int entry) {
-        if (!isLocalBaseSelected(entry) && !hasUsableBase(entry)) {
-            appendReencodedEntry(entry);
+    private void writeEntry(int entry) throws IOException {
+        int base = chunk.getBaseNumber(entry);
+        int localBase = chunk.getLocalBase(entry);
+        boolean isLocalBaseWritten = localBase >= 0 && outputOffsets[localBase] != PackOffsets.UNKNOWN;
+        if (isLocalBaseWritten || base == NO_BASE || isUsableBase(base)) {
+            int storedBytes = chunk.getEntrySize(entry);
+            if (!plan.qualifiesForNewDelta(storedBytes) || !tryWriteNewDelta(entry, storedBytes)) {
+                writeStoredPayload(entry, isLocalBaseWritten ? outputOffsets[localBase] : output.getOffset(base));
+            }
+        } else if (plan.isSelected(base) && !output.isWritten(base)) {
+            deferredEntries.set(entry);
+        } else if (!plan.isThin() || !tryWriteNewDelta(entry, Integer.MAX_VALUE)) {
+            writeWholeObject(entry);
+        }
+    }
+
+    private boolean isUsableBase(int base) {
+        return (plan.allowsOffsetDeltas() ? output.getOffset(base) != PackOffsets.UNKNOWN : output.isWritten(base))
+                || plan.getClientBases().contains(base);
+    }
+
+    private void writeStoredPayload(int entry, long baseOffset) throws IOException {
+        int localBase = chunk.getLocalBase(entry);
+        long distance = computeDistance(baseOffset);
+        if (distance == (localBase >= 0 ? chunk.getOffset(entry) - chunk.getOffset(localBase) : 0)) {
+            addEntry(entry, getPosition());
+            copyThrough(entry, chunk.getOffset(entry));
             return;
         }
-        ByteBuffer delta = plan.isWorthNewDelta(chunk.getEntrySize(entry)) ? findNewDelta(entry) : null;
-        if (delta != null && delta.remaining() < chunk.getEntrySize(entry)) {
-            appendBytes(delta);
-        } else {
-            appendStoredPayload(entry);
-        }
-    }
-
-    private void appendStoredPayload(int entry) {
-        int localBase = chunk.getLocalBase(entry);
-        if (localBase >= firstMeasuredEntry && plan.allowsOffsetDeltas() && isLocalBaseSelected(entry)) {
-            int distance = outputOffset - outputOffsets[localBase];
-            if (distance == chunk.getOffset(entry) - chunk.getOffset(localBase)) {
-                copyThrough(entry, chunk.getOffset(entry));
-            } else {
-                replaceHeader(entry, size -> EntryHeader.ofOffsetDelta(size, distance));
-            }
-        } else if (localBase >= 0) {
-            replaceHeader(
-                    entry,
-                    size -> EntryHeader.ofRefDelta(size, readInfo(localBase).id()));
-        } else {
-            copyThrough(entry, chunk.getOffset(entry));
-        }
-    }
-
-    private boolean isLocalBaseSelected(int entry) {
-        return chunk.getLocalBase(entry) >= 0 && selection.entries().get(chunk.getLocalBase(entry));
-    }
-
-    private boolean hasUsableBase(int entry) {
-        int base = chunk.getBaseNumber(entry);
-        return base == DeltaSource.NO_BASE || plan.isUsableBase(base, selection.chunk(), entry);
-    }
-
-    private void replaceHeader(int entry, IntFunction<EntryHeader> headerForSize) {
+        flushRun();
         Payload payload = chunk.getPayload(entry);
-        appendBytes(headerForSize.apply(payload.inflatedSize()).encode());
+        EntryHeader header = distance > 0
+                ? EntryHeader.ofOffsetDelta(payload.inflatedSize(), distance)
+                : EntryHeader.ofRefDelta(
+                        payload.inflatedSize(), readInfo(localBase).id());
+        startEntry(entry, List.of(header.encode()));
         copyThrough(entry, payload.deflated().position());
     }
 
-    private void appendReencodedEntry(int entry) {
-        if (reencodedBytes < MAX_EAGER_REENCODED_BYTES) {
-            for (ByteBuffer bytes : reencodeEntry(entry)) {
-                reencodedBytes += Math.min(bytes.remaining(), MAX_EAGER_REENCODED_BYTES);
-                appendBytes(bytes);
-            }
-        } else {
-            flushRun();
-            parts.add(new PackPart.Deferred(() -> reencodeEntry(entry)));
-            firstMeasuredEntry = entry + 1;
+    /** Writes a new delta if there is one of under {@code limitBytes}. */
+    private boolean tryWriteNewDelta(int entry, int limitBytes) throws IOException {
+        flushRun();
+        ThinDeltaEncoder.Delta delta = new ThinDeltaEncoder(plan).encode(readInfo(entry), this::isUsableBase);
+        if (delta == null || delta.entry().remaining() >= limitBytes) {
+            return false;
+        }
+        ByteBuffer bytes = delta.entry();
+        EntryHeader header = EntryHeader.parse(bytes::get);
+        long distance = computeDistance(output.getOffset(delta.baseNumber()));
+        if (distance > 0) {
+            header = EntryHeader.ofOffsetDelta(header.inflatedSize(), distance);
+        }
+        startEntry(entry, List.of(header.encode(), bytes));
+        return true;
+    }
+
+    private void writeWholeObject(int entry) throws IOException {
+        flushRun();
+        List<ByteBuffer> parts = preencodedEntries.remove(entry);
+        startEntry(entry, parts != null ? parts : encodeWholeObject(entry));
+    }
+
+    private List<ByteBuffer> encodeWholeObject(int entry) {
+        return plan.createEncoder(selection.chunk()).encode(selection.chunk(), chunk, entry);
+    }
+
+    /** Returns the distance from a base to the next entry, or 0 if that entry cannot be an offset delta. */
+    private long computeDistance(long baseOffset) {
+        return baseOffset != PackOffsets.UNKNOWN && plan.allowsOffsetDeltas() ? getPosition() - baseOffset : 0;
+    }
+
+    private long getPosition() {
+        return output.getPosition() + (runEnd - runStart);
+    }
+
+    private void addEntry(int entry, long offset) {
+        outputOffsets[entry] = offset;
+        output.addEntry(chunk.getNumber(entry), offset);
+    }
+
+    /** Writes the leading {@code parts} of an entry. The run must have been flushed. */
+    private void startEntry(int entry, List<ByteBuffer> parts) throws IOException {
+        addEntry(entry, output.getPosition());
+        for (ByteBuffer part : parts) {
+            output.write(part);
         }
     }
 
-    private List<ByteBuffer> reencodeEntry(int entry) {
-        ByteBuffer delta = findNewDelta(entry);
-        return delta != null ? List.of(delta) : encoder.encode(selection.chunk(), chunk, entry);
-    }
-
-    private @Nullable ByteBuffer findNewDelta(int entry) {
-        return plan.isThin() ? new ThinDeltaEncoder(plan).encode(selection.chunk(), entry, readInfo(entry)) : null;
-    }
-
-    /** Copies the bytes from offset {@code start} to the end of {@code entry}. */
-    private void copyThrough(int entry, int start) {
+    /** Copies the bytes from offset {@code start} to the end of {@code entry}, with its continuation chunks. */
+    private void copyThrough(int entry, int start) throws IOException {
         if (start != runEnd) {
             flushRun();
             runStart = start;
         }
         runEnd = chunk.getOffset(entry + 1);
-        outputOffset += runEnd - start;
+        if (!selection.chunk().continuations().isEmpty()) {
+            flushRun();
+            Relocation.copyContinuations(plan.getPool(), chunk.getNumber(entry), selection.chunk(), output);
+        }
     }
 
-    private void appendBytes(ByteBuffer bytes) {
-        flushRun();
-        parts.add(new PackPart.Loaded(bytes));
-        outputOffset += bytes.remaining();
-    }
-
-    private void flushRun() {
+    private void flushRun() throws IOException {
         if (runEnd > runStart) {
-            parts.add(new PackPart.Loaded(ByteBuffer.wrap(chunk.getBytes(), runStart, runEnd - runStart)));
+            output.write(ByteBuffer.wrap(chunk.getBytes(), runStart, runEnd - runStart));
             runStart = runEnd;
         }
     }
 
     private ObjectInfo readInfo(int entry) {
         if (localIndex == null) {
-            localIndex = readChunk(selection.chunk().index());
+            localIndex =
+                    plan.getPool().getContext().chunks().read(selection.chunk().index());
         }
         return ObjectInfo.parse(localIndex, entry);
-    }
-
-    private byte[] readChunk(ChunkAddress address) {
-        return plan.getPool().getContext().chunks().read(address);
     }
 }

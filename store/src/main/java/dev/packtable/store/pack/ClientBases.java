@@ -32,6 +32,16 @@ final class ClientBases {
         this.closestCommit = closestCommit;
     }
 
+    /** Returns the same bases for {@code subset} of the selected objects in {@code current}, a later state of the pool. */
+    ClientBases forSubset(Pool current, RoaringBitmap subset) {
+        boolean hasClosestCommit = closestCommit != DeltaSource.NO_BASE && current.isLive(closestCommit);
+        return new ClientBases(
+                current,
+                subset,
+                RoaringBitmap.andNot(numbers, current.getDead()),
+                hasClosestCommit ? closestCommit : DeltaSource.NO_BASE);
+    }
+
     boolean isEmpty() {
         return numbers.isEmpty();
     }

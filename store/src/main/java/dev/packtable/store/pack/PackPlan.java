@@ -1,31 +1,30 @@
 package dev.packtable.store.pack;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunkAddress;
-import dev.packtable.store.segment.ObjectLocation;
 import dev.packtable.store.support.Codecs;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Everything that determines the bytes of a pack. Immutable.
  *
- * <p>A pack has two sections. The young one is a small share of its bytes, from the newest segments, which compaction
- * replaces within seconds. The stable one is the rest.
+ * <p>Entries are sent in stored order, the oldest segment first. That keeps delta chains together in the client's pack,
+ * and puts nearly every base before its deltas. {@link SectionWriter} defers the exceptions.
  */
 final class PackPlan {
-    private static final int PACK_BYTES_PER_YOUNG_BYTE = 8;
-    private static final int STABLE_BYTES_PER_UNCOMPRESSED_BYTE = 10;
-    private static final long MIN_STABLE_BYTES_TO_SKIP_COMPRESSION = 2 << 20;
+    private static final int PACK_BYTES_PER_RECENT_BYTE = 8;
+    private static final int PACK_BYTES_PER_UNCOMPRESSED_BYTE = 10;
+    private static final long MIN_PACK_BYTES_TO_SKIP_COMPRESSION = 2 << 20;
     private static final int MIN_BYTES_FOR_NEW_DELTA = 2 << 10;
     private static final int PACK_BYTES_PER_NEW_DELTA_BYTE = 1024;
 
@@ -33,10 +32,12 @@ final class PackPlan {
     private final RoaringBitmap selected;
     private final ClientBases clientBases;
     private final boolean useOffsetDeltas;
-    private final List<ChunkSelection> youngSelections = new ArrayList<>();
-    private final List<ChunkSelection> stableSelections = new ArrayList<>();
-    private final List<SegmentEntry> stableSegments = new ArrayList<>();
-    private final IdentityHashMap<DataChunkAddress, Integer> thinChunkPositions = new IdentityHashMap<>();
+    private final SequencedMap<SegmentEntry, List<ChunkSelection>> selections;
+
+    /** The chunks of the newest segments, which are a small share of the pack. */
+    private final Set<DataChunkAddress> recentChunks = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    private final long maxUncompressedBytes;
     private final long estimatedBytes;
     private final long minBytesForNewDelta;
 
@@ -45,20 +46,21 @@ final class PackPlan {
         this.selected = selected;
         this.clientBases = clientBases;
         this.useOffsetDeltas = useOffsetDeltas;
-        SequencedMap<SegmentEntry, List<ChunkSelection>> selections = pool.selectEntriesBySegment(selected);
+        selections = pool.selectEntriesBySegment(selected);
         estimatedBytes = selections.values().stream()
                 .mapToLong(ChunkSelection::estimateTotalBytes)
                 .sum();
         minBytesForNewDelta = isThin()
                 ? Math.max(MIN_BYTES_FOR_NEW_DELTA, estimatedBytes / PACK_BYTES_PER_NEW_DELTA_BYTE)
                 : Long.MAX_VALUE;
-        if (isThin()) {
-            selections.forEach(this::addStableSegment);
-            stableSelections.forEach(selection -> thinChunkPositions.put(selection.chunk(), thinChunkPositions.size()));
-        } else {
-            // A slow clone can outlast the grace period, so it starts with the segments that are dropped soonest.
-            splitIntoSections(selections.reversed());
-        }
+        List<ChunkSelection> recentSelections = listRecentSelections();
+        recentSelections.forEach(selection -> recentChunks.add(selection.chunk()));
+        maxUncompressedBytes = computeMaxUncompressedBytes(recentSelections);
+    }
+
+    /** Returns the plan for {@code subset} of the selected objects in {@code current}, a later state of the pool. */
+    PackPlan planSubset(Pool current, RoaringBitmap subset) {
+        return new PackPlan(current, subset, clientBases.forSubset(current, subset), useOffsetDeltas);
     }
 
     Pool getPool() {
@@ -73,27 +75,16 @@ final class PackPlan {
         return estimatedBytes;
     }
 
-    List<ChunkSelection> getYoungSelections() {
-        return youngSelections;
+    List<ChunkSelection> listSelections() {
+        return selections.values().stream().flatMap(List::stream).toList();
     }
 
-    List<ChunkSelection> getStableSelections() {
-        return stableSelections;
+    PackOffsets createOffsets() {
+        return new PackOffsets(selected, new CrossChunkBases(pool).findAmong(selected, selections.keySet()));
     }
 
-    /**
-     * Returns the size up to which a young object is not compressed if it is re-encoded. Few other requests reuse such an
-     * entry, and compressing a byte costs far more than sending it. Even if every young object had this size, they would
-     * add only a tenth to the pack.
-     */
-    long computeMaxUncompressedBytes() {
-        long stableBytes = ChunkSelection.estimateTotalBytes(stableSelections);
-        int youngObjectCount = youngSelections.stream()
-                .mapToInt(selection -> selection.entries().cardinality())
-                .sum();
-        return stableBytes < MIN_STABLE_BYTES_TO_SKIP_COMPRESSION
-                ? 0
-                : stableBytes / STABLE_BYTES_PER_UNCOMPRESSED_BYTE / Math.max(1, youngObjectCount);
+    WholeObjectEncoder createEncoder(DataChunkAddress chunk) {
+        return new WholeObjectEncoder(pool, recentChunks.contains(chunk) ? maxUncompressedBytes : 0);
     }
 
     boolean isThin() {
@@ -108,58 +99,54 @@ final class PackPlan {
      * Returns whether to try a new delta for an object that otherwise takes {@code sizeBytes}. Computing one is far slower
      * than copying an entry, so it is done only for the objects that are a noticeable share of a thin pack.
      */
-    boolean isWorthNewDelta(int sizeBytes) {
+    boolean qualifiesForNewDelta(int sizeBytes) {
         return sizeBytes >= minBytesForNewDelta;
     }
 
-    /** Returns whether {@code entry} of the chunk at {@code address} can be sent as a delta against {@code base}. */
-    boolean isUsableBase(int base, DataChunkAddress address, int entry) {
-        if (!selected.contains(base)) {
-            return clientBases.contains(base);
-        }
-        // To complete a thin pack, git appends its own copy of a base that it has not met yet, and fails when it then
-        // meets it.
-        return !isThin() || isSentBefore(pool.locate(base), address, entry);
+    boolean isSelected(int number) {
+        return selected.contains(number);
     }
 
     ClientBases getClientBases() {
         return clientBases;
     }
 
-    /** Returns a digest that is equal for two plans only if their packs are, given a digest of the young section. */
-    ByteString computeFingerprint(byte[] youngDigest) {
+    /** Returns a digest that is equal for two plans only if their packs are. */
+    ByteString computeFingerprint() {
         MessageDigest digest = Codecs.createDigest("SHA-256");
-        digest.update(youngDigest);
+
         digest.update((byte) (useOffsetDeltas ? 1 : 0));
         digest.update(Codecs.encodeBitmap(selected).asReadOnlyByteBuffer());
         clientBases.addToFingerprint(digest);
-        stableSegments.forEach(segment -> digest.update(segment.getOwner().asReadOnlyByteBuffer()));
+        selections.keySet().forEach(segment -> digest.update(segment.getOwner().asReadOnlyByteBuffer()));
         return ByteString.copyFrom(digest.digest());
     }
 
-    private void splitIntoSections(SequencedMap<SegmentEntry, List<ChunkSelection>> newestFirst) {
-        long newerBytes = 0;
-        for (var segment : newestFirst.entrySet()) {
-            newerBytes += ChunkSelection.estimateTotalBytes(segment.getValue());
-            if (newerBytes * PACK_BYTES_PER_YOUNG_BYTE <= estimatedBytes) {
-                youngSelections.addAll(segment.getValue());
-            } else {
-                addStableSegment(segment.getKey(), ReadOrder.groupByKey(segment.getValue()));
+    private List<ChunkSelection> listRecentSelections() {
+        List<ChunkSelection> recentSelections = new ArrayList<>();
+        long recentBytes = 0;
+        for (List<ChunkSelection> segment : selections.sequencedValues().reversed()) {
+            recentBytes += ChunkSelection.estimateTotalBytes(segment);
+            if (recentBytes * PACK_BYTES_PER_RECENT_BYTE > estimatedBytes) {
+                break;
             }
+            recentSelections.addAll(segment);
         }
+        return recentSelections;
     }
 
-    private void addStableSegment(SegmentEntry segment, List<ChunkSelection> selections) {
-        stableSegments.add(segment);
-        stableSelections.addAll(selections);
-    }
-
-    private boolean isSentBefore(ObjectLocation base, DataChunkAddress address, int entry) {
-        int chunkDistance = getThinPosition(address) - getThinPosition(base.chunk());
-        return chunkDistance > 0 || (chunkDistance == 0 && base.entry() < entry);
-    }
-
-    private int getThinPosition(DataChunkAddress address) {
-        return requireNonNull(thinChunkPositions.get(address));
+    /**
+     * Returns the size up to which a recent object is not compressed if it is re-encoded. Few other requests reuse such an
+     * entry, and compressing a byte costs far more than sending it. Even if every recent object had this size, they would
+     * add only a tenth to the pack.
+     */
+    private long computeMaxUncompressedBytes(List<ChunkSelection> recentSelections) {
+        long olderBytes = estimatedBytes - ChunkSelection.estimateTotalBytes(recentSelections);
+        int recentObjectCount = recentSelections.stream()
+                .mapToInt(selection -> selection.entries().cardinality())
+                .sum();
+        return olderBytes < MIN_PACK_BYTES_TO_SKIP_COMPRESSION || isThin()
+                ? 0
+                : olderBytes / PACK_BYTES_PER_UNCOMPRESSED_BYTE / Math.max(1, recentObjectCount);
     }
 }

@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.security.MessageDigest;
 
-/** Streams a planned pack: its header, its two sections and its trailer. Not thread-safe. */
+/** Streams a planned pack: its header, its entries and its trailer. Not thread-safe. */
 final class PackStreamer implements PackResponse {
     private static final int MIN_OBJECT_COUNT_TO_CACHE_TRAILER = 1000;
 
@@ -44,19 +44,11 @@ final class PackStreamer implements PackResponse {
         MessageDigest digest = Codecs.createDigest("SHA-1");
         OutputStream hashedOutput = new HashingOutputStream(output, digest);
         hashedOutput.write(PackHeader.of(getObjectCount()).encode());
-        WholeObjectEncoder youngEncoder = new WholeObjectEncoder(plan.getPool(), plan.computeMaxUncompressedBytes());
-        new SectionWriter(plan, plan.getYoungSelections(), youngEncoder).writeTo(hashedOutput);
-        SectionWriter stableSection =
-                new SectionWriter(plan, plan.getStableSelections(), new WholeObjectEncoder(plan.getPool(), 0));
+        SectionWriter entries = new SectionWriter(plan);
         ByteString trailer = getObjectCount() < MIN_OBJECT_COUNT_TO_CACHE_TRAILER
-                ? TrailerCache.writeAndHash(digest, stableSection, output)
+                ? TrailerCache.writeAndHash(digest, entries, output)
                 : new TrailerCache(context)
-                        .writeLastSection(
-                                plan.computeFingerprint(Codecs.peekDigest(digest)),
-                                getEstimatedBytes(),
-                                digest,
-                                stableSection,
-                                output);
+                        .writeLastSection(plan.computeFingerprint(), getEstimatedBytes(), digest, entries, output);
         output.write(trailer.toByteArray());
     }
 }

@@ -6,20 +6,19 @@ import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.support.Tasks;
+import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
-/** Streams one section of a pack with a bounded parallel prefetch. Thread-safe. Reads O(chunks) cells. */
-record SectionWriter(PackPlan plan, List<ChunkSelection> selections, WholeObjectEncoder encoder)
-        implements TrailerCache.Section {
+/** Streams the entries of a pack with a bounded parallel prefetch. Thread-safe. Reads O(chunks) cells. */
+record SectionWriter(PackPlan plan) implements TrailerCache.Section {
     private static final int MIN_BATCH_BYTES = 512 << 10;
     private static final int MAX_BATCH_BYTES =
             Math.clamp(Runtime.getRuntime().maxMemory() / 2048, MIN_BATCH_BYTES, 3 * MIN_BATCH_BYTES);
@@ -30,34 +29,67 @@ record SectionWriter(PackPlan plan, List<ChunkSelection> selections, WholeObject
 
     @Override
     public void writeTo(OutputStream output) throws IOException {
-        Queue<Supplier<List<PackPart>>> pending = new ArrayDeque<>();
-        long remainingUncacheableBytes = computeUncacheableBytes();
-        for (List<ChunkSelection> batch : splitIntoBatches()) {
-            boolean isCacheable = remainingUncacheableBytes <= 0;
-            remainingUncacheableBytes -= ChunkSelection.estimateTotalBytes(batch);
-            Supplier<List<PackPart>> loader = () -> loadParts(batch, isCacheable);
-            pending.add(!pending.isEmpty() && isWorthPrefetching(batch) ? startPrefetch(loader) : loader);
+        PackOutput pack = new PackOutput(output, plan);
+        PackPlan currentPlan = plan;
+        long lastFailurePosition = -1;
+        while (true) {
+            try {
+                new SectionWriter(currentPlan).writeEntries(pack);
+                return;
+            } catch (UnavailableException e) {
+                if (pack.getPosition() == lastFailurePosition) {
+                    throw e;
+                }
+                lastFailurePosition = pack.getPosition();
+                currentPlan = Relocation.planRemainder(currentPlan, pack, e);
+                pack.replacePlan(currentPlan);
+            }
+        }
+    }
+
+    /** Writes in passes: a delta that is stored before its base is deferred to the next pass. */
+    private void writeEntries(PackOutput output) throws IOException {
+        for (List<ChunkSelection> remaining = plan.listSelections(); !remaining.isEmpty(); ) {
+            long startPosition = output.getPosition();
+            remaining = writePass(remaining, output);
+            if (output.getPosition() == startPosition) {
+                throw new IllegalStateException(
+                        "the stored deltas of pool " + plan.getPool().getId() + " have a cycle");
+            }
+        }
+    }
+
+    /** Returns the deferred entries. */
+    private List<ChunkSelection> writePass(List<ChunkSelection> selections, PackOutput output) throws IOException {
+        List<ChunkSelection> deferred = new ArrayList<>();
+        Queue<Supplier<List<ChunkSlicer>>> pending = new ArrayDeque<>();
+        long remainingCacheableBytes = computeCacheableBytes();
+        for (List<ChunkSelection> batch : splitIntoBatches(selections)) {
+            boolean isCacheable = remainingCacheableBytes > 0;
+            remainingCacheableBytes -= ChunkSelection.estimateTotalBytes(batch);
+            Supplier<List<ChunkSlicer>> loader = () -> loadChunks(batch, isCacheable, output);
+            pending.add(!pending.isEmpty() && needsPrefetch(batch) ? startPrefetch(loader) : loader);
             if (pending.size() == MAX_PREFETCHED_BATCH_COUNT) {
-                writeParts(pending.remove().get(), output);
+                writeChunks(pending.remove().get(), deferred);
             }
         }
         while (!pending.isEmpty()) {
-            writeParts(pending.remove().get(), output);
+            writeChunks(pending.remove().get(), deferred);
         }
+        return deferred;
     }
 
     /**
-     * Returns how many leading bytes are not added to the cache. They would evict pages and re-encoded entries, which cost
-     * far more per byte to restore. The trailing bytes are the oldest, which most forks share.
+     * Returns how many leading bytes are added to the cache. They are the oldest, which most forks share. The others would
+     * evict pages and re-encoded entries, which cost far more per byte to restore.
      */
-    private long computeUncacheableBytes() {
-        long sectionBytes = ChunkSelection.estimateTotalBytes(selections);
+    private long computeCacheableBytes() {
         long cacheBytes = getContext().options().cacheBytes();
-        return sectionBytes <= 2 * cacheBytes ? 0 : sectionBytes - (cacheBytes - PROTECTED_CACHE_BYTES);
+        return plan.getEstimatedBytes() <= 2 * cacheBytes ? Long.MAX_VALUE : cacheBytes - PROTECTED_CACHE_BYTES;
     }
 
     /** Starts with small batches for an early first byte, and continues with larger ones, which wake fewer threads. */
-    private List<List<ChunkSelection>> splitIntoBatches() {
+    private static List<List<ChunkSelection>> splitIntoBatches(List<ChunkSelection> selections) {
         List<List<ChunkSelection>> batches = new ArrayList<>();
         int start = 0;
         int batchBytes = 0;
@@ -74,13 +106,13 @@ record SectionWriter(PackPlan plan, List<ChunkSelection> selections, WholeObject
     }
 
     /** Waking a thread costs more than slicing a cached chunk, unless the selection is sparse and needs re-encoding. */
-    private boolean isWorthPrefetching(List<ChunkSelection> batch) {
+    private boolean needsPrefetch(List<ChunkSelection> batch) {
         return batch.stream()
                 .anyMatch(selection -> (!plan.isThin() && selection.isSparse())
                         || !getContext().chunks().isCached(selection.chunk().data()));
     }
 
-    private List<PackPart> loadParts(List<ChunkSelection> batch, boolean isCacheable) {
+    private List<ChunkSlicer> loadChunks(List<ChunkSelection> batch, boolean isCacheable, PackOutput output) {
         ChunkStore store = getContext().chunks();
         List<ChunkAddress> addresses = new ArrayList<>();
         batch.forEach(selection -> addresses.add(selection.chunk().data()));
@@ -91,40 +123,30 @@ record SectionWriter(PackPlan plan, List<ChunkSelection> selections, WholeObject
                     .forEach(selection -> addresses.add(selection.chunk().index()));
         }
         List<byte[]> chunks = isCacheable ? store.readAll(addresses) : store.readAllWithoutCaching(addresses);
-        List<PackPart> parts = new ArrayList<>();
-        for (int i = 0; i < batch.size(); i++) {
-            new ChunkSlicer(plan, batch.get(i), new DataChunk(chunks.get(i)), encoder, parts).appendParts();
-        }
-        return parts;
+        return IntStream.range(0, batch.size())
+                .mapToObj(i -> new ChunkSlicer(plan, batch.get(i), new DataChunk(chunks.get(i)), output))
+                .toList();
     }
 
     private StoreContext getContext() {
         return plan.getPool().getContext();
     }
 
-    private static Supplier<List<PackPart>> startPrefetch(Supplier<List<PackPart>> loader) {
-        Future<List<PackPart>> parts = Tasks.start(loader::get);
-        return () -> Tasks.getResult(parts);
+    private static Supplier<List<ChunkSlicer>> startPrefetch(Supplier<List<ChunkSlicer>> loader) {
+        Future<List<ChunkSlicer>> result = Tasks.start(() -> {
+            List<ChunkSlicer> slicers = loader.get();
+            slicers.forEach(ChunkSlicer::preencodeEntries);
+            return slicers;
+        });
+        return () -> Tasks.getResult(result);
     }
 
-    private static void writeParts(List<PackPart> parts, OutputStream output) throws IOException {
-        for (PackPart part : parts) {
-            switch (part) {
-                case PackPart.Loaded loaded -> writeBuffer(loaded.bytes(), output);
-                case PackPart.Deferred deferred -> {
-                    for (ByteBuffer bytes : deferred.loader().get()) {
-                        writeBuffer(bytes, output);
-                    }
-                }
+    private static void writeChunks(List<ChunkSlicer> slicers, List<ChunkSelection> deferred) throws IOException {
+        for (ChunkSlicer slicer : slicers) {
+            ChunkSelection unwritten = slicer.writeEntries();
+            if (!unwritten.entries().isEmpty()) {
+                deferred.add(unwritten);
             }
-        }
-    }
-
-    private static void writeBuffer(ByteBuffer bytes, OutputStream output) throws IOException {
-        if (bytes.hasArray()) {
-            output.write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
-        } else {
-            Channels.newChannel(output).write(bytes.duplicate());
         }
     }
 }

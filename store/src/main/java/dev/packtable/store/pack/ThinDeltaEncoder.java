@@ -10,12 +10,12 @@ import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
-import dev.packtable.store.segment.DataChunkAddress;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.store.support.Tasks;
 import java.nio.ByteBuffer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,17 +28,20 @@ import org.jspecify.annotations.Nullable;
 record ThinDeltaEncoder(PackPlan plan) {
     private static final byte[] NO_DELTA = {};
 
-    /** Returns the pack entry, which the caller must not modify, or null if no base gives a small delta. */
+    /** A {@code REF_DELTA} entry, whose bytes the caller must not modify. */
+    record Delta(int baseNumber, ByteBuffer entry) {}
+
+    /** Returns null if no base gives a small delta. */
     @Nullable
-    ByteBuffer encode(DataChunkAddress address, int entry, ObjectInfo object) {
+    Delta encode(ObjectInfo object, IntPredicate isUsableBase) {
         Pool pool = plan.getPool();
         if (object.type() == OBJ_COMMIT
                 || object.size() > Deltas.MAX_ENCODABLE_BYTES
-                || !plan.isWorthNewDelta(object.size())) {
+                || !plan.qualifiesForNewDelta(object.size())) {
             return null;
         }
         int hint = object.baseHint();
-        int base = hint != DeltaSource.NO_BASE && plan.isUsableBase(hint, address, entry)
+        int base = hint != DeltaSource.NO_BASE && isUsableBase.test(hint)
                 ? hint
                 : plan.getClientBases().findAtSamePath(object.number());
         if (base == DeltaSource.NO_BASE) {
@@ -47,7 +50,7 @@ record ThinDeltaEncoder(PackPlan plan) {
         // A small pack is streamed on a virtual thread, which must not compute for long.
         Supplier<byte[]> loader = () -> Tasks.getResult(Tasks.start(() -> createEntry(object.number(), base)));
         byte[] bytes = pool.getContext().bulkCache().get(new DeltaKey(pool.getId(), object.number(), base), loader);
-        return bytes.length == 0 ? null : ByteBuffer.wrap(bytes);
+        return bytes.length == 0 ? null : new Delta(base, ByteBuffer.wrap(bytes));
     }
 
     private byte[] createEntry(int number, int baseNumber) {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 record TrailerCache(StoreContext context) {
     private static final long MIN_SHARED_PACK_BYTES = 8 << 20;
     private static final int PARTITION_COUNT = 16;
+    private static final int REPLAY_TIMEOUTS_PER_GRACE_PERIOD = 4;
     private static final Duration SHARED_READ_TIMEOUT = Duration.ofMillis(50);
 
     /** Consecutive bytes of a pack. They can be written more than once. */
@@ -57,10 +58,10 @@ record TrailerCache(StoreContext context) {
         if (known == null) {
             trailer = writeAndHash(digest, section, checkedOutput);
         } else {
-            section.writeTo(checkedOutput);
-            trailer = known.getCrc32C() == (int) checksum.getValue()
-                    ? known.getTrailer()
-                    : writeAndHash(digest, section, OutputStream.nullOutputStream());
+            Duration replayTimeout = context.options().gracePeriod().dividedBy(REPLAY_TIMEOUTS_PER_GRACE_PERIOD);
+            DeferredHasher hasher = new DeferredHasher(checkedOutput, checksum, digest, section, replayTimeout);
+            section.writeTo(hasher);
+            trailer = known.getCrc32C() == (int) checksum.getValue() ? known.getTrailer() : hasher.computeTrailer();
         }
         TrailerRecord record = TrailerRecord.newBuilder()
                 .setFingerprint(fingerprint)

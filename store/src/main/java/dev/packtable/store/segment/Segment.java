@@ -32,6 +32,7 @@ public final class Segment {
     private final List<ChunkAddress> headerParts;
     private final RoaringBitmap numbers;
     private final ByteString externalBases;
+    private final ByteString crossChunkBases;
     private final List<DataChunkAddress> dataChunks;
     private final List<ChunkAddress> tipTreeIndexes;
     private final PageDirectory locator;
@@ -46,6 +47,7 @@ public final class Segment {
         headerParts = ChunkAddress.listParts(pointer);
         numbers = Codecs.decodeBitmap(header.getNumbers());
         externalBases = header.getExternalBases();
+        crossChunkBases = header.getCrossChunkBases();
         dataChunks = header.getDataChunksList().stream()
                 .map(chunk -> new DataChunkAddress(
                         ChunkAddress.of(owner, chunk.getData()),
@@ -70,6 +72,11 @@ public final class Segment {
     /** Returns the numbers of the delta bases that other segments hold. */
     public RoaringBitmap getExternalBases() {
         return Codecs.decodeBitmap(externalBases);
+    }
+
+    /** Returns the delta bases that are in another chunk than their delta, or null if the header does not list them. */
+    public @Nullable RoaringBitmap getCrossChunkBases() {
+        return crossChunkBases.isEmpty() ? null : Codecs.decodeBitmap(crossChunkBases);
     }
 
     public int getHeapBytes() {

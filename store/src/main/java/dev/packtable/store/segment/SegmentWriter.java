@@ -92,6 +92,7 @@ public final class SegmentWriter {
                 .mapToInt(LocatorPage::getRowNumber)
                 .toArray());
         return header.setNumbers(Codecs.encodeBitmap(numbers))
+                .setCrossChunkBases(Codecs.encodeBitmap(refDeltaBases))
                 .setExternalBases(Codecs.encodeBitmap(RoaringBitmap.andNot(refDeltaBases, numbers)))
                 .build();
     }

@@ -3,12 +3,12 @@ package dev.packtable.store.pack;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.StoreFixture;
+import dev.packtable.store.TestHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -50,25 +50,19 @@ class ColdRequestTest {
     }
 
     @Test
-    void cloneOfReorderedChunksIsExact(@TempDir Path directory) throws IOException {
+    void cloneOfDeltasAcrossChunksIsExact(@TempDir Path directory) throws IOException {
         StoreFixture fixture = new StoreFixture(directory);
         Random random = new Random(1);
         Map<String, String> files = new HashMap<>();
         // One file fills a chunk, so each delta is in another chunk than its base. The first files span chunks.
         for (int i = 0; i < 20; i++) {
-            files.put("file" + i, createRandomText(random, (i < 2 ? 600 : 240) << 10));
+            files.put("file" + i, TestHistory.createRandomBytes(random, (i < 2 ? 600 : 240) << 10));
         }
         ObjectId parent = fixture.history.createCommit(files);
-        files.replaceAll((_, content) -> content.substring(40 << 10) + createRandomText(random, 40 << 10));
+        files.replaceAll((_, content) -> content.substring(40 << 10) + TestHistory.createRandomBytes(random, 40 << 10));
 
         fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(files, parent));
 
         fixture.assertCloneIsExact(UPSTREAM);
-    }
-
-    private static String createRandomText(Random random, int length) {
-        byte[] bytes = new byte[length];
-        random.nextBytes(bytes);
-        return new String(bytes, ISO_8859_1);
     }
 }

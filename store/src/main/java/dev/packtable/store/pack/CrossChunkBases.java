@@ -1,0 +1,83 @@
+package dev.packtable.store.pack;
+
+import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.segment.ChunkSelection;
+import dev.packtable.store.segment.DataChunk;
+import dev.packtable.store.segment.Segment;
+import dev.packtable.store.support.BitmapCacheKey;
+import dev.packtable.store.support.Parallel;
+import dev.packtable.table.DataLossException;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Finds the objects that are the base of a delta in another chunk. A response keeps the offsets of only these, because
+ * those of 8 million objects would take 64 MB.
+ */
+record CrossChunkBases(Pool pool) {
+    /** Up to this many objects, keeping every offset costs less than intersecting bitmaps. */
+    private static final int MAX_UNFILTERED_COUNT = 1000;
+
+    /** Up to this many objects, keeping every offset costs less than scanning a segment. */
+    private static final int MAX_UNSCANNED_COUNT = 500_000;
+
+    private static final int SCAN_BATCH_SIZE = 16;
+
+    /** Returns a subset of {@code selected} that has each of its objects that is such a base in {@code segments}. */
+    RoaringBitmap findAmong(RoaringBitmap selected, Collection<SegmentEntry> segments) {
+        if (selected.getCardinality() <= MAX_UNFILTERED_COUNT) {
+            return selected;
+        }
+        RoaringBitmap bases = new RoaringBitmap();
+        for (SegmentEntry entry : segments) {
+            Segment segment = pool.getSegment(entry);
+            RoaringBitmap listed = segment.getCrossChunkBases();
+            if (listed != null) {
+                bases.or(listed);
+            } else if (selected.getCardinality() <= MAX_UNSCANNED_COUNT) {
+                return selected;
+            } else {
+                bases.or(pool.getContext().derivedCache().get(new ScanKey(entry), () -> scanSegment(segment)));
+            }
+        }
+        bases.and(selected);
+        return bases;
+    }
+
+    /** Computes what the header of a segment that release 0.1.0 wrote does not list. */
+    RoaringBitmap scanSegment(Segment segment) {
+        List<ChunkSelection> chunks = segment.selectEntries(segment.getNumbers());
+        RoaringBitmap bases = new RoaringBitmap();
+        Parallel.forEachBatch(chunks.size(), SCAN_BATCH_SIZE, (start, end) -> {
+            for (ChunkSelection selection : chunks.subList(start, end)) {
+                int[] numbers = scanChunk(selection.chunk().data());
+                synchronized (bases) {
+                    bases.add(numbers);
+                }
+            }
+        });
+        return bases;
+    }
+
+    private int[] scanChunk(ChunkAddress address) {
+        try {
+            DataChunk chunk = new DataChunk(
+                    pool.getContext().chunks().readOnce(List.of(address)).getFirst());
+            return IntStream.range(0, chunk.getEntryCount())
+                    .filter(entry -> chunk.getLocalBase(entry) < 0)
+                    .map(chunk::getBaseNumber)
+                    .filter(base -> base != DeltaSource.NO_BASE)
+                    .toArray();
+        } catch (DataLossException _) {
+            // The loss fails only the responses that need an entry of this chunk.
+            return new int[0];
+        }
+    }
+
+    private record ScanKey(SegmentEntry segment) implements BitmapCacheKey {}
+}
