@@ -2,12 +2,15 @@ package dev.packtable.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositorySettings;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What stock git must be able to do on every transport, in both protocol versions. */
@@ -111,6 +114,21 @@ abstract class TransportTestBase extends FrontendTestBase {
         assertThat(runFailingGit("-C work push origin main"))
                 .contains("outcome unknown")
                 .doesNotContain("rejected", "new branch", "up-to-date");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"acme/other,''", "acme/team/info/refs,''", "acme/team/app,.git/"})
+    void servesNestedNamesWithOrWithoutSuffix(String name, String suffix) throws Exception {
+        initialize(2);
+        frontend.store.create(RepositorySettings.createDefault(new RepositoryName(name)));
+        String url = getUrl(name).replaceFirst("\\.git$", suffix);
+        String tipId = commitFile("file", "content");
+
+        runGit("-C work push " + url + " main");
+        runGit("clone " + url + " copy");
+
+        assertThat(runGit("-C copy rev-parse HEAD")).isEqualTo(tipId);
+        assertThat(runGit("ls-remote " + getUrl(name))).contains(tipId);
     }
 
     private void initialize(int protocolVersion) throws Exception {

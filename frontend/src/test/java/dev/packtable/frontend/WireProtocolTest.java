@@ -65,6 +65,12 @@ final class WireProtocolTest extends FrontendTestBase {
     }
 
     @Test
+    void shallowLinesHaveNoLineFeed() throws Exception {
+        assertThat(fetchWith("deepen 1")).contains("0034shallow " + tipId + "0001");
+        assertThat(fetchWith("shallow " + tipId, "deepen 2")).contains("0036unshallow " + tipId + "0001");
+    }
+
+    @Test
     void refusesGzipBombAndBadGzip() throws Exception {
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
         try (OutputStream gzip = new GZIPOutputStream(compressed)) {

@@ -22,11 +22,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 
-/** The three endpoints under {@code /OWNER/NAME.git}. Thread-safe. */
+/** The three endpoints under {@code /OWNER/NAME}, with or without {@code .git}. Thread-safe. */
 public final class SmartHttpRoutes {
-    private static final String BASE_PATH = "/{repository}.git/";
+    private static final String BASE_PATH = "/{repository}/";
+    private static final Pattern NAME_SUFFIX = Pattern.compile("(\\.git)?/?$");
+
     /** git reads the refusal of a push only after it has sent the whole pack. */
     private static final Duration MAX_SKIP_TIME = Duration.ofMinutes(2);
 
@@ -96,7 +99,8 @@ public final class SmartHttpRoutes {
     private GitCall createCall(Exchange exchange, GitService service) {
         Supplier<Grant> grantReader =
                 () -> authenticator.authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
-        RepositoryName name = new RepositoryName(exchange.getPathParameter("repository"));
+        RepositoryName name = new RepositoryName(
+                NAME_SUFFIX.matcher(exchange.getPathParameter("repository")).replaceFirst(""));
         return new GitCall(service, name, grantReader, exchange.getHeader("git-protocol"), true);
     }
 

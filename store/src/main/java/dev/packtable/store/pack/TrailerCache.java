@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -73,7 +74,7 @@ record TrailerCache(StoreContext context) {
             writeShared(key, record);
         }
         context.metrics()
-                .counter("packtable.trailer.lookups", "result", record.equals(known) ? "hit" : "miss")
+                .counter("packtable.trailer.lookups", "result", Objects.equals(record, known) ? "hit" : "miss")
                 .increment();
         return trailer;
     }

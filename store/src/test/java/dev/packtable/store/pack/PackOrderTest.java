@@ -11,7 +11,6 @@ import dev.packtable.store.FetchRequest;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ObjectFilter;
 import dev.packtable.store.RepositoryName;
-import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.format.EntryHeader;
