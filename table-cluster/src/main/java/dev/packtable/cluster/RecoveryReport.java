@@ -1,6 +1,7 @@
 package dev.packtable.cluster;
 
 import dev.packtable.cluster.client.AdminClient;
+import dev.packtable.cluster.placement.ClusterReports;
 import dev.packtable.cluster.placement.Tablet;
 import java.util.List;
 
@@ -20,9 +21,12 @@ public record RecoveryReport(
                                 ClusterStatus.formatRow(tablet.getStartKey()),
                                 ClusterStatus.formatRow(tablet.getEndKey()))
                 : "after log index " + recovery.survivorReport().getLastLogIndex();
-        String possibleLoss = AdminClient.isIntact(recovery.survivorReport())
+        String possibleLoss = ClusterReports.isIntact(recovery.survivorReport())
                 ? "Writes %s that only %s acknowledged are lost.".formatted(scope, String.join(" and ", abandoned))
                 : "The survivor had not caught up, so any write %s may be lost.".formatted(scope);
+        if (recovery.survivorReport().getHalted()) {
+            possibleLoss = "The tablet had halted because acknowledged writes were missing. They stay lost.";
+        }
         return new RecoveryReport(
                 tablet.getId(), tablet.getTableName(), recovery.survivorId(), abandoned, possibleLoss);
     }

@@ -44,6 +44,7 @@ public final class TableClient implements AutoCloseable {
     public static TableClient connect(TableClientConfig config, MeterRegistry meters) {
         TableClient client = new TableClient(config, meters);
         client.cluster.hasMapOrStartFetch();
+        client.cluster.startRefreshingMap(client.loops);
         return client;
     }
 

@@ -135,9 +135,7 @@ public final class LocalCluster {
         try (var _ = directory.acquireLock()) {
             ClusterManifest manifest = readManifest();
             node = describeNextStorageNode(manifest);
-            new NodeConfigWriter(directory)
-                    .createJoiningConfig(
-                            node, zone, manifest.listNodes(Role.STORAGE).getFirst());
+            new NodeConfigWriter(directory).createJoiningConfig(node, zone, manifest.listNodes(Role.STORAGE));
             directory.writeManifest(manifest.withNodes(
                     Stream.concat(manifest.nodes().stream(), Stream.of(node)).toList()));
         }
@@ -169,6 +167,7 @@ public final class LocalCluster {
             directory.writeManifest(manifest.withNodes(manifest.nodes().stream()
                     .filter(node -> !node.id().equals(id))
                     .toList()));
+            new NodeConfigWriter(directory).updateFrontendSeeds(readManifest());
         }
     }
 

@@ -16,6 +16,7 @@ import dev.packtable.cli.support.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -51,11 +52,36 @@ final class NodeConfigWriter {
         }
     }
 
-    /** Configures a storage node that joins the cluster, with the tuning and the initial members of {@code peer}. */
-    void createJoiningConfig(LocalNode node, @Nullable String zone, LocalNode peer) throws IOException {
-        ObjectNode config = readConfig(peer);
+    /** Configures a storage node that joins the cluster through {@code peers}, with the tuning of the first. */
+    void createJoiningConfig(LocalNode node, @Nullable String zone, List<LocalNode> peers) throws IOException {
+        ObjectNode config = readConfig(peers.getFirst());
         config.remove("advertise");
+        setKey(config, "cluster.initial_members", describeMembers(peers));
         writeConfig(node, config.setAll(describeStorageNode(node, zone == null ? getDefaultZone(node) : zone)));
+    }
+
+    /** Points the front ends at the current storage nodes, so that they can start after all the first ones are removed. */
+    void updateFrontendSeeds(ClusterManifest manifest) throws IOException {
+        ArrayNode members = describeMembers(manifest.listNodes(Role.STORAGE));
+        for (LocalNode node : manifest.listNodes(Role.FRONTEND)) {
+            ObjectNode config = readConfig(node);
+            setKey(config, "cluster.initial_members", members);
+            writeConfig(node, config);
+        }
+    }
+
+    private ArrayNode describeMembers(List<LocalNode> storageNodes) throws IOException {
+        ArrayNode members = yaml.createArrayNode();
+        for (LocalNode node : storageNodes) {
+            StorageSettings settings = ConfigReader.read(directory.getConfigFile(node), StorageSettings.class);
+            members.addObject()
+                    .put("id", settings.id())
+                    .put("zone", settings.zone())
+                    .put(
+                            "address",
+                            settings.advertise().orElse(settings.listen()).toString());
+        }
+        return members;
     }
 
     /** Changes only the keys that {@code options} name, and returns the node with the URL that it now serves. */

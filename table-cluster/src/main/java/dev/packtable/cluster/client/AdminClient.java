@@ -32,7 +32,7 @@ public final class AdminClient {
     public record ClusterSnapshot(TabletMap map, ClusterReports reports) {
         public List<Long> listTabletsWithoutQuorum() {
             return map.getTablets().stream()
-                    .filter(tablet -> !hasQuorum(tablet, reports))
+                    .filter(tablet -> !reports.hasQuorum(tablet))
                     .map(Tablet::getId)
                     .sorted()
                     .toList();
@@ -102,7 +102,7 @@ public final class AdminClient {
         return collectNodeReports(scheduler).thenCompose(snapshot -> {
             Recovery recovery = selectSurvivor(snapshot.map().getTablet(tabletId), snapshot.reports());
             Tablet placement = snapshot.map().getTablet(TabletMap.PLACEMENT_GROUP_ID);
-            if (tabletId != placement.getId() && !hasQuorum(placement, snapshot.reports())) {
+            if (tabletId != placement.getId() && !snapshot.reports().hasQuorum(placement)) {
                 throw new IllegalArgumentException("recover " + placement + " first, since it has no quorum either");
             }
             RecoverTablet.Builder request =
@@ -125,31 +125,11 @@ public final class AdminClient {
                 });
     }
 
-    /** Returns whether a replica has kept what it acknowledged. */
-    public static boolean isIntact(ReplicaReport report) {
-        return report.getCaughtUp() || report.getVoting();
-    }
-
-    /** A node that is starting, or has not seen the latest map, may be intact although it does not report so. */
-    private static boolean hasQuorum(Tablet tablet, ClusterReports reports) {
-        List<String> reachableIds =
-                tablet.getHosts().stream().filter(reports::isReachable).toList();
-        List<String> intactIds = reachableIds.stream()
-                .filter(nodeId -> {
-                    ReplicaReport report = reports.getReplicaReport(tablet, nodeId);
-                    return isIntact(report)
-                            || report.getTabletEpoch() != tablet.getEpoch()
-                            || !reports.getNodeReport(nodeId).getAdmitted();
-                })
-                .toList();
-        return tablet.isReadQuorum(tablet.getHosts(), intactIds);
-    }
-
     private static Recovery selectSurvivor(Tablet tablet, ClusterReports reports) {
-        if (hasQuorum(tablet, reports)) {
+        if (reports.hasQuorum(tablet)) {
             throw new IllegalArgumentException(tablet + " has a quorum and needs no recovery");
         }
-        Comparator<ReplicaReport> quality = Comparator.comparing(AdminClient::isIntact)
+        Comparator<ReplicaReport> quality = Comparator.comparing(ClusterReports::isIntact)
                 .thenComparingLong(ReplicaReport::getLastLogIndex)
                 .thenComparingLong(ReplicaReport::getStoredBytes);
         return tablet.getHosts().stream()

@@ -30,10 +30,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What all operations of one client share: the cached tablet map, and what is known about slow and dead nodes.
- * Thread-safe. It has no timers, so an idle client sends nothing.
+ * Thread-safe.
  */
 public final class ClusterConnection implements NodeCaller {
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration MAP_REFRESH_PERIOD = Duration.ofSeconds(2);
     private static final long MAP_FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MAP_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int MAP_SEARCH_NODE_COUNT = 3;
@@ -107,13 +108,36 @@ public final class ClusterConnection implements NodeCaller {
         return deadline.getScheduler().sleep(deadline.getRetryDelay()).thenCompose(_ -> awaitMap(deadline));
     }
 
+    /** Asks one node for its map at intervals, so that an idle client learns of new nodes while an old one is left. */
+    public void startRefreshingMap(Scheduler scheduler) {
+        scheduler.execute(() -> scheduler.repeat(
+                MAP_REFRESH_PERIOD,
+                () -> Futures.onSuccess(ping(shuffleKnownNodes().getFirst(), false), reply -> {
+                    if (!reply.isOk()) {
+                        searchForNewerMap();
+                    }
+                })));
+    }
+
     /** Asks a few nodes for their map, in case a tablet has left all the nodes that the cached map names. */
     void searchForNewerMap() {
         if (acquireInterval(lastMapSearchNanos, MAP_SEARCH_INTERVAL_NANOS)) {
-            List<NodeRecord> nodes = new ArrayList<>(map.get() == null ? seeds : getMap().getNodes());
-            Collections.shuffle(nodes, new SplittableRandom(createId()));
-            nodes.stream().limit(MAP_SEARCH_NODE_COUNT).forEach(this::pingInBackground);
+            shuffleKnownNodes().stream().limit(MAP_SEARCH_NODE_COUNT).forEach(this::pingInBackground);
         }
+    }
+
+    /** Includes the seeds that the cached map does not know at their address, since the map may be the older of the two. */
+    private List<NodeRecord> shuffleKnownNodes() {
+        TabletMap cached = map.get();
+        List<NodeRecord> nodes = new ArrayList<>(cached == null ? List.of() : cached.getNodes());
+        for (NodeRecord seed : seeds) {
+            NodeRecord known = cached == null ? null : cached.findNode(seed.getId());
+            if (known == null || !known.getHost().equals(seed.getHost()) || known.getPort() != seed.getPort()) {
+                nodes.add(seed);
+            }
+        }
+        Collections.shuffle(nodes, new SplittableRandom(createId()));
+        return nodes;
     }
 
     private boolean acquireInterval(AtomicLong lastNanos, long intervalNanos) {

@@ -114,7 +114,7 @@ final class LeaderCall {
             result.completeExceptionally(
                     new IllegalArgumentException(reply.response().getError()));
         } else {
-            indeterminate |= reply.getStatus() == Status.INDETERMINATE || reply.getStatus() == Status.NO_RESPONSE;
+            indeterminate |= reply.getStatus() != Status.REFUSED && reply.getStatus() != Status.NOT_SENT;
             boolean firstFailure = errors.put(nodeId, reply.response().getError()) == null;
             if (!firstFailure) {
                 cluster.searchForNewerMap();

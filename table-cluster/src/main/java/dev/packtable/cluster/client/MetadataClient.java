@@ -1,6 +1,9 @@
 package dev.packtable.cluster.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.proto.HistoryPosition;
 import dev.packtable.cluster.proto.MetadataWrite;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.WriteOutcome;
@@ -18,16 +21,24 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** The operations of {@link MetadataTable}, asynchronously. Each is called and completes on the scheduler that it is given. */
 public final class MetadataClient {
     private static final int MAX_FINISHED_IDS_PER_WRITE = 64;
 
     /** What this client remembers about one Raft group. */
-    private record Session(long groupId, AtomicLong knownVersion, Queue<ByteString> finishedIds) {
-        void observeVersion(long version) {
-            knownVersion.accumulateAndGet(version, Math::max);
+    private record Session(long groupId, AtomicReference<HistoryPosition> observed, Queue<ByteString> finishedIds) {
+        HistoryPosition getObserved() {
+            return requireNonNull(observed.get());
+        }
+
+        void observePosition(long version, long termId) {
+            HistoryPosition position = HistoryPosition.newBuilder()
+                    .setVersion(version)
+                    .setTermId(termId)
+                    .build();
+            observed.updateAndGet(last -> version > last.getVersion() ? position : last);
         }
 
         Request.Builder newRequest() {
@@ -49,16 +60,22 @@ public final class MetadataClient {
         return cluster.awaitMap(deadline)
                 .thenApply(map -> sessions.computeIfAbsent(
                         map.getMetadataGroupId(partition),
-                        groupId -> new Session(groupId, new AtomicLong(), new ConcurrentLinkedQueue<>())));
+                        groupId -> new Session(
+                                groupId,
+                                new AtomicReference<>(HistoryPosition.getDefaultInstance()),
+                                new ConcurrentLinkedQueue<>())));
     }
 
     public CompletableFuture<ReadResult> read(Scheduler scheduler, ByteString partition, List<RangeQuery> queries) {
         Deadline deadline = cluster.startDeadline(scheduler);
         return openSession(deadline, partition).thenCompose(session -> {
-            Request.Builder request =
-                    session.newRequest().setMetadataRead(MetadataCodec.encodeRead(partition, queries));
+            Request.Builder request = session.newRequest()
+                    .setMetadataRead(
+                            MetadataCodec.encodeRead(partition, queries).setObserved(session.getObserved()));
             return new LeaderCall(cluster, deadline, request).start().thenApply(response -> {
-                session.observeVersion(response.getMetadataRead().getVersion());
+                session.observePosition(
+                        response.getMetadataRead().getVersion(),
+                        response.getMetadataRead().getTermId());
                 return MetadataCodec.decodeResult(response.getMetadataRead());
             });
         });
@@ -77,7 +94,8 @@ public final class MetadataClient {
     }
 
     private CompletableFuture<WriteResult> submit(Session session, MetadataWrite.Builder write, Deadline deadline) {
-        write.setKnownVersion(session.knownVersion().get());
+        HistoryPosition observed = session.getObserved();
+        write.setKnownVersion(observed.getVersion()).setObserved(observed);
         ByteString finishedId;
         while (write.getFinishedIdsCount() < MAX_FINISHED_IDS_PER_WRITE
                 && (finishedId = session.finishedIds().poll()) != null) {
@@ -95,7 +113,7 @@ public final class MetadataClient {
                                 : failure))
                 .thenCompose(response -> {
                     WriteOutcome outcome = response.getWriteOutcome();
-                    session.observeVersion(outcome.getVersion());
+                    session.observePosition(outcome.getVersion(), outcome.getTermId());
                     if (call.hasUnresolvedCopies()) {
                         return CompletableFuture.completedFuture(decodeOutcome(outcome));
                     }
@@ -111,8 +129,9 @@ public final class MetadataClient {
         return switch (outcome.getKind()) {
             case APPLIED -> new WriteResult.Applied(outcome.getVersion());
             case CONFLICT -> new WriteResult.Conflict(outcome.getConditionIndex());
-            case EXPIRED, UNRECOGNIZED ->
-                throw new UnknownOutcomeException("the outcome of an earlier attempt has expired", null);
+            case HALTED, UNRECOGNIZED ->
+                throw new UnknownOutcomeException("unexpected write outcome " + outcome.getKindValue(), null);
+            case EXPIRED -> throw new UnknownOutcomeException("the outcome of an earlier attempt has expired", null);
         };
     }
 }

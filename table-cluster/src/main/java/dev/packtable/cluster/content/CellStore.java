@@ -13,6 +13,7 @@ import dev.packtable.cluster.rpc.Attachment;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.KeyValueStore;
+import dev.packtable.cluster.storage.StorageException;
 import dev.packtable.cluster.storage.ValueFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -161,7 +162,7 @@ public final class CellStore {
         byte[] record = store.get(key);
         if (record != null) {
             deletedRecordBytes.add(record.length);
-            deletesFileValue.compareAndSet(false, record[0] == IN_FILE);
+            deletesFileValue.compareAndSet(false, !isInline(record));
         }
     }
 
@@ -172,13 +173,23 @@ public final class CellStore {
         batch.deleteRange(start, end).deleteRange(toLocationKey(start), toLocationKey(end));
     }
 
+    private static boolean isInline(byte[] record) {
+        return switch (record[0]) {
+            case INLINE -> true;
+            case IN_FILE -> false;
+            default ->
+                throw new StorageException(
+                        StorageException.Kind.INVALID_STATE, "a cell has the unknown record kind " + record[0], null);
+        };
+    }
+
     private static ValueFiles.Location decodeLocation(byte[] record) {
         return ValueFiles.Location.readFrom(ByteBuffer.wrap(record).position(HEADER_BYTES));
     }
 
     private StoredValue decode(byte[] record) {
         int checksum = ByteBuffer.wrap(record).getInt(1);
-        if (record[0] == INLINE) {
+        if (isInline(record)) {
             return new StoredValue(
                     checksum, new Attachment.Bytes(Arrays.copyOfRange(record, HEADER_BYTES, record.length)));
         }
@@ -272,7 +283,7 @@ public final class CellStore {
     }
 
     private static int getValueSize(byte[] record) {
-        return record[0] == INLINE
+        return isInline(record)
                 ? record.length - HEADER_BYTES
                 : decodeLocation(record).size();
     }

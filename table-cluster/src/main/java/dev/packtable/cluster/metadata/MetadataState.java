@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.packtable.cluster.proto.HistoryPosition;
 import dev.packtable.cluster.proto.MetadataCell;
 import dev.packtable.cluster.proto.MetadataRead;
 import dev.packtable.cluster.proto.MetadataReadResult;
@@ -11,6 +12,7 @@ import dev.packtable.cluster.proto.MetadataSnapshotChunk;
 import dev.packtable.cluster.proto.MetadataWrite;
 import dev.packtable.cluster.proto.VersionedRange;
 import dev.packtable.cluster.proto.WriteOutcome;
+import dev.packtable.cluster.runtime.UnknownFields;
 import dev.packtable.table.MetadataTable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,6 +24,9 @@ import java.util.function.Consumer;
 /**
  * The replicated state of one Raft group: its partitions, and the outcomes of writes that a client may still retry. Not
  * thread-safe. A write's version is its log index plus an offset that only an operator recovery changes.
+ *
+ * <p>A caller that has seen a position outside this state's history proves that acknowledged writes were lost. The
+ * state is then <em>halted</em> until an operator recovers it.
  */
 public final class MetadataState {
     static final int MAX_OUTCOME_COUNT = 32_768;
@@ -30,12 +35,14 @@ public final class MetadataState {
 
     private final Map<ByteString, Partition> partitions = new LinkedHashMap<>();
     private final SequencedMap<ByteString, WriteOutcome> outcomes = new LinkedHashMap<>();
+    private final TermHistory terms = new TermHistory();
     /** The version of the newest outcome that was dropped although its client might still retry. */
     private long expiredVersion;
 
     private long versionOffset;
     private long appliedIndex;
     private long sizeBytes;
+    private boolean halted;
 
     public long getAppliedIndex() {
         return appliedIndex;
@@ -49,15 +56,34 @@ public final class MetadataState {
         return sizeBytes;
     }
 
+    public HistoryPosition getPosition() {
+        return HistoryPosition.newBuilder()
+                .setVersion(getVersion())
+                .setTermId(terms.getLastTermId())
+                .build();
+    }
+
+    public boolean isHalted() {
+        return halted;
+    }
+
+    /** Returns whether {@code observed} is outside this state's history, and no recovery has accepted that loss. */
+    public boolean hasLost(HistoryPosition observed) {
+        return observed.getVersion() > versionOffset
+                && (observed.getVersion() > getVersion() || !terms.contains(observed));
+    }
+
     /** Raises the version above that of any write that this replica may have missed, so that none is used twice. */
     public void skipLostVersions() {
         versionOffset += MetadataTable.VERSIONS_PER_GENERATION;
         expiredVersion = getVersion();
+        halted = false;
     }
 
     public MetadataReadResult read(MetadataRead read) {
         Partition partition = partitions.getOrDefault(read.getPartition(), EMPTY_PARTITION);
-        MetadataReadResult.Builder result = MetadataReadResult.newBuilder().setVersion(getVersion());
+        MetadataReadResult.Builder result =
+                MetadataReadResult.newBuilder().setVersion(getVersion()).setTermId(terms.getLastTermId());
         for (MetadataRead.Query query : read.getQueriesList()) {
             result.addMatches(MetadataReadResult.Matches.newBuilder()
                     .addAllCells(partition.findNewer(query.getRange(), query.getLimit())));
@@ -68,6 +94,14 @@ public final class MetadataState {
     /** Applies the log entry at {@code index}. A write without an idempotency ID is not deduplicated. */
     public WriteOutcome apply(long index, MetadataWrite write) {
         appliedIndex = index;
+        if (write.getTermId() != 0) {
+            terms.addTermStart(
+                    getPosition().toBuilder().setTermId(write.getTermId()).build());
+        }
+        halted |= hasLost(write.getObserved());
+        if (halted) {
+            return newOutcome(WriteOutcome.Kind.HALTED).build();
+        }
         write.getFinishedIdsList().forEach(outcomes::remove);
         if (write.getIdempotencyId().isEmpty()) {
             return execute(write);
@@ -127,7 +161,7 @@ public final class MetadataState {
     }
 
     private WriteOutcome.Builder newOutcome(WriteOutcome.Kind kind) {
-        return WriteOutcome.newBuilder().setKind(kind).setVersion(getVersion());
+        return WriteOutcome.newBuilder().setKind(kind).setVersion(getVersion()).setTermId(terms.getLastTermId());
     }
 
     /** Returns at least one serialized {@link MetadataSnapshotChunk}. */
@@ -135,7 +169,9 @@ public final class MetadataState {
         List<ByteString> chunks = new ArrayList<>();
         MetadataSnapshotChunk.Builder chunk = MetadataSnapshotChunk.newBuilder()
                 .setExpiredVersion(expiredVersion)
-                .setVersionOffset(versionOffset);
+                .setVersionOffset(versionOffset)
+                .addAllTermStarts(terms.getTermStarts())
+                .setHalted(halted);
         outcomes.forEach(
                 (id, outcome) -> chunk.addOutcomesBuilder().setIdempotencyId(id).setOutcome(outcome));
         int chunkBytes = 0;
@@ -161,10 +197,15 @@ public final class MetadataState {
         state.appliedIndex = index;
         for (ByteString serialized : chunks) {
             MetadataSnapshotChunk chunk = MetadataSnapshotChunk.parseFrom(serialized);
+            UnknownFields.checkAbsent(chunk);
+            chunk.getTermStartsList().forEach(state.terms::addTermStart);
+            state.halted |= chunk.getHalted();
             state.expiredVersion = Math.max(state.expiredVersion, chunk.getExpiredVersion());
             state.versionOffset = Math.max(state.versionOffset, chunk.getVersionOffset());
             chunk.getOutcomesList().forEach(entry -> state.outcomes.put(entry.getIdempotencyId(), entry.getOutcome()));
             for (MetadataSnapshotChunk.PartitionCells cells : chunk.getPartitionsList()) {
+                UnknownFields.checkAbsent(cells);
+                cells.getCellsList().forEach(UnknownFields::checkAbsent);
                 state.updatePartition(
                         cells.getPartition(),
                         partition -> cells.getCellsList()

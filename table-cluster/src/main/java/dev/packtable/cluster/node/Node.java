@@ -26,6 +26,7 @@ import dev.packtable.cluster.runtime.Scheduler;
 import java.time.Duration;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +60,9 @@ public final class Node {
     private Scheduler.Timer reconcileTimer = Scheduler.Timer.NONE;
     private boolean admitted;
 
+    /** The newest map that a peer sent before this node was admitted and could store it. */
+    private volatile @Nullable TabletMap pendingMap;
+
     private volatile NodeReport lastReport = NodeReport.getDefaultInstance();
 
     public Node(NodeContext context) {
@@ -73,7 +77,7 @@ public final class Node {
                 context::isDiskFull,
                 context.random());
         statistics = new TabletStatistics(content, context.settings().tabletSplitBytes());
-        peers = new PeerMonitor(context, content::getMap, this::handlePingReply);
+        peers = new PeerMonitor(context, this::getNewestMap, this::handlePingReply);
         peerWatermarks = new PeerWatermarks(disk.raftStore(), context.scheduler());
         raft = new RaftHost(new RaftContext(
                 nodeId, disk.raftStore(), context.scheduler(), peers, context.random(), context.failureListener()));
@@ -99,6 +103,7 @@ public final class Node {
         try {
             content.activate();
             raft.start(context.settings().initialMap());
+            installMap(getNewestMap().getRecord());
         } catch (RuntimeException e) {
             context.failureListener().accept(e);
         }
@@ -145,8 +150,13 @@ public final class Node {
         lastReport = report;
     }
 
+    private TabletMap getNewestMap() {
+        TabletMap pending = pendingMap;
+        return pending != null && content.getMap().isSupersededBy(pending.getRecord()) ? pending : content.getMap();
+    }
+
     private Set<String> selectPeerIds() {
-        TabletMap map = content.getMap();
+        TabletMap map = getNewestMap();
         Set<String> peerIds = map.getPeerIds(nodeId);
         peerIds.addAll(map.getTablet(TabletMap.PLACEMENT_GROUP_ID).getHosts());
         if (controller.isLeader() || !content.getView().registered()) {
@@ -191,6 +201,8 @@ public final class Node {
     private void installMap(MapRecord map) {
         if (admitted && content.installMap(map)) {
             context.scheduler().execute(this::reconcile);
+        } else if (!admitted && getNewestMap().isSupersededBy(map)) {
+            pendingMap = new TabletMap(map);
         }
     }
 
@@ -210,9 +222,10 @@ public final class Node {
             boolean peerRestarted = peerWatermarks.isNewBoot(ping.getHeartbeat());
             peerWatermarks.checkAndRecord(ping.getHeartbeat()).ifPresent(pong::setLostSequences);
             pong.setHasHints(content.getHints().hasHints(peerId));
-            boolean peerHasNewerMap = admitted && ping.getMapEpoch() > map.getEpoch();
-            if (map.findNode(peerId) != null
-                    && (peerHasNewerMap || (peerRestarted && !pong.hasLostSequences()) || !peers.isReachable(peerId))) {
+            if (ping.getMapEpoch() > getNewestMap().getEpoch()) {
+                peers.pingAt(ping.getSender());
+            } else if (getNewestMap().findNode(peerId) != null
+                    && ((peerRestarted && !pong.hasLostSequences()) || !peers.isReachable(peerId))) {
                 peers.ping(peerId, false);
             }
         }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
@@ -132,6 +133,18 @@ final class PeerMonitor implements RaftNetwork {
 
     /** Does nothing if a ping of {@code nodeId} is in flight. */
     void ping(String nodeId, boolean includeReport) {
+        ping(nodeId, includeReport, request -> call(nodeId, request, PING_TIMEOUT));
+    }
+
+    /** Pings a node at an address that the tablet map may be too old to have. */
+    void pingAt(NodeRecord node) {
+        ping(
+                node.getId(),
+                false,
+                request -> context.transport().call(node, mapSupplier.get().addClusterId(request), PING_TIMEOUT));
+    }
+
+    private void ping(String nodeId, boolean includeReport, Function<Request, CompletableFuture<Reply>> sender) {
         Peer peer = getPeer(nodeId);
         if (peer.pinging) {
             return;
@@ -146,10 +159,11 @@ final class PeerMonitor implements RaftNetwork {
         Ping.Builder ping = Ping.newBuilder()
                 .setMapEpoch(mapSupplier.get().getEpoch())
                 .setHeartbeat(heartbeat)
+                .setSender(context.settings().self())
                 .setIncludeReport(includeReport);
         context.scheduler()
                 .onSuccess(
-                        call(nodeId, Request.newBuilder().setPing(ping).build(), PING_TIMEOUT),
+                        sender.apply(Request.newBuilder().setPing(ping).build()),
                         reply -> handleReply(nodeId, peer, reply));
     }
 

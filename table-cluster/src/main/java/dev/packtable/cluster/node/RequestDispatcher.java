@@ -3,6 +3,7 @@ package dev.packtable.cluster.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.packtable.cluster.content.ContentService;
+import dev.packtable.cluster.metadata.MetadataMessages;
 import dev.packtable.cluster.placement.MapEditor;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.RecoverTablet;
@@ -14,6 +15,7 @@ import dev.packtable.cluster.rpc.RequestHandler;
 import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.rpc.TrafficClass;
 import dev.packtable.cluster.runtime.Futures;
+import dev.packtable.cluster.runtime.UnknownFields;
 import dev.packtable.cluster.storage.StorageException;
 import io.micrometer.core.instrument.Counter;
 import java.util.EnumMap;
@@ -60,6 +62,7 @@ public final class RequestDispatcher implements RequestHandler {
         requireNonNull(requestCounters.get(request.getBodyCase())).increment();
         try {
             checkClusterId(request);
+            checkSupported(request);
             CompletableFuture<Reply> reply = TrafficClass.of(request) == TrafficClass.CONTENT
                     ? contentService.handle(request)
                     : dispatch(request);
@@ -83,6 +86,30 @@ public final class RequestDispatcher implements RequestHandler {
         if (!request.hasPing() && !request.hasRecoverTablet()) {
             throw RpcException.ofRefusal("the sender or the node has not learned the cluster's ID yet");
         }
+    }
+
+    /** Refuses a request before it has any effect if a part of it would be ignored. A ping only informs, so it may have more. */
+    private static void checkSupported(Request request) {
+        UnknownFields.checkAbsent(
+                request,
+                switch (request.getBodyCase()) {
+                    case RAFT -> request.getRaft();
+                    case CONFIRM_TERM -> request.getConfirmTerm();
+                    case JOIN_GROUP -> request.getJoinGroup();
+                    case METADATA_READ -> request.getMetadataRead();
+                    case METADATA_WRITE -> MetadataMessages.parseWrite(request.getMetadataWrite());
+                    case WRITE_CELLS -> request.getWriteCells();
+                    case READ_CELLS -> request.getReadCells();
+                    case READ_ROWS -> request.getReadRows();
+                    case SCAN_KEYS -> request.getScanKeys();
+                    case CHECK_CELLS -> request.getCheckCells();
+                    case PULL_HINTS -> request.getPullHints();
+                    case REGISTER_NODE -> request.getRegisterNode();
+                    case RECOVER_TABLET -> request.getRecoverTablet();
+                    case PING, REMOVE_NODE, BODY_NOT_SET -> request;
+                });
+        request.getMetadataRead().getQueriesList().forEach(query -> UnknownFields.checkAbsent(query, query.getRange()));
+        request.getWriteCells().getCellsList().forEach(UnknownFields::checkAbsent);
     }
 
     private CompletableFuture<Reply> dispatch(Request request) {

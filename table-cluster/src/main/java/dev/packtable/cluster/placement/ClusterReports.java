@@ -2,7 +2,9 @@ package dev.packtable.cluster.placement;
 
 import dev.packtable.cluster.proto.NodeReport;
 import dev.packtable.cluster.proto.ReplicaReport;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -42,8 +44,31 @@ public final class ClusterReports {
     }
 
     public int countCaughtUp(Tablet tablet) {
-        return (int)
-                streamReplicaReports(tablet).filter(ReplicaReport::getCaughtUp).count();
+        return (int) streamReplicaReports(tablet)
+                .filter(report -> report.getCaughtUp() && !report.getHalted())
+                .count();
+    }
+
+    /** Returns whether a replica has kept what it acknowledged. */
+    public static boolean isIntact(ReplicaReport report) {
+        return report.getCaughtUp() || report.getVoting();
+    }
+
+    /** A halted group has none. A node that is starting, or has not seen the latest map, is assumed to be intact. */
+    public boolean hasQuorum(Tablet tablet) {
+        List<String> intactIds = new ArrayList<>();
+        for (String nodeId : tablet.getHosts()) {
+            ReplicaReport report = getReplicaReport(tablet, nodeId);
+            if (report.getHalted()) {
+                return false;
+            }
+            boolean unknown = report.getTabletEpoch() != tablet.getEpoch()
+                    || !getNodeReport(nodeId).getAdmitted();
+            if (isReachable(nodeId) && (isIntact(report) || unknown)) {
+                intactIds.add(nodeId);
+            }
+        }
+        return tablet.isReadQuorum(tablet.getHosts(), intactIds);
     }
 
     int countVoting(Tablet tablet) {

@@ -174,7 +174,9 @@ public final class MapEditor {
         Map<Long, TabletRecord> tablets = new LinkedHashMap<>();
         base.getTablets().forEach(tablet -> tablets.put(tablet.getId(), tablet.getRecord()));
         changedTablets.forEach((tabletId, record) -> tablets.put(tabletId, record.build()));
-        return MapRecord.newBuilder()
+        return base.getRecord().toBuilder()
+                .clearNodes()
+                .clearTablets()
                 .setEpoch(epoch)
                 .setClusterId(clusterId)
                 .addAllNodes(nodes.values())

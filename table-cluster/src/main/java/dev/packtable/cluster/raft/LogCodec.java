@@ -1,10 +1,13 @@
 package dev.packtable.cluster.raft;
 
+import static dev.packtable.cluster.raft.LogCodec.MODELS;
+
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.proto.EndpointRecord;
 import dev.packtable.cluster.proto.LogEntryRecord;
 import dev.packtable.cluster.proto.MembersRecord;
 import dev.packtable.cluster.proto.SnapshotChunkRecord;
+import dev.packtable.cluster.runtime.UnknownFields;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;
@@ -37,6 +40,7 @@ final class LogCodec {
     }
 
     static LogEntry decodeEntry(LogEntryRecord record) {
+        UnknownFields.checkAbsent(record, record.getMembershipChange());
         Object operation = new LogCommand(record.getCommand());
         if (record.hasMembershipChange()) {
             LogEntryRecord.MembershipChange change = record.getMembershipChange();

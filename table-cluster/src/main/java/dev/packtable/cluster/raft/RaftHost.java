@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 public final class RaftHost {
     private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(1);
 
-    private record Group(RaftReplica replica, MembershipDriver membership) {}
+    private record Group(RaftReplica replica, MembershipDriver membership, HistoryCheck history) {}
 
     private final RaftContext context;
     private final Map<Long, Group> groups = new TreeMap<>();
@@ -69,7 +69,9 @@ public final class RaftHost {
 
     private void startReplica(StoredReplica stored) {
         RaftReplica replica = new RaftReplica(stored, context);
-        groups.put(replica.getGroupId(), new Group(replica, new MembershipDriver(replica, context)));
+        groups.put(
+                replica.getGroupId(),
+                new Group(replica, new MembershipDriver(replica, context), new HistoryCheck(replica, context)));
     }
 
     private void deleteReplica(Group group) {
@@ -114,6 +116,7 @@ public final class RaftHost {
             deleteReplica(group);
         } else {
             group.membership().reconcile(tablet);
+            group.history().checkLeader();
             if (!replica.isCaughtUp()) {
                 requestMembership(group, tablet);
             }
@@ -211,6 +214,7 @@ public final class RaftHost {
         if (group != null) {
             RaftReplica replica = group.replica();
             report.setCaughtUp(replica.isCaughtUp())
+                    .setHalted(replica.getState().isHalted())
                     .setLeader(replica.isEstablishedLeader())
                     .setStoredBytes(replica.getState().getSizeBytes())
                     .setLastLogIndex(replica.getLog().getLastIndex())

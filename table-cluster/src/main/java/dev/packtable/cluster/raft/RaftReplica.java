@@ -3,9 +3,11 @@ package dev.packtable.cluster.raft;
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.metadata.MetadataState;
 import dev.packtable.cluster.proto.ConfirmTerm;
+import dev.packtable.cluster.proto.HistoryPosition;
 import dev.packtable.cluster.proto.JoinGroup;
 import dev.packtable.cluster.proto.MetadataRead;
 import dev.packtable.cluster.proto.MetadataReadResult;
+import dev.packtable.cluster.proto.MetadataWrite;
 import dev.packtable.cluster.proto.RaftEnvelope;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Status;
@@ -67,7 +69,7 @@ final class RaftReplica implements Transport {
             context.failureListener().accept(failure);
         };
         log = new RaftLogStore(context.store(), context.scheduler(), stored, onFailure);
-        stateMachine = new RaftStateMachine(log, this::recordElection, onFailure);
+        stateMachine = new RaftStateMachine(log, context.random(), this::recordElection, onFailure);
         leadershipCheck = new LeadershipCheck(this, context.scheduler(), network);
         leaderProbe = new LeaderProbe(this, timing, context);
         node = RaftNode.newBuilder()
@@ -156,6 +158,10 @@ final class RaftReplica implements Transport {
         checkLeader();
         return leadershipCheck.confirm().thenCompose(_ -> {
             checkLeader();
+            checkNotHalted();
+            if (getState().hasLost(read.getObserved())) {
+                return halt(read.getObserved());
+            }
             MetadataReadResult result = getState().read(read);
             CompletableFuture<MetadataReadResult> durable = new CompletableFuture<>();
             log.runWhenDurable(getState().getAppliedIndex(), () -> durable.complete(result));
@@ -163,8 +169,37 @@ final class RaftReplica implements Transport {
         });
     }
 
+    /** Replicates the proof of a loss, so that the group stays halted across restarts. The result always fails. */
+    private <T> CompletableFuture<T> halt(HistoryPosition observed) {
+        return append(MetadataWrite.newBuilder().setObserved(observed).build().toByteString())
+                .thenApply(_ -> {
+                    throw createHaltedRefusal();
+                });
+    }
+
+    private void checkNotHalted() {
+        if (getState().isHalted()) {
+            throw createHaltedRefusal();
+        }
+    }
+
+    private RpcException createHaltedRefusal() {
+        return RpcException.ofRefusal(
+                "the tablet has lost acknowledged writes, and is halted until 'packtable cluster recover-tablet' is run");
+    }
+
     CompletableFuture<WriteOutcome> write(ByteString command) {
         checkLeader();
+        checkNotHalted();
+        return append(command).thenApply(outcome -> {
+            if (outcome.getKind() == WriteOutcome.Kind.HALTED) {
+                throw createHaltedRefusal();
+            }
+            return outcome;
+        });
+    }
+
+    private CompletableFuture<WriteOutcome> append(ByteString command) {
         if (successor != null
                 || !limits.canAppend(log.getLastIndex() - getState().getAppliedIndex(), uncommittedBytes)) {
             throw RpcException.ofRefusal("the leader cannot append now");

@@ -1,6 +1,7 @@
 package dev.packtable.cluster.raft;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.metadata.MetadataMessages;
 import dev.packtable.cluster.metadata.MetadataState;
 import dev.packtable.cluster.proto.MetadataWrite;
 import io.microraft.statemachine.StateMachine;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** Adapts {@link MetadataState} to MicroRaft, which would swallow an exception and let the replica diverge. */
 final class RaftStateMachine implements StateMachine {
@@ -19,6 +21,7 @@ final class RaftStateMachine implements StateMachine {
 
     private final RaftLogStore log;
     private final Queue<AppliedCommand> retainedCommands = new ArrayDeque<>();
+    private final RandomGenerator random;
     private final Runnable onElected;
     private final Consumer<Throwable> onFailure;
     private MetadataState state = new MetadataState();
@@ -27,7 +30,8 @@ final class RaftStateMachine implements StateMachine {
     private long retainedCommandBytes;
     private boolean failed;
 
-    RaftStateMachine(RaftLogStore log, Runnable onElected, Consumer<Throwable> onFailure) {
+    RaftStateMachine(RaftLogStore log, RandomGenerator random, Runnable onElected, Consumer<Throwable> onFailure) {
+        this.random = random;
         this.log = log;
         this.onElected = onElected;
         this.onFailure = onFailure;
@@ -52,7 +56,7 @@ final class RaftStateMachine implements StateMachine {
             ByteString bytes = command.loadBytes();
             bytesSinceSnapshot += bytes.size();
             retainCommand(new AppliedCommand(index, command, bytes.size()));
-            return state.apply(index, MetadataWrite.parseFrom(bytes));
+            return state.apply(index, MetadataMessages.parseWrite(bytes));
         });
     }
 
@@ -85,7 +89,10 @@ final class RaftStateMachine implements StateMachine {
     @Override
     public Object getNewTermOperation() {
         onElected.run();
-        return new LogCommand(ByteString.EMPTY);
+        return new LogCommand(MetadataWrite.newBuilder()
+                .setTermId(random.nextLong(1, Long.MAX_VALUE))
+                .build()
+                .toByteString());
     }
 
     /** After a failure the state is undefined, so it must neither answer a later entry nor become a snapshot. */

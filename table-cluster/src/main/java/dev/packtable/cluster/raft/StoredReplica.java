@@ -5,9 +5,9 @@ import static dev.packtable.cluster.raft.LogCodec.MODELS;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import dev.packtable.cluster.metadata.MetadataMessages;
 import dev.packtable.cluster.metadata.MetadataState;
 import dev.packtable.cluster.proto.LogEntryRecord;
-import dev.packtable.cluster.proto.MetadataWrite;
 import dev.packtable.cluster.proto.ReplicaRecord;
 import dev.packtable.cluster.proto.SnapshotChunkRecord;
 import dev.packtable.cluster.storage.KeyValueStore;
@@ -128,7 +128,7 @@ record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, L
                 getSnapshotIndex(),
                 snapshot.stream().map(SnapshotChunkRecord::getState).toList());
         for (LogEntryRecord entry : entries) {
-            state.apply(entry.getIndex(), MetadataWrite.parseFrom(log.readCommand(entry.getIndex())));
+            state.apply(entry.getIndex(), MetadataMessages.parseWrite(log.readCommand(entry.getIndex())));
         }
         state.skipLostVersions();
         List<ByteString> states = state.takeSnapshot();

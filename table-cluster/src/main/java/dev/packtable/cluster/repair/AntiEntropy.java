@@ -9,6 +9,7 @@ import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.TabletRecord;
 import dev.packtable.cluster.runtime.Batches;
 import dev.packtable.cluster.runtime.Done;
+import dev.packtable.cluster.runtime.UnknownFields;
 import dev.packtable.table.KeyRange;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -115,6 +116,7 @@ public final class AntiEntropy {
         }
         return callPeer(peerId, PullHints.newBuilder().addAllRequestedSequences(missed))
                 .thenCompose(page -> {
+                    page.getHintsList().forEach(UnknownFields::checkAbsent);
                     Hint.Builder combined = Hint.newBuilder();
                     page.getHintsList().forEach(combined::mergeFrom);
                     return copier.copyMissing(combined.getWritten(), peerId)

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.packtable.cluster.proto.RaftEnvelope;
 import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.Status;
+import dev.packtable.cluster.rpc.Reply;
+import dev.packtable.cluster.rpc.Transport;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.WriteResult;
 import java.time.Duration;
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -314,16 +317,44 @@ class MetadataScenarioTest {
         assertThat(client.getValue()).isEqualTo("new");
     }
 
+    /** Malformed; an unknown mutation, condition or field of the write; a put with an unknown field; a mutation of no kind. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ff", "1a027a00", "12027a00", "7801", "1a040a027801", "1a00"})
+    void unsupportedWriteIsRefusedBeforeItIsLogged(String commandHex) {
+        client.putValue("value");
+        LongSupplier lastLogIndex = () -> client.collectNodeReports()
+                .reports()
+                .getNodeReport(leader.id)
+                .getReplicas((int) METADATA_GROUP_ID)
+                .getLastLogIndex();
+        long expectedIndex = lastLogIndex.getAsLong();
+        Request request = Request.newBuilder()
+                .setTabletId(METADATA_GROUP_ID)
+                .setMetadataWrite(ByteString.fromHex(commandHex))
+                .build();
+        Reply reply =
+                client.await(cluster.createTransport("writer").call(leader.record, request, Duration.ofSeconds(1)));
+        assertThat(reply.getStatus()).isEqualTo(Status.INVALID);
+        assertThat(lastLogIndex.getAsLong()).isEqualTo(expectedIndex);
+    }
+
     @Test
     void replicaStopsWhenItsStateMachineFails() {
-        Request malformed = Request.newBuilder()
-                .setTabletId(METADATA_GROUP_ID)
-                .setMetadataWrite(ByteString.fromHex("ff"))
-                .build();
-        cluster.createTransport("writer").send(leader.record, malformed);
-        assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(1)))
-                .hasMessageContaining("NoNodeFailure")
-                .hasCauseInstanceOf(InvalidProtocolBufferException.class);
+        Transport transport = cluster.createTransport(leader.id);
+        cluster.network.interceptor = (targetId, request) -> {
+            if (!targetId.equals(follower.id) || request.getRaft().getEntriesCount() == 0) {
+                return Duration.ZERO;
+            }
+            cluster.network.interceptor = (_, _) -> Duration.ZERO;
+            Request.Builder withUnknownMutation = request.toBuilder();
+            withUnknownMutation.getRaftBuilder().getEntriesBuilder(0).setCommand(ByteString.fromHex("1a027a00"));
+            transport.send(follower.record, withUnknownMutation.build());
+            return Duration.ofDays(1);
+        };
+        var _ = client.startPut("value");
+        assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(2)))
+                .hasMessage("NoNodeFailure: " + follower.id)
+                .hasRootCauseMessage("the write has a mutation of an unknown kind");
     }
 
     @Test

@@ -97,6 +97,24 @@ class PlacementScenarioTest {
     }
 
     @Test
+    void idleClientAndEmptiedNodeFindClusterWithoutInitialMembers() {
+        SimulatedCluster cluster = new SimulatedCluster(5, 3);
+        SimulatedClient idle = new SimulatedClient(cluster, "idle");
+        idle.putValue("value");
+        IntStream.range(0, 3).forEach(_ -> cluster.addNode());
+        cluster.runUntilCaughtUp();
+        for (SimulatedNode node : cluster.nodes.subList(0, 3)) {
+            cluster.client.await(cluster.client.admin.removeNode(cluster.client.process, node.id));
+            node.kill();
+        }
+        assertThat(idle.getValue()).isEqualTo("value");
+
+        cluster.nodes.getLast().emptyDisk();
+        cluster.nodes.getLast().start();
+        cluster.runUntilCaughtUp();
+    }
+
+    @Test
     void lostZoneIsReplicatedElsewhereAndUsedAgainWhenItReturns() {
         SimulatedCluster cluster = new SimulatedCluster(6, 6);
         List<Cell> cells = cluster.client.writeNewCells(100);

@@ -41,6 +41,7 @@ final class SimulatedClient {
                 DEADLINE,
                 simulation.random.nextLong(),
                 cluster.meters);
+        connection.startRefreshingMap(process);
         content = new ContentClient(connection, TABLE_NAME);
         metadata = new MetadataClient(connection, simulation.random.nextLong());
         admin = new AdminClient(connection);

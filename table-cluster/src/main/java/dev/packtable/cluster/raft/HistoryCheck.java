@@ -1,0 +1,49 @@
+package dev.packtable.cluster.raft;
+
+import dev.packtable.cluster.proto.MetadataRead;
+import dev.packtable.cluster.proto.Request;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells each new leader what this replica has applied, so that a leader whose history lacks it halts the group. */
+final class HistoryCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryCheck.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    private final RaftReplica replica;
+    private final RaftContext context;
+    private int checkedTerm;
+    private boolean haltLogged;
+
+    HistoryCheck(RaftReplica replica, RaftContext context) {
+        this.replica = replica;
+        this.context = context;
+    }
+
+    /** Called periodically. */
+    void checkLeader() {
+        if (replica.getState().isHalted()) {
+            if (!haltLogged) {
+                LOG.error("tablet {} has lost acknowledged writes and is halted", replica.getGroupId());
+            }
+            haltLogged = true;
+            return;
+        }
+        Endpoint leader = replica.findLeader();
+        int term = replica.getTerm();
+        if (leader == null || leader.equals(replica.getEndpoint()) || term == checkedTerm) {
+            return;
+        }
+        Request request = Request.newBuilder()
+                .setTabletId(replica.getGroupId())
+                .setMetadataRead(
+                        MetadataRead.newBuilder().setObserved(replica.getState().getPosition()))
+                .build();
+        context.scheduler().onSuccess(context.network().call(leader.nodeId(), request, TIMEOUT), reply -> {
+            if (reply.isOk()) {
+                checkedTerm = term;
+            }
+        });
+    }
+}

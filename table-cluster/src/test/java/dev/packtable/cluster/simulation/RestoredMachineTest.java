@@ -1,0 +1,72 @@
+package dev.packtable.cluster.simulation;
+
+import static dev.packtable.cluster.simulation.SimulatedCluster.METADATA_GROUP_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.packtable.table.UnavailableException;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A machine is restored from an image while one peer is stale and the other is unreachable, so no peer can object. */
+class RestoredMachineTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    private final SimulatedClient witness = cluster.client;
+    private final SimulatedClient otherClient = new SimulatedClient(cluster, "other");
+    private final SimulatedNode leader = cluster.findLeader(METADATA_GROUP_ID);
+
+    private void loseAcknowledgedWrites(Runnable stopLeader) {
+        SimulatedNode restored = cluster.getNodesExcept(leader).getFirst();
+        SimulatedNode stale = cluster.getNodesExcept(leader).getLast();
+        witness.putValue("old");
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        stale.kill();
+        Runnable restoreImage = restored.takeImage(true);
+        IntStream.range(0, 5).forEach(_ -> witness.putValue("new"));
+        stopLeader.run();
+        restoreImage.run();
+        restored.start();
+        stale.start();
+        assertThat(otherClient.getValue()).isEqualTo("old");
+    }
+
+    private static void assertHalted(ThrowingCallable request) {
+        assertThatThrownBy(request)
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("lost acknowledged writes");
+    }
+
+    /** After 20 writes, the group's version is above the one that the witness has seen. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "20, false", "20, true"})
+    void clientThatSawLostWriteHaltsGroupUntilRecovery(int laterWriteCount, boolean witnessWrites) {
+        loseAcknowledgedWrites(leader::kill);
+        IntStream.range(0, laterWriteCount).forEach(_ -> otherClient.putValue("old"));
+
+        assertHalted(witnessWrites ? () -> witness.putValue("refused") : witness::getValue);
+        assertHalted(otherClient::getValue);
+        cluster.getNodesExcept(leader).forEach(SimulatedNode::kill);
+        cluster.getNodesExcept(leader).forEach(SimulatedNode::start);
+        assertHalted(() -> otherClient.putValue("refused"));
+        assertThat(witness.collectNodeReports().listTabletsWithoutQuorum()).containsExactly(METADATA_GROUP_ID);
+
+        witness.await(witness.admin.recoverTablet(witness.process, METADATA_GROUP_ID));
+        assertThat(witness.getValue()).isEqualTo("old");
+        witness.putValue("recovered");
+        leader.start();
+        cluster.runUntilSteady(3);
+        assertThat(otherClient.getValue()).isEqualTo("recovered");
+    }
+
+    @Test
+    void replicaThatAppliedLostWriteHaltsGroup() {
+        loseAcknowledgedWrites(leader.process::pause);
+        leader.process.resume();
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertHalted(otherClient::getValue);
+    }
+}
