@@ -1,5 +1,6 @@
-# A front end. The file is the same on all of them. docs/configuration.md lists every key.
+# A front end. Only `zone` differs between them. docs/configuration.md lists every key.
 listen: 0.0.0.0:8443
+zone: zone-a
 tls:
   certificate_file: https.pem
   private_key_file: https-key.pem

@@ -37,6 +37,16 @@ public interface MetadataTable {
      */
     WriteResult write(ByteString partition, List<Condition> conditions, List<Mutation> mutations);
 
+    /**
+     * Returns the cluster version, which never decreases and may be a few seconds old. A caller may write a format only
+     * if this is at least the version that introduced it. It must read every format that it knows, whatever this is.
+     *
+     * @throws UnavailableException if no storage node has ever answered
+     */
+    default int getClusterVersion() {
+        return VersionRange.SUPPORTED.min();
+    }
+
     /** Reads one cell. */
     default Optional<VersionedCell> readCell(ByteString partition, ByteString key) {
         return read(partition, List.of(RangeQuery.ofKey(key))).findFirst(0);

@@ -32,4 +32,9 @@ record BlockingMetadataTable(MetadataClient client) implements MetadataTable {
             throw e;
         }
     }
+
+    @Override
+    public int getClusterVersion() {
+        return TableClient.await(client::getClusterVersion);
+    }
 }

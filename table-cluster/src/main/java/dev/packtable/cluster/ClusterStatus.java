@@ -3,19 +3,38 @@ package dev.packtable.cluster;
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.client.AdminClient;
 import dev.packtable.cluster.placement.ClusterReports;
+import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.placement.ContentKeys;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.NodeReport;
 import dev.packtable.cluster.proto.ReplicaReport;
+import dev.packtable.cluster.proto.Software;
+import dev.packtable.table.VersionRange;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes and tablets of a cluster, as the nodes that answered describe them. Sizes are estimates. */
-public record ClusterStatus(long epoch, List<NodeStatus> nodes, List<TabletStatus> tablets) {
-    /** {@code state} is {@code active}, {@code draining} or {@code dead}. */
+public record ClusterStatus(
+        long epoch,
+        String clusterId,
+        int clusterVersion,
+        List<NodeStatus> nodes,
+        List<FrontendStatus> frontends,
+        List<TabletStatus> tablets) {
+    /** What a process runs. */
+    public record Build(String release, VersionRange clusterVersions) {
+        static Build fromSoftware(Software software) {
+            return new Build(software.getRelease(), ClusterVersions.getSupportedRange(software));
+        }
+    }
+
+    /** A front end that has contacted a storage node in the last 10 s. */
+    public record FrontendStatus(String name, String zone, Build build) {}
+
+    /** {@code state} is {@code active}, {@code draining} or {@code dead}. An unreachable node has no {@code build}. */
     public record NodeStatus(
             Member member,
             String state,
@@ -25,7 +44,8 @@ public record ClusterStatus(long epoch, List<NodeStatus> nodes, List<TabletStatu
             int leaderCount,
             long storedBytes,
             long freeDiskBytes,
-            int catchingUpCount) {}
+            int catchingUpCount,
+            @Nullable Build build) {}
 
     /** {@code movingTo} is the replicas after the current move, or empty. Only Raft groups have a {@code leader}. */
     public record TabletStatus(
@@ -41,8 +61,14 @@ public record ClusterStatus(long epoch, List<NodeStatus> nodes, List<TabletStatu
     static ClusterStatus fromSnapshot(AdminClient.ClusterSnapshot snapshot) {
         return new ClusterStatus(
                 snapshot.map().getEpoch(),
+                HexFormat.of().toHexDigits(snapshot.map().getClusterId()),
+                snapshot.map().getClusterVersion(),
                 snapshot.map().getNodes().stream()
                         .map(node -> describeNode(node, snapshot))
+                        .toList(),
+                snapshot.reports().listClients().stream()
+                        .map(client -> new FrontendStatus(
+                                client.getName(), client.getZone(), Build.fromSoftware(client.getSoftware())))
                         .toList(),
                 snapshot.map().getTablets().stream()
                         .map(tablet -> describeTablet(tablet, snapshot.reports()))
@@ -60,7 +86,8 @@ public record ClusterStatus(long epoch, List<NodeStatus> nodes, List<TabletStatu
                 countLeaders(report),
                 sumStoredBytes(report),
                 report.getFreeDiskBytes(),
-                countCatchingUp(report));
+                countCatchingUp(report),
+                report.hasSoftware() ? Build.fromSoftware(report.getSoftware()) : null);
     }
 
     static int countLeaders(NodeReport report) {

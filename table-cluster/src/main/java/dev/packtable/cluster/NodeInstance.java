@@ -3,6 +3,8 @@ package dev.packtable.cluster;
 import dev.packtable.cluster.node.Node;
 import dev.packtable.cluster.node.NodeContext;
 import dev.packtable.cluster.node.RequestDispatcher;
+import dev.packtable.cluster.placement.ClusterVersions;
+import dev.packtable.cluster.placement.ClusterVersions.UnsupportedVersionException;
 import dev.packtable.cluster.placement.InitialMap;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.NodeReport;
@@ -28,6 +30,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -51,6 +54,7 @@ final class NodeInstance implements AutoCloseable {
     private final AtomicBoolean failed = new AtomicBoolean();
     private volatile @Nullable Node node;
     private volatile boolean mustStop;
+    private volatile @Nullable UnsupportedVersionException unsupportedVersion;
 
     NodeInstance(StorageNodeConfig config) {
         this.config = config;
@@ -81,6 +85,7 @@ final class NodeInstance implements AutoCloseable {
                 config.initialMembers().stream().map(Member::toRecord).toList());
         NodeContext.Settings settings = new NodeContext.Settings(
                 config.self().toRecord(),
+                ClusterVersions.THIS_BUILD,
                 initialMap,
                 config.deadNodeTimeout(),
                 config.minFreeDiskBytes(),
@@ -121,6 +126,11 @@ final class NodeInstance implements AutoCloseable {
     }
 
     void reportFailure(Throwable failure) {
+        if (Futures.unwrap(failure) instanceof UnsupportedVersionException e) {
+            unsupportedVersion = e;
+            failed.set(true);
+            return;
+        }
         boolean ioError = Futures.unwrap(failure) instanceof StorageException storageFailure
                 && storageFailure.getKind() != StorageException.Kind.INVALID_STATE;
         if (!ioError) {
@@ -151,6 +161,11 @@ final class NodeInstance implements AutoCloseable {
                         .map(config.dataDirectory()::resolve)
                         .mapToLong(RocksStore::estimateOpeningBytes)
                         .sum();
+    }
+
+    /** Returns a failure that another boot would not cure. */
+    Optional<RuntimeException> findFatalFailure() {
+        return Optional.ofNullable(unsupportedVersion);
     }
 
     boolean hasFoundCorruption() {

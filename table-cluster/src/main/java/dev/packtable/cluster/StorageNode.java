@@ -1,15 +1,20 @@
 package dev.packtable.cluster;
 
+import dev.packtable.cluster.placement.ClusterVersions.UnsupportedVersionException;
 import dev.packtable.cluster.proto.NodeReport;
+import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.cluster.storage.Directories;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -24,6 +29,7 @@ public final class StorageNode implements AutoCloseable {
     private final StateDirectory state;
     private final ScheduledExecutorService supervisor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("table-supervisor").daemon().factory());
+    private final CompletableFuture<RuntimeException> fatalFailure = new CompletableFuture<>();
     private volatile NodeInstance instance;
     private volatile long freeDiskBytes;
 
@@ -41,7 +47,9 @@ public final class StorageNode implements AutoCloseable {
         try {
             node.startInstance();
         } catch (IOException | RuntimeException e) {
-            if (!node.instance.hasFoundCorruption() && !node.isOutOfSpace()) {
+            if (!(e instanceof UnsupportedVersionException)
+                    && !node.instance.hasFoundCorruption()
+                    && !node.isOutOfSpace()) {
                 node.close();
                 throw e;
             }
@@ -83,7 +91,11 @@ public final class StorageNode implements AutoCloseable {
             measureFreeSpace();
             state.sync();
             instance.setFreeDiskBytes(freeDiskBytes);
-            if (instance.needsRestart(freeDiskBytes)) {
+            Optional<RuntimeException> fatal = instance.findFatalFailure();
+            if (fatal.isPresent()) {
+                instance.close();
+                fatalFailure.complete(fatal.get());
+            } else if (instance.needsRestart(freeDiskBytes)) {
                 instance.close();
                 instance = new NodeInstance(config);
                 startInstance();
@@ -96,6 +108,11 @@ public final class StorageNode implements AutoCloseable {
     /** Returns whether all the node's replicas have caught up, and each of its Raft groups has a leader. */
     public boolean isReady() {
         return instance.getReport().getReady();
+    }
+
+    /** Calls {@code listener} on a new thread if the node has stopped because it does not support the cluster version. */
+    public void onFatalFailure(Consumer<RuntimeException> listener) {
+        Futures.onSuccess(fatalFailure, failure -> Thread.startVirtualThread(() -> listener.accept(failure)));
     }
 
     @Override

@@ -4,6 +4,8 @@ import dev.packtable.cluster.client.AdminClient;
 import dev.packtable.cluster.client.ClusterConnection;
 import dev.packtable.cluster.client.ContentClient;
 import dev.packtable.cluster.client.MetadataClient;
+import dev.packtable.cluster.placement.ClusterVersions;
+import dev.packtable.cluster.proto.ClientRecord;
 import dev.packtable.cluster.rpc.ClientTransport;
 import dev.packtable.cluster.rpc.EventLoops;
 import dev.packtable.cluster.rpc.LocalIdentity;
@@ -30,6 +32,11 @@ public final class TableClient implements AutoCloseable {
         SecureRandom random = new SecureRandom();
         loops = new EventLoops(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
         cluster = new ClusterConnection(
+                ClientRecord.newBuilder()
+                        .setName(config.name())
+                        .setZone(config.zone())
+                        .setSoftware(ClusterVersions.THIS_BUILD)
+                        .build(),
                 config.seeds().stream().map(Member::toRecord).toList(),
                 new ClientTransport(config.network().createTransport(loops, identity)),
                 System::nanoTime,
@@ -57,9 +64,9 @@ public final class TableClient implements AutoCloseable {
         return metadataTable;
     }
 
-    /** Returns, without blocking, whether the client has a tablet map. */
+    /** Returns, without blocking, whether the client has a tablet map and supports its cluster version. */
     public boolean isReady() {
-        return cluster.hasMapOrStartFetch();
+        return cluster.hasMapOrStartFetch() && cluster.isVersionSupported();
     }
 
     public ClusterStatus getStatus() {
@@ -88,6 +95,15 @@ public final class TableClient implements AutoCloseable {
      */
     public RecoveryReport recoverTablet(long tabletId) {
         return RecoveryReport.fromRecovery(await(scheduler -> admin.recoverTablet(scheduler, tabletId)));
+    }
+
+    /**
+     * Raises the cluster version to the highest that the running processes support, and returns it. This cannot be undone.
+     *
+     * @throws IllegalArgumentException if a storage node is unreachable, or a process has not been upgraded
+     */
+    public int finalizeUpgrade() {
+        return await(admin::finalizeUpgrade);
     }
 
     static <T> T await(Function<Scheduler, CompletableFuture<T>> operation) {

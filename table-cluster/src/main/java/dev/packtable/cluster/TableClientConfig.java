@@ -6,10 +6,13 @@ import java.util.List;
 /**
  * The configuration of a {@link TableClient}.
  *
+ * @param name what the cluster's status calls this process, or empty to leave it out
+ * @param zone the zone whose replicas reads prefer, or empty
  * @param seeds storage nodes from which to fetch the first tablet map
  * @param requestTimeout how long a call waits for a quorum
  */
-public record TableClientConfig(List<Member> seeds, Duration requestTimeout, NetworkConfig network) {
+public record TableClientConfig(
+        String name, String zone, List<Member> seeds, Duration requestTimeout, NetworkConfig network) {
     public static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(15);
 
     public TableClientConfig {

@@ -113,7 +113,8 @@ final class LocalCluster implements AutoCloseable {
     }
 
     TableClient connect(Duration deadline, NetworkConfig clientNetwork) {
-        TableClient client = TableClient.connect(new TableClientConfig(founders, deadline, clientNetwork), meters);
+        TableClient client =
+                TableClient.connect(new TableClientConfig("", "", founders, deadline, clientNetwork), meters);
         clients.add(client);
         return client;
     }

@@ -103,7 +103,7 @@ class TlsClusterTest {
                 network.tls(),
                 Map.of("node-1", survivor.address(), "node-2", survivor.address()));
         try (TableClient client = TableClient.connect(
-                new TableClientConfig(List.of(survivor), Duration.ofSeconds(1), misrouted), cluster.meters)) {
+                new TableClientConfig("", "", List.of(survivor), Duration.ofSeconds(1), misrouted), cluster.meters)) {
             LocalCluster.waitUntil(client::isReady);
             List<Cell> cells = TestCells.createCells(new SplittableRandom(2), 1, 10);
             LocalCluster.waitUntil(() -> assertThatThrownBy(

@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 /** {@code packtable cluster}. */
 @Command(
         name = "cluster",
-        description = "Run a local cluster; inspect, shrink or recover any cluster.",
+        description = "Run a local cluster; inspect, shrink, upgrade or recover any cluster.",
         subcommands = {
             ClusterStartCommand.class,
             ClusterStatusCommand.class,
@@ -77,5 +77,19 @@ public final class ClusterCommand {
             localCluster.unregisterNode(nodeId);
         }
         System.out.println("Removed " + nodeId + ". Its data is no longer needed.");
+    }
+
+    @Command(
+            name = "finalize-upgrade",
+            description = "Raise the cluster version once every process is upgraded. This rules out a rollback.")
+    void finalizeUpgrade(@ArgGroup(multiplicity = "1") ClusterOptions cluster) throws IOException {
+        try (TableClient client = cluster.connectClient()) {
+            int previousVersion = client.getMetadataTable().getClusterVersion();
+            int version = client.finalizeUpgrade();
+            System.out.println(
+                    version == previousVersion
+                            ? "The cluster version is already " + version + "."
+                            : "Raised the cluster version from " + previousVersion + " to " + version + ".");
+        }
     }
 }

@@ -78,8 +78,14 @@ final class ClusterStatusCommand implements Callable<Integer> {
         StatusTable nodes = StatusTables.describeNodes(status);
         StatusTable backlog = StatusTables.describeRepairBacklog(status);
         TextTable.print(nodes.columns(), nodes.rows());
+        StatusTable frontends = StatusTables.describeFrontends(status);
+        if (!frontends.rows().isEmpty()) {
+            System.out.println();
+            TextTable.print(frontends.columns(), frontends.rows());
+        }
+        System.out.printf("%nCluster %s is at cluster version %d.%n", status.clusterId(), status.clusterVersion());
         System.out.printf(
-                "%nEpoch %d: %d tablets, %d of them degraded or moving.%n",
+                "Epoch %d: %d tablets, %d of them degraded or moving.%n",
                 status.epoch(), status.tablets().size(), backlog.rows().size());
         if (!backlog.rows().isEmpty()) {
             TextTable.print(backlog.columns(), backlog.rows());

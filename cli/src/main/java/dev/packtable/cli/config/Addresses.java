@@ -16,4 +16,15 @@ final class Addresses {
             throw new IllegalArgumentException("cannot resolve the host of listen address " + address, e);
         }
     }
+
+    /** Returns {@code address}, with this machine's name in place of a wildcard. */
+    static String describeListener(Address address) {
+        try {
+            return resolve(address).getAddress().isAnyLocalAddress()
+                    ? InetAddress.getLocalHost().getHostName() + ":" + address.port()
+                    : address.toString();
+        } catch (UnknownHostException _) {
+            return address.toString();
+        }
+    }
 }

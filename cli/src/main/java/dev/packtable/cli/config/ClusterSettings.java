@@ -32,9 +32,18 @@ public record ClusterSettings(
         }
     }
 
+    /** For a command, which the cluster's status does not list. */
     public TableClientConfig toClientConfig() {
+        return toClientConfig("", "");
+    }
+
+    TableClientConfig toClientConfig(String name, String zone) {
         return new TableClientConfig(
-                initialMembers, requestTimeout.orElse(TableClientConfig.DEFAULT_REQUEST_TIMEOUT), toNetworkConfig());
+                name,
+                zone,
+                initialMembers,
+                requestTimeout.orElse(TableClientConfig.DEFAULT_REQUEST_TIMEOUT),
+                toNetworkConfig());
     }
 
     NetworkConfig toNetworkConfig() {

@@ -2,6 +2,7 @@ package dev.packtable.cli.config;
 
 import dev.packtable.cli.support.CommandException;
 import dev.packtable.cluster.Address;
+import dev.packtable.cluster.TableClientConfig;
 import dev.packtable.frontend.FrontendConfig;
 import dev.packtable.frontend.FrontendLimits;
 import dev.packtable.store.StoreOptions;
@@ -16,6 +17,7 @@ public record FrontendSettings(
         Path scratchDir,
         Secret adminTokenFile,
         Secret tokenSigningKeyFile,
+        Optional<String> zone,
         Optional<Tls> tls,
         Optional<Boolean> allowPlaintext,
         Optional<Ssh> ssh,
@@ -50,6 +52,10 @@ public record FrontendSettings(
                 preReceiveUrl.orElse(null),
                 drainTimeout.orElse(DEFAULT_DRAIN_TIMEOUT),
                 FrontendLimits.createDefault());
+    }
+
+    public TableClientConfig toClientConfig() {
+        return cluster.toClientConfig(Addresses.describeListener(listen), zone.orElse(""));
     }
 
     public StoreOptions toStoreOptions() {

@@ -34,7 +34,7 @@ public final class FrontendCommand implements Callable<Integer> {
         Files.createDirectories(storeOptions.scratchDirectory());
 
         PrometheusMeterRegistry registry = NodeProcess.createRegistry();
-        TableClient client = TableClient.connect(settings.cluster().toClientConfig(), registry);
+        TableClient client = TableClient.connect(settings.toClientConfig(), registry);
         Tables tables = ClusterTables.getTables(client);
         RepositoryStore store = new TableRepositoryStore(tables, storeOptions, registry);
         FrontendServer server = FrontendServer.start(

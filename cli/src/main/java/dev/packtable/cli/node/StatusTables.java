@@ -17,6 +17,7 @@ public final class StatusTables {
         return List.of(
                 describeNodes(status),
                 describeRepairBacklog(status),
+                describeFrontends(status),
                 describeTablets("Tablets", status.tablets().stream()));
     }
 
@@ -33,8 +34,23 @@ public final class StatusTables {
                         "Catching up",
                         "Leaders",
                         "Stored",
-                        "Free disk"),
+                        "Free disk",
+                        "Release",
+                        "Cluster versions"),
                 status.nodes().stream().map(StatusTables::describeNode).toList());
+    }
+
+    public static StatusTable describeFrontends(ClusterStatus status) {
+        return new StatusTable(
+                "Front ends",
+                List.of("Front end", "Zone", "Release", "Cluster versions"),
+                status.frontends().stream()
+                        .map(frontend -> List.of(
+                                frontend.name(),
+                                frontend.zone(),
+                                frontend.build().release(),
+                                frontend.build().clusterVersions().toString()))
+                        .toList());
     }
 
     /** Lists the tablets that lack a healthy replica or are moving. */
@@ -59,7 +75,9 @@ public final class StatusTables {
                 String.valueOf(node.catchingUpCount()),
                 String.valueOf(node.leaderCount()),
                 new ByteSize(node.storedBytes()).toString(),
-                new ByteSize(node.freeDiskBytes()).toString());
+                new ByteSize(node.freeDiskBytes()).toString(),
+                node.build() == null ? "" : node.build().release(),
+                node.build() == null ? "" : node.build().clusterVersions().toString());
     }
 
     private static StatusTable describeTablets(String title, Stream<TabletStatus> tablets) {

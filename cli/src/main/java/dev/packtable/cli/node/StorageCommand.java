@@ -7,6 +7,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -14,6 +15,8 @@ import picocli.CommandLine.Option;
 /** {@code packtable storage}. */
 @Command(name = "storage", description = "Run a storage node until SIGTERM.")
 public final class StorageCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(StorageCommand.class);
+
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's YAML file.")
     private Path configFile;
 
@@ -24,8 +27,11 @@ public final class StorageCommand implements Callable<Integer> {
         StorageNode node = StorageNode.start(settings.toNodeConfig(), registry);
         MonitoringServer monitoring =
                 new MonitoringServer(settings.resolveMonitoringAddress(), registry, node::isReady);
-        LoggerFactory.getLogger(StorageCommand.class)
-                .info("storage node {} listens on {}", settings.id(), settings.listen());
+        node.onFatalFailure(failure -> {
+            LOG.error("exiting: {}", failure.getMessage());
+            System.exit(1);
+        });
+        LOG.info("storage node {} listens on {}", settings.id(), settings.listen());
         NodeProcess.serveUntilTerminated(monitoring, node);
         return 0;
     }

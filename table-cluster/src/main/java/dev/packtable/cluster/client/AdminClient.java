@@ -5,17 +5,20 @@ import static java.util.Objects.requireNonNull;
 import dev.packtable.cluster.placement.ClusterReports;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.NodeReport;
 import dev.packtable.cluster.proto.NodeState;
 import dev.packtable.cluster.proto.RecoverTablet;
 import dev.packtable.cluster.proto.ReplicaReport;
 import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.Software;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -95,6 +98,41 @@ public final class AdminClient {
                     }
                     return CompletableFuture.failedFuture(failure);
                 });
+    }
+
+    /** Raises the cluster version to the highest that any process supports, if all of them do. Returns the version. */
+    public CompletableFuture<Integer> finalizeUpgrade(Scheduler scheduler) {
+        return collectNodeReports(scheduler)
+                .thenCompose(snapshot -> updateMap(
+                        scheduler, Request.newBuilder().setRaiseClusterVersion(selectClusterVersion(snapshot))))
+                .thenApply(TabletMap::getClusterVersion);
+    }
+
+    private int selectClusterVersion(ClusterSnapshot snapshot) {
+        Map<String, Software> processes = new LinkedHashMap<>();
+        for (NodeRecord node : snapshot.map().getNodes()) {
+            if (!snapshot.reports().isReachable(node.getId())) {
+                throw new IllegalArgumentException(
+                        "node '" + node.getId() + "' is unreachable; start or remove it first");
+            }
+            processes.put(
+                    "node " + node.getId(),
+                    snapshot.reports().getNodeReport(node.getId()).getSoftware());
+        }
+        snapshot.reports()
+                .listClients()
+                .forEach(client -> processes.put("front end " + client.getName(), client.getSoftware()));
+        processes.put("this command", cluster.self.getSoftware());
+        int version = processes.values().stream()
+                .mapToInt(Software::getMaxClusterVersion)
+                .max()
+                .orElseThrow();
+        processes.values().removeIf(software -> software.getMaxClusterVersion() == version);
+        if (!processes.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "cluster version " + version + " is not supported by " + String.join(", ", processes.keySet()));
+        }
+        return version;
     }
 
     /** Makes the best reachable replica the only one. Refuses a tablet that still has a quorum. */

@@ -2,7 +2,9 @@ package dev.packtable.cluster.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.ClientRecord;
 import dev.packtable.cluster.proto.MapRecord;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.Ping;
@@ -12,6 +14,7 @@ import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.rpc.Transport;
 import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.cluster.runtime.Scheduler;
+import dev.packtable.table.UnavailableException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -27,12 +30,15 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What all operations of one client share: the cached tablet map, and what is known about slow and dead nodes.
  * Thread-safe.
  */
 public final class ClusterConnection implements NodeCaller {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterConnection.class);
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MAP_REFRESH_PERIOD = Duration.ofSeconds(2);
     private static final long MAP_FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -43,6 +49,7 @@ public final class ClusterConnection implements NodeCaller {
     final Map<Long, String> leaderIds = new ConcurrentHashMap<>();
 
     final HedgeDelays hedgeDelays = new HedgeDelays();
+    final ClientRecord self;
     final NodeHealth health;
     final Counter readRepairs;
     private final Counter requests;
@@ -59,12 +66,14 @@ public final class ClusterConnection implements NodeCaller {
 
     /** {@code firstId} must be random, since IDs that count up from it have to be unique among all clients. */
     public ClusterConnection(
+            ClientRecord self,
             List<NodeRecord> seeds,
             Transport transport,
             LongSupplier nanoClock,
             Duration requestTimeout,
             long firstId,
             MeterRegistry meters) {
+        this.self = self;
         this.seeds = seeds;
         this.transport = transport;
         this.nanoClock = nanoClock;
@@ -75,6 +84,10 @@ public final class ClusterConnection implements NodeCaller {
         this.readRepairs = meters.counter("packtable.read.repairs");
         this.lastMapFetchNanos = new AtomicLong(nanoClock.getAsLong() - MAP_FETCH_INTERVAL_NANOS);
         this.lastMapSearchNanos = new AtomicLong(nanoClock.getAsLong() - MAP_SEARCH_INTERVAL_NANOS);
+    }
+
+    boolean isInOwnZone(String nodeId) {
+        return requireNonNull(getMap().findNode(nodeId)).getZone().equals(self.getZone());
     }
 
     long createId() {
@@ -93,6 +106,15 @@ public final class ClusterConnection implements NodeCaller {
         return map.get() != null;
     }
 
+    /** Valid once a map is cached. */
+    public boolean isVersionSupported() {
+        return ClusterVersions.isSupported(getMap().getRecord(), self.getSoftware());
+    }
+
+    private String describeUnsupportedVersion() {
+        return ClusterVersions.describeMismatch(getMap().getRecord(), self.getSoftware());
+    }
+
     /** Valid once {@link #awaitMap} has completed. */
     TabletMap getMap() {
         return requireNonNull(map.get());
@@ -100,7 +122,9 @@ public final class ClusterConnection implements NodeCaller {
 
     CompletableFuture<TabletMap> awaitMap(Deadline deadline) {
         if (hasMapOrStartFetch()) {
-            return CompletableFuture.completedFuture(getMap());
+            return isVersionSupported()
+                    ? CompletableFuture.completedFuture(getMap())
+                    : CompletableFuture.failedFuture(new UnavailableException(describeUnsupportedVersion()));
         }
         if (deadline.isExpired()) {
             return CompletableFuture.failedFuture(deadline.createFailure("the tablet map", lastPingError));
@@ -153,6 +177,7 @@ public final class ClusterConnection implements NodeCaller {
     CompletableFuture<Reply> ping(NodeRecord node, boolean includeReport) {
         Ping.Builder ping = Ping.newBuilder()
                 .setMapEpoch(map.get() == null ? 0 : getMap().getEpoch())
+                .setClient(self)
                 .setIncludeReport(includeReport);
         Request request = Request.newBuilder().setPing(ping).build();
         return transport
@@ -172,6 +197,9 @@ public final class ClusterConnection implements NodeCaller {
     synchronized void installMap(MapRecord record) {
         if (map.get() == null ? record.getEpoch() > 0 : getMap().isSupersededBy(record)) {
             map.set(new TabletMap(record));
+            if (!isVersionSupported()) {
+                LOG.error("refusing all requests: {}", describeUnsupportedVersion());
+            }
         }
     }
 

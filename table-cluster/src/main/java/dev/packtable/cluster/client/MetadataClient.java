@@ -56,6 +56,12 @@ public final class MetadataClient {
         this.clientId = clientId;
     }
 
+    public CompletableFuture<Integer> getClusterVersion(Scheduler scheduler) {
+        return cluster.awaitMap(cluster.startDeadline(scheduler))
+                .thenApply(map -> Math.max(
+                        map.getClusterVersion(), cluster.self.getSoftware().getMinClusterVersion()));
+    }
+
     private CompletableFuture<Session> openSession(Deadline deadline, ByteString partition) {
         return cluster.awaitMap(deadline)
                 .thenApply(map -> sessions.computeIfAbsent(

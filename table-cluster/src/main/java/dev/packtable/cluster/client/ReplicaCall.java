@@ -10,6 +10,7 @@ import dev.packtable.table.MissingCellException;
 import dev.packtable.table.UnavailableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -71,7 +72,7 @@ abstract class ReplicaCall {
         return result;
     }
 
-    /** Starts with {@code initialCount} replicas. Equal values of {@code affinity} select the same ones. */
+    /** Starts with {@code initialCount} replicas. They are ordered by health, then by zone, and then by {@code affinity}. */
     final CompletableFuture<Done> sendWithHedging(int initialCount, int affinity, int keyCount) {
         List<String> replicas = attempt.tablet().getReplicas();
         Map<NodeHealth.Rank, List<String>> idsByRank = new EnumMap<>(NodeHealth.Rank.class);
@@ -81,7 +82,10 @@ abstract class ReplicaCall {
                     .computeIfAbsent(attempt.cluster().health.getRankAndPingIfDue(nodeId), _ -> new ArrayList<>())
                     .add(nodeId);
         }
-        idsByRank.values().forEach(remainingIds::addAll);
+        for (List<String> nodeIds : idsByRank.values()) {
+            nodeIds.sort(Comparator.comparing(nodeId -> !attempt.cluster().isInOwnZone(nodeId)));
+            remainingIds.addAll(nodeIds);
+        }
         attempt.tablet().findDestination().ifPresent(remainingIds::addLast);
         hedgedKeyCount = keyCount;
         for (int count = 0; count < initialCount; count++) {

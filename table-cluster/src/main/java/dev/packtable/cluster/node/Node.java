@@ -5,6 +5,7 @@ import dev.packtable.cluster.content.ContentReplicas;
 import dev.packtable.cluster.content.ReplicaView;
 import dev.packtable.cluster.content.SpaceReclaimer;
 import dev.packtable.cluster.content.TabletStatistics;
+import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.placement.MapEditor;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
@@ -53,6 +54,7 @@ public final class Node {
     private final String nodeId;
     private final PeerMonitor peers;
     private final PeerWatermarks peerWatermarks;
+    private final RecentClients clients;
     private final CatchUp catchUp;
     private final AntiEntropy antiEntropy;
     private final Scrubber scrubber;
@@ -76,6 +78,12 @@ public final class Node {
                 new CellStore(disk.contentStore(), disk.valueFiles()),
                 context::isDiskFull,
                 context.random());
+        if (!ClusterVersions.isSupported(
+                content.getMap().getRecord(), context.settings().software())) {
+            throw ClusterVersions.createFailure(
+                    content.getMap().getRecord(), context.settings().software());
+        }
+        clients = new RecentClients(context.scheduler());
         statistics = new TabletStatistics(content, context.settings().tabletSplitBytes());
         peers = new PeerMonitor(context, this::getNewestMap, this::handlePingReply);
         peerWatermarks = new PeerWatermarks(disk.raftStore(), context.scheduler());
@@ -199,7 +207,11 @@ public final class Node {
     }
 
     private void installMap(MapRecord map) {
-        if (admitted && content.installMap(map)) {
+        if (!ClusterVersions.isSupported(map, context.settings().software())) {
+            context.failureListener()
+                    .accept(ClusterVersions.createFailure(
+                            map, context.settings().software()));
+        } else if (admitted && content.installMap(map)) {
             context.scheduler().execute(this::reconcile);
         } else if (!admitted && getNewestMap().isSupersededBy(map)) {
             pendingMap = new TabletMap(map);
@@ -214,6 +226,7 @@ public final class Node {
         if (ping.getMapEpoch() < map.getEpoch()) {
             pong.setMap(map.getRecord());
         }
+        clients.recordPing(ping.getClient());
         if (ping.getIncludeReport()) {
             pong.setReport(createReport());
         }
@@ -248,7 +261,9 @@ public final class Node {
         NodeReport.Builder report = NodeReport.newBuilder()
                 .setFreeDiskBytes(context.disk().freeBytes().getAsLong())
                 .setDiskFull(context.isDiskFull())
-                .setAdmitted(admitted);
+                .setAdmitted(admitted)
+                .setSoftware(context.settings().software())
+                .addAllClients(clients.createReports());
         boolean ready = view.registered() && view.map().getClusterId() != 0 && antiEntropy.hasAppliedBacklog();
         for (Tablet tablet : view.map().getHostedTablets(nodeId)) {
             ReplicaReport.Builder replica =

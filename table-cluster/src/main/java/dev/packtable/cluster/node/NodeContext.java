@@ -2,6 +2,7 @@ package dev.packtable.cluster.node;
 
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.proto.Software;
 import dev.packtable.cluster.rpc.Transport;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.cluster.storage.SequencedStore;
@@ -32,6 +33,7 @@ public record NodeContext(
     /** {@code requestBudgetBytes} bounds the serialized size of the content requests in progress. */
     public record Settings(
             NodeRecord self,
+            Software software,
             TabletMap initialMap,
             Duration deadNodeTimeout,
             long minFreeDiskBytes,

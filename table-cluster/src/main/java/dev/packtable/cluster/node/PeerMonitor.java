@@ -1,5 +1,6 @@
 package dev.packtable.cluster.node;
 
+import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.Heartbeat;
 import dev.packtable.cluster.proto.NodeRecord;
@@ -195,6 +196,11 @@ final class PeerMonitor implements RaftNetwork {
                             StorageException.Kind.INVALID_STATE,
                             "node " + nodeId + " remembers writes that this node has lost",
                             null));
+            return;
+        }
+        if (!ClusterVersions.isSupported(pong.getMap(), context.settings().software())) {
+            // The listener stops this node, which must not be admitted meanwhile.
+            replyListener.accept(nodeId, reply);
             return;
         }
         peer.attempted = true;

@@ -109,6 +109,10 @@ final class PlacementController {
                             }
                             MapEditor editor = new MapEditor(mapSupplier.get());
                             editor.setClusterIdIfAbsent(() -> context.random().nextLong(1, Long.MAX_VALUE));
+                            if (editor.getBase().getClusterVersion() == 0) {
+                                editor.raiseClusterVersion(
+                                        context.settings().software().getMaxClusterVersion());
+                            }
                             edit.accept(editor);
                             return editor.hasChanges() ? commit(editor.build()) : Done.asFuture();
                         },

@@ -106,7 +106,7 @@ public final class RequestDispatcher implements RequestHandler {
                     case PULL_HINTS -> request.getPullHints();
                     case REGISTER_NODE -> request.getRegisterNode();
                     case RECOVER_TABLET -> request.getRecoverTablet();
-                    case PING, REMOVE_NODE, BODY_NOT_SET -> request;
+                    case PING, REMOVE_NODE, RAISE_CLUSTER_VERSION, BODY_NOT_SET -> request;
                 });
         request.getMetadataRead().getQueriesList().forEach(query -> UnknownFields.checkAbsent(query, query.getRange()));
         request.getWriteCells().getCellsList().forEach(UnknownFields::checkAbsent);
@@ -139,10 +139,19 @@ public final class RequestDispatcher implements RequestHandler {
                 CompletableFuture.completedFuture(
                         Reply.of(Response.newBuilder().setPong(node.answerPing(request.getPing()))));
             case REGISTER_NODE -> updateMap(editor -> editor.registerNode(request.getRegisterNode()));
+            case RAISE_CLUSTER_VERSION -> raiseClusterVersion(request.getRaiseClusterVersion());
             case REMOVE_NODE -> updateMap(editor -> editor.drainNode(request.getRemoveNode()));
             case RECOVER_TABLET -> recoverTablet(request.getRecoverTablet(), request.getClusterId());
             default -> throw new IllegalArgumentException("request " + request.getBodyCase() + " is not supported");
         };
+    }
+
+    private CompletableFuture<Reply> raiseClusterVersion(int version) {
+        if (version > node.context.settings().software().getMaxClusterVersion()) {
+            throw new IllegalArgumentException(
+                    "node " + node.context.getNodeId() + " does not support cluster version " + version);
+        }
+        return updateMap(editor -> editor.raiseClusterVersion(version));
     }
 
     private CompletableFuture<Reply> recoverTablet(RecoverTablet recovery, long clusterId) {

@@ -1,12 +1,16 @@
 package dev.packtable.cluster.placement;
 
+import dev.packtable.cluster.proto.ClientRecord;
+import dev.packtable.cluster.proto.ClientReport;
 import dev.packtable.cluster.proto.NodeReport;
 import dev.packtable.cluster.proto.ReplicaReport;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The latest reports of the nodes that are reachable. */
@@ -29,6 +33,16 @@ public final class ClusterReports {
     /** Returns an empty report for a node that is not reachable. */
     public NodeReport getNodeReport(String nodeId) {
         return nodeReports.getOrDefault(nodeId, NodeReport.getDefaultInstance());
+    }
+
+    /** Returns the latest record of each front end that some node has heard from lately, in the order of their names. */
+    public List<ClientRecord> listClients() {
+        Map<String, ClientRecord> clients = new TreeMap<>();
+        nodeReports.values().stream()
+                .flatMap(report -> report.getClientsList().stream())
+                .sorted(Comparator.comparingLong(ClientReport::getMillisSincePing))
+                .forEach(report -> clients.putIfAbsent(report.getClient().getName(), report.getClient()));
+        return List.copyOf(clients.values());
     }
 
     /** Returns an empty report unless the node has reported on this epoch of the tablet. */

@@ -24,6 +24,7 @@ public final class MapEditor {
     private final Map<Long, TabletRecord.Builder> changedTablets = new LinkedHashMap<>();
     private long nextTabletId;
     private long clusterId;
+    private int clusterVersion;
 
     public MapEditor(TabletMap base) {
         this(base, base.getEpoch() + 1);
@@ -33,6 +34,7 @@ public final class MapEditor {
         this.base = base;
         this.epoch = epoch;
         this.clusterId = base.getClusterId();
+        this.clusterVersion = base.getClusterVersion();
         this.nextTabletId = base.getTablets().size();
     }
 
@@ -41,7 +43,14 @@ public final class MapEditor {
     }
 
     public boolean hasChanges() {
-        return !changedNodes.isEmpty() || !changedTablets.isEmpty() || clusterId != base.getClusterId();
+        return !changedNodes.isEmpty()
+                || !changedTablets.isEmpty()
+                || clusterId != base.getClusterId()
+                || clusterVersion != base.getClusterVersion();
+    }
+
+    public void raiseClusterVersion(int version) {
+        clusterVersion = Math.max(clusterVersion, version);
     }
 
     public void setClusterIdIfAbsent(LongSupplier idSupplier) {
@@ -179,6 +188,7 @@ public final class MapEditor {
                 .clearTablets()
                 .setEpoch(epoch)
                 .setClusterId(clusterId)
+                .setClusterVersion(clusterVersion)
                 .addAllNodes(nodes.values())
                 .addAllTablets(tablets.values())
                 .build();

@@ -68,6 +68,11 @@ public final class TabletMap {
         return record.getClusterId();
     }
 
+    /** Returns 0 until the placement group has chosen a version. */
+    public int getClusterVersion() {
+        return record.getClusterVersion();
+    }
+
     /** Returns whether {@code other} is a later epoch of the same cluster's map. */
     public boolean isSupersededBy(MapRecord other) {
         return other.getEpoch() > getEpoch() && (getClusterId() == 0 || other.getClusterId() == getClusterId());

@@ -28,7 +28,10 @@ public final class SequencedStore implements KeyValueStore {
         LOST_WRITES
     }
 
-    private static final int FORMAT_VERSION = 1;
+    /** Version 2 only adds fields, which a reader of version 1 would drop. The first write converts a store. */
+    private static final int FORMAT_VERSION = 2;
+
+    private static final int MIN_FORMAT_VERSION = 1;
     private static final byte[] SEQUENCE_KEY = {0, 0};
     /** A store that lost writes skips this many numbers, to pass any that a peer remembers. */
     private static final long SEQUENCE_GAP = 1L << 40;
@@ -64,10 +67,11 @@ public final class SequencedStore implements KeyValueStore {
         }
         ByteBuffer fields = ByteBuffer.wrap(value);
         int version = fields.getInt();
-        if (version != FORMAT_VERSION) {
+        if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
             throw new StorageException(
                     StorageException.Kind.INVALID_STATE,
-                    "the store has format version " + version + ", expected " + FORMAT_VERSION,
+                    "the store has format version " + version + ", expected " + MIN_FORMAT_VERSION + " to "
+                            + FORMAT_VERSION,
                     null);
         }
         long sequence = fields.getLong();

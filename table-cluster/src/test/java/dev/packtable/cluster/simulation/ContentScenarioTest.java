@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.placement.ContentKeys;
 import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.proto.ClientRecord;
 import dev.packtable.cluster.proto.KeyList;
 import dev.packtable.cluster.proto.PullHints;
 import dev.packtable.cluster.proto.Request;
@@ -23,7 +25,9 @@ import dev.packtable.table.UnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -331,6 +335,30 @@ class ContentScenarioTest {
         client.await(client.content.delete(client.process, TestCells.getKeys(cells)));
         cluster.nodes.forEach(node -> node.freeDiskBytes = 1 << 30);
         cluster.assertFullyReplicated(missed);
+    }
+
+    @Test
+    void readsPreferReplicaInOwnZoneWhileItAnswers() {
+        List<Cell> cells = client.writeNewCells(20);
+        cluster.assertFullyReplicated(cells);
+        SimulatedClient reader = new SimulatedClient(
+                cluster,
+                "reader",
+                ClientRecord.newBuilder()
+                        .setZone(second.record.getZone())
+                        .setSoftware(ClusterVersions.THIS_BUILD)
+                        .build());
+        Set<String> targetIds = new HashSet<>();
+        cluster.network.interceptor = (targetId, request) -> {
+            if (request.hasReadCells()) {
+                targetIds.add(targetId);
+            }
+            return Duration.ZERO;
+        };
+        cells.forEach(cell -> reader.assertCellsReadable(List.of(cell)));
+        assertThat(targetIds).containsExactly(second.id);
+        second.kill();
+        reader.assertCellsReadable(cells);
     }
 
     @Test

@@ -7,6 +7,8 @@ import dev.packtable.cluster.client.AdminClient;
 import dev.packtable.cluster.client.ClusterConnection;
 import dev.packtable.cluster.client.ContentClient;
 import dev.packtable.cluster.client.MetadataClient;
+import dev.packtable.cluster.placement.ClusterVersions;
+import dev.packtable.cluster.proto.ClientRecord;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellVerifier;
 import dev.packtable.table.Mutation;
@@ -31,10 +33,20 @@ final class SimulatedClient {
     private final Simulation simulation;
 
     SimulatedClient(SimulatedCluster cluster, String id) {
+        this(
+                cluster,
+                id,
+                ClientRecord.newBuilder()
+                        .setSoftware(ClusterVersions.THIS_BUILD)
+                        .build());
+    }
+
+    SimulatedClient(SimulatedCluster cluster, String id, ClientRecord self) {
         this.id = id;
         simulation = cluster.simulation;
         process = new SimulatedProcess(simulation);
         ClusterConnection connection = new ClusterConnection(
+                self,
                 cluster.initialMap.getNodes(),
                 cluster.network.createTransport(id),
                 simulation::getNanoTime,

@@ -4,10 +4,12 @@ import dev.packtable.cluster.StorageNodeConfig;
 import dev.packtable.cluster.node.Node;
 import dev.packtable.cluster.node.NodeContext;
 import dev.packtable.cluster.node.RequestDispatcher;
+import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.placement.ContentKeys;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.NodeReport;
 import dev.packtable.cluster.proto.ReplicaReport;
+import dev.packtable.cluster.proto.Software;
 import dev.packtable.cluster.storage.StorageException;
 import dev.packtable.cluster.storage.ValueFiles;
 import dev.packtable.table.Cell;
@@ -28,6 +30,7 @@ final class SimulatedNode {
     final SimulatedStore raftStore;
     final SimulatedStore contentStore;
     long freeDiskBytes = 1 << 30;
+    Software software = ClusterVersions.THIS_BUILD;
     SimulatedProcess process;
     private final SimulatedCluster cluster;
     private final Runnable emptyDiskImage;
@@ -62,6 +65,7 @@ final class SimulatedNode {
         node = new Node(new NodeContext(
                 new NodeContext.Settings(
                         record,
+                        software,
                         cluster.initialMap,
                         DEAD_NODE_TIMEOUT,
                         MIN_FREE_DISK_BYTES,

@@ -7,6 +7,7 @@ import dev.packtable.cluster.storage.SequencedStore.Origin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,8 +39,18 @@ class SequencedStoreTest {
 
     @Test
     void refusesAnotherFormatVersion() throws IOException {
-        openAndWrite(rocks -> rocks.write(new Batch().put(new byte[2], new byte[] {0, 0, 0, 2}))
+        openAndWrite(rocks -> rocks.write(new Batch().put(new byte[2], new byte[] {0, 0, 0, 3}))
                 .join());
-        assertThatThrownBy(() -> openAndWrite(_ -> {})).hasMessage("the store has format version 2, expected 1");
+        assertThatThrownBy(() -> openAndWrite(_ -> {})).hasMessage("the store has format version 3, expected 1 to 2");
+    }
+
+    @Test
+    void firstWriteConvertsFormatVersion1() throws IOException {
+        openAndWrite(rocks -> rocks.write(new Batch()
+                        .put(new byte[2], HexFormat.of().parseHex("00000001" + "0000000000000007" + "6e6f6465")))
+                .join());
+        Origin origin = openAndWrite(rocks -> assertThat(HexFormat.of().formatHex(rocks.get(new byte[2])))
+                .isEqualTo("00000002" + "0000000000000008" + "6e6f6465"));
+        assertThat(origin).isEqualTo(Origin.INTACT);
     }
 }
