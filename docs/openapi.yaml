@@ -253,6 +253,21 @@ paths:
           content: {application/octet-stream: {}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /api/v1/repositories/{repository}/-/objects/{id}:
+    parameters:
+      - $ref: "#/components/parameters/Repository"
+      - {name: id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: get_object
+      summary: Get the content of any object that the repository reaches.
+      responses:
+        "200":
+          description: The content. A request with one Range gets 206.
+          headers:
+            X-Git-Object-Type: {schema: {enum: [blob, tree, commit, tag]}}
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /api/v1/repositories/{repository}/-/diff:
     parameters:
       - $ref: "#/components/parameters/Repository"

@@ -115,4 +115,20 @@ abstract class FrontendTestBase {
             process.destroyForcibly();
         }
     }
+
+    /** Runs a shell script in the work tree, and returns its output. */
+    String runScript(String script) throws Exception {
+        ProcessResult result = runProcess("bash", "-ec", "cd work\n" + script);
+        assertThat(result.exitCode()).as(result.output()).isZero();
+        return result.output();
+    }
+
+    /** Pushes every branch and tag of the work tree to {@code acme/app}. */
+    void pushAll() throws Exception {
+        runGit("-C work push -q " + frontend.getGitUrl() + " refs/heads/*:refs/heads/* refs/tags/*:refs/tags/*");
+    }
+
+    TestFrontend.Response read(String path) throws Exception {
+        return frontend.callApi("GET", APP + "/-/" + path, "").assertStatus(200);
+    }
 }

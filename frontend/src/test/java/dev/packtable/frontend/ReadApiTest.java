@@ -138,7 +138,4 @@ final class ReadApiTest extends FrontendTestBase {
         assertThat(runGit(extracted + " write-tree")).isEqualTo(runGit("-C work rev-parse main^{tree}"));
     }
 
-    private TestFrontend.Response read(String path) throws Exception {
-        return frontend.callApi("GET", APP + "/-/" + path, "").assertStatus(200);
-    }
 }

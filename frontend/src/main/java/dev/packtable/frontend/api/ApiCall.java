@@ -1,5 +1,6 @@
 package dev.packtable.frontend.api;
 
+import dev.packtable.store.QueryBudget;
 import dev.packtable.frontend.access.Authenticator;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
@@ -52,5 +53,17 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
 
     void sendJson(Object value) throws IOException {
         Json.writeLine(exchange.openResponse("application/json"), value);
+    }
+
+    boolean getFlag(String name) {
+        return switch (exchange.getQueryParameter(name, "false")) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw new InvalidRequestException(name + " must be true or false");
+        };
+    }
+
+    QueryBudget createBudget() {
+        return new PermitBudget(permit, exchange.getRequest().getConnection());
     }
 }

@@ -1,10 +1,17 @@
 package dev.packtable.frontend.api;
 
+import java.util.Map;
+import static java.util.Objects.requireNonNullElse;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.eclipse.jgit.lib.FileMode;
+import dev.packtable.frontend.request.Latin1Strings;
+import java.util.function.Predicate;
+import dev.packtable.store.TreeEntry;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.browse.ArchiveFormat;
 import dev.packtable.frontend.browse.RepositoryBrowser;
-import dev.packtable.frontend.browse.TreeDiff;
+
 import dev.packtable.store.GitObject;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -22,10 +29,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The read API: commits, log, trees, blobs, diffs and archives. */
 final class BrowseEndpoints {
-    private static final long MAX_SMALL_BLOB_BYTES = 4 << 20;
+    
     private static final Pattern POSITION_SYNTAX = Pattern.compile("([0-9a-f]{40}):([0-9]{1,9})");
 
-    record DiffJson(@Nullable String baseId, String commitId, boolean truncated, Iterator<TreeDiff.FileChange> files) {}
+    record DiffJson(@Nullable String baseId, String commitId, boolean truncated, Iterator<FileChangeJson> files) {}
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record TreeEntryJson(String name, @Nullable String nameBase64, String mode, String type, String id, @Nullable Long sizeBytes) {
+        static TreeEntryJson from(String name, TreeEntry entry, @Nullable Long sizeBytes) {
+            return new TreeEntryJson(Latin1Strings.toText(name), Latin1Strings.toBase64UnlessUtf8(name), entry.formatMode(),
+                    Constants.typeString(FileMode.fromBits(entry.mode()).getObjectType()), entry.id().name(), sizeBytes);
+        }
+    }
 
     /** Reads a part of a listing that depends on one commit alone. */
     @FunctionalInterface
@@ -41,7 +56,10 @@ final class BrowseEndpoints {
 
     void getCommit(ApiCall call) throws IOException {
         RepositoryBrowser browser = openBrowser(call);
-        call.sendJson(browser.describeCommit(browser.resolveCommit(getRevision(call))));
+        RevCommit commit = browser.resolveCommit(getRevision(call));
+        if (!ConditionalResponses.trySendNotModified(call, commit)) {
+            call.sendJson(browser.describeCommit(commit));
+        }
     }
 
     void listCommits(ApiCall call) throws IOException {
@@ -51,23 +69,27 @@ final class BrowseEndpoints {
 
     void listTree(ApiCall call) throws IOException {
         RepositoryBrowser browser = openBrowser(call);
-        sendPage(
-                call,
-                browser,
-                "entries",
-                (commit, skipCount, limit) -> browser.listTree(commit, getPath(call), skipCount, limit));
+        boolean includesSize = call.getFlag("size");
+        sendPage(call, browser, "entries", (commit, skipCount, limit) -> {
+            var entries = browser.listTree(commit, getPath(call), skipCount, limit);
+            Predicate<TreeEntry> hasSize = entry -> includesSize && entry.isBlob();
+            browser.prefetchObjects(entries.stream().map(Map.Entry::getValue).filter(hasSize).map(TreeEntry::id));
+            return entries.stream()
+                    .map(entry -> TreeEntryJson.from(entry.getKey(), entry.getValue(), hasSize.test(entry.getValue()) ? browser.getObject(entry.getValue().id()).getSize() : null))
+                    .toList();
+        });
     }
 
     void getBlob(ApiCall call) throws IOException {
         RepositoryBrowser browser = openBrowser(call);
-        GitObject blob = browser.getBlob(browser.resolveCommit(getRevision(call)), getPath(call));
-        if (blob.getSize() > MAX_SMALL_BLOB_BYTES) {
-            call.permit().acquireSlot(Workload.LARGE);
-        }
-        call.exchange().setHeader(HttpHeaderNames.CONTENT_LENGTH, blob.getSize());
-        try (InputStream content = blob.openStream()) {
-            content.transferTo(call.exchange().openResponse("application/octet-stream"));
-        }
+        ObjectId id = browser.resolveBlob(browser.resolveCommit(getRevision(call)), getPath(call));
+        ConditionalResponses.sendObject(call, id, browser.getObject(id));
+    }
+
+    void getObject(ApiCall call) throws IOException {
+        RepositoryBrowser browser = openBrowser(call);
+        ObjectId id = browser.resolveId(call.exchange().getPathParameter("id"));
+        ConditionalResponses.sendObject(call, id, browser.getObject(id));
     }
 
     void getDiff(ApiCall call) throws IOException {
@@ -76,9 +98,10 @@ final class BrowseEndpoints {
         String baseRevision = call.exchange().getQueryParameter("base", "");
         ObjectId firstParent = commit.getParentCount() == 0 ? null : commit.getParent(0);
         ObjectId base = baseRevision.isEmpty() ? firstParent : browser.resolveCommit(baseRevision);
-        TreeDiff diff = browser.computeDiff(base, commit);
-        call.sendJson(new DiffJson(
-                base == null ? null : base.name(), commit.name(), diff.isTruncated(), diff.iterateFiles()));
+        if (!ConditionalResponses.trySendNotModified(call, commit, requireNonNullElse(base, ObjectId.zeroId()))) {
+            RepositoryBrowser.Diff diff = browser.computeDiff(base, commit);
+            call.sendJson(new DiffJson(base == null ? null : base.name(), commit.name(), diff.isTruncated(), diff.patches().map(patch -> FileChangeJson.from(patch, browser)).iterator()));
+        }
     }
 
     void getArchive(ApiCall call) throws IOException {
@@ -86,7 +109,10 @@ final class BrowseEndpoints {
         String extension = call.exchange().getQueryParameter("format", "tar.gz");
         ArchiveFormat format = ArchiveFormat.fromExtension(extension);
         RevCommit commit = browser.resolveCommit(getRevision(call));
-        call.permit().acquireSlot(Workload.LARGE);
+        if (ConditionalResponses.trySendNotModified(call, commit)) {
+return;
+}
+call.permit().acquireSlot(Workload.LARGE);
         String directoryName = call.getRepositoryName().getLastLevel() + "-"
                 + commit.abbreviate(12).name();
         call.exchange()
@@ -114,7 +140,10 @@ final class BrowseEndpoints {
         RevCommit commit = browser.resolveCommit(isFirstPage ? getRevision(call) : position.group(1));
         int skipCount = isFirstPage ? 0 : Integer.parseInt(position.group(2));
         int pageSize = call.getPageSize();
-        List<?> items = listing.readItems(commit, skipCount, pageSize + 1);
+        if (ConditionalResponses.trySendNotModified(call, commit)) {
+return;
+}
+List<?> items = listing.readItems(commit, skipCount, pageSize + 1);
         call.sendJson(Page.collect(items.stream(), pageSize, _ -> commit.name() + ":" + (skipCount + pageSize))
                 .toJson(itemsField, item -> item));
     }
@@ -123,7 +152,7 @@ final class BrowseEndpoints {
         return new RepositoryBrowser(
                 access.openReadable(call.grant(), call.getRepositoryName()),
                 call.grant(),
-                call.permit()::reserveMemory);
+                call.createBudget());
     }
 
     private static String getRevision(ApiCall call) {

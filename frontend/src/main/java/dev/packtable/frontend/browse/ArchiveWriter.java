@@ -1,5 +1,12 @@
 package dev.packtable.frontend.browse;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.eclipse.jgit.attributes.Attributes;
+import dev.packtable.store.TreeEntry;
+import java.util.Iterator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
@@ -35,20 +42,31 @@ final class ArchiveWriter {
     private static final int DIRECTORY_MODE = FileMode.TYPE_TREE | 0755;
     private static final int SYMLINK_MODE = FileMode.TYPE_SYMLINK | 0777;
     private static final int BUFFER_BYTES = 64 << 10;
+ private static final int BATCH_SIZE = 512;
     /** Linux's PATH_MAX. The tar encoder takes time quadratic in the length of a path or link target. */
     private static final int MAX_PATH_BYTES = 4_096;
 
     @FunctionalInterface
     private interface EntryWriter {
-        void writeEntry(String path, int mode, @Nullable GitObject content) throws IOException;
+        void writeEntry(String path, int mode, ExportedFile content) throws IOException;
     }
 
     private final StoreObjectReader reader;
     private final ObjectId treeId;
     private final FileTime time;
     private final String directoryName;
+private final CommitFormat commitFormat;
+private final AttributeStack attributeStack;
 
-    ArchiveWriter(StoreObjectReader reader, RevCommit commit, String directoryName) {
+/** The path, with its slash, of the last directory that has {@code export-ignore}. */
+private @Nullable String ignoredPrefix;
+
+/** Like git, the writer adds a directory only once it meets a file below it. */
+private final Deque<String> unwrittenDirectories = new ArrayDeque<>();
+
+    ArchiveWriter(StoreObjectReader reader, RevCommit commit, CommitFormat commitFormat, String directoryName) {
+this.commitFormat = commitFormat;
+attributeStack = new AttributeStack(reader);
         this.reader = reader;
         treeId = commit.getTree();
         time = FileTime.from(Integer.toUnsignedLong(commit.getCommitTime()), TimeUnit.SECONDS);
@@ -76,11 +94,11 @@ final class ArchiveWriter {
                     isSymlink ? new TarArchiveEntry(path, TarConstants.LF_SYMLINK) : new TarArchiveEntry(path);
             entry.setMode(mode & ~FileMode.TYPE_MASK);
             entry.setModTime(time);
-            entry.setLinkName(isSymlink ? readLinkTarget(requireNonNull(content)) : "");
-            GitObject body = isSymlink ? null : content;
-            entry.setSize(body == null ? 0 : body.getSize());
+            entry.setLinkName(isSymlink ? readLinkTarget(content) : "");
+            ExportedFile body = isSymlink ? ExportedFile.EMPTY : content;
+            entry.setSize(body.sizeBytes());
             tar.putArchiveEntry(entry);
-            copyContent(body, tar);
+            body.writer().writeTo(tar);
             tar.closeArchiveEntry();
         });
         tar.close();
@@ -89,51 +107,68 @@ final class ArchiveWriter {
     private void writeZip(OutputStream output) throws IOException {
         ZipArchiveOutputStream zip = new ZipArchiveOutputStream(output);
         walkEntries((path, mode, content) -> {
-            reader.reserveMemory(ZIP_ENTRY_BYTES + path.length());
+            reader.getBudget().reserveMemory(ZIP_ENTRY_BYTES + path.length());
             ZipArchiveEntry entry = new ZipArchiveEntry(RawParseUtils.decode(path.getBytes(ISO_8859_1)));
             entry.setUnixMode(mode);
             entry.setTime(time);
-            entry.setSize(content == null ? 0 : content.getSize());
+            entry.setSize(content.sizeBytes());
             zip.putArchiveEntry(entry);
-            copyContent(content, zip);
+            content.writer().writeTo(zip);
             zip.closeArchiveEntry();
         });
         zip.close();
     }
 
     private void walkEntries(EntryWriter writer) throws IOException {
-        BatchedTreeWalk walk = new BatchedTreeWalk(reader, directoryName, treeId);
-        int entryCount = 0;
-        for (var entry = walk.readNextEntry(); entry != null; entry = walk.readNextEntry()) {
-            if (++entryCount > MAX_ENTRY_COUNT) {
-                throw new InvalidRequestException("an archive may have at most " + MAX_ENTRY_COUNT + " entries");
+        Iterator<PathChange> paths = new TreeReader(reader).compareTrees(TreeEntry.ABSENT, TreeEntry.ofTree(treeId));
+        for (int entryCount = 0; paths.hasNext(); ) {
+            List<PathChange> batch = new ArrayList<>();
+            while (batch.size() < BATCH_SIZE && paths.hasNext()) {
+                batch.add(paths.next());
+                if (++entryCount > MAX_ENTRY_COUNT) {
+                    throw new InvalidRequestException("an archive may have at most " + MAX_ENTRY_COUNT + " entries");
+                }
+                if (directoryName.length() + batch.getLast().newPath().length() >= MAX_PATH_BYTES) {
+                    throw new InvalidRequestException("a path in an archive exceeds " + MAX_PATH_BYTES + " bytes");
+                }
             }
-            if (entry.path().length() > MAX_PATH_BYTES) {
-                throw new InvalidRequestException("a path in an archive exceeds " + MAX_PATH_BYTES + " bytes");
-            }
-            int mode = entry.mode().getBits();
-            if (entry.mode().getObjectType() == OBJ_BLOB) {
-                writer.writeEntry(entry.path(), mode == FileMode.TYPE_SYMLINK ? SYMLINK_MODE : mode, entry.object());
-            } else {
-                writer.writeEntry(entry.path() + "/", DIRECTORY_MODE, null);
+            reader.prefetchObjects(batch.stream().map(PathChange::newEntry).filter(TreeEntry::isBlob).map(TreeEntry::id));
+            for (PathChange addition : batch) {
+                if (ignoredPrefix == null || !addition.newPath().startsWith(ignoredPrefix)) {
+                    exportEntry(addition.newPath(), addition.newEntry(), writer);
+                }
             }
         }
     }
 
-    private static String readLinkTarget(GitObject link) throws IOException {
-        if (link.getSize() > MAX_PATH_BYTES) {
+    private void exportEntry(String path, TreeEntry entry, EntryWriter writer) throws IOException {
+        Attributes attributes = attributeStack.getAttributes(path, !entry.isBlob());
+        String archivePath = path.isEmpty() ? directoryName : directoryName + "/" + path;
+        unwrittenDirectories.removeIf(directory -> !archivePath.startsWith(directory));
+        while (!entry.isTree() && !unwrittenDirectories.isEmpty()) {
+            writer.writeEntry(unwrittenDirectories.remove(), DIRECTORY_MODE, ExportedFile.EMPTY);
+        }
+        if (attributes.isSet("export-ignore")) {
+            ignoredPrefix = path + "/";
+        } else if (entry.isRegularFile()) {
+            ExportedFile file = ExportedFile.of(reader.getObject(entry.id()));
+            writer.writeEntry(archivePath, entry.mode(), file.applyAttributes(attributes, entry.id(), commitFormat, reader));
+        } else if (entry.isBlob()) {
+            writer.writeEntry(archivePath, SYMLINK_MODE, ExportedFile.of(reader.getObject(entry.id())));
+        } else {
+            attributeStack.enterDirectory(path, entry);
+            if (entry.isTree() && !path.isEmpty()) {
+unwrittenDirectories.add(archivePath + "/");
+} else {
+writer.writeEntry(archivePath + "/", DIRECTORY_MODE, ExportedFile.EMPTY);
+}
+        }
+    }
+
+    private static String readLinkTarget(ExportedFile link) throws IOException {
+        if (link.sizeBytes() > MAX_PATH_BYTES) {
             throw new InvalidRequestException("a symbolic link's target exceeds " + MAX_PATH_BYTES + " bytes");
         }
-        ByteArrayOutputStream target = new ByteArrayOutputStream();
-        copyContent(link, target);
-        return target.toString(ISO_8859_1);
-    }
-
-    private static void copyContent(@Nullable GitObject content, OutputStream output) throws IOException {
-        if (content != null) {
-            try (InputStream input = content.openStream()) {
-                input.transferTo(output);
-            }
-        }
+        return link.readByteString();
     }
 }

@@ -1,5 +1,10 @@
 package dev.packtable.frontend.browse;
 
+import java.util.Map;
+import static java.util.Objects.requireNonNullElse;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Locale;
+import java.nio.charset.Charset;
 import java.time.DateTimeException;
 import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
@@ -21,14 +26,18 @@ public record CommitInfo(
     /** {@code time} is in ISO 8601 form, with the person's offset. */
     public record Person(String name, String email, String time) {}
 
+    /** The names that git's iconv knows and Java does not. */
+    private static final Map<String, String> JAVA_ENCODINGS = Map.of("latin-1", "ISO-8859-1", "cp932", "windows-31j", "cp949", "x-windows-949");
+
     static CommitInfo from(RevCommit commit) {
+        RevCommit text = convertToUtf8(commit);
         return new CommitInfo(
                 commit.name(),
                 commit.getTree().name(),
                 Arrays.stream(commit.getParents()).map(ObjectId::name).toList(),
-                parsePerson(commit::getAuthorIdent),
-                parsePerson(commit::getCommitterIdent),
-                commit.getFullMessage());
+                parsePerson(text::getAuthorIdent),
+                parsePerson(text::getCommitterIdent),
+                text.getFullMessage());
     }
 
     /** Old histories have dates and time zones that {@code java.time} refuses. They must not fail a page of the log. */
@@ -45,5 +54,17 @@ public record CommitInfo(
         } catch (DateTimeException e) {
             return null;
         }
+    }
+
+    /** JGit ignores the declared encoding of bytes that are also valid UTF-8, as all of ISO-2022-JP is. */
+    private static RevCommit convertToUtf8(RevCommit commit) {
+        String encoding = requireNonNullElse(commit.getEncodingName(), "utf-8").toLowerCase(Locale.ROOT);
+        Charset charset = Charset.forName(JAVA_ENCODINGS.getOrDefault(encoding, encoding), UTF_8);
+        if (charset.equals(UTF_8)) {
+            return commit;
+        }
+        String content = new String(commit.getRawBuffer(), charset);
+        // Like git, keep the bytes of a commit that is not in the encoding that it declares.
+        return content.startsWith("tree ") && content.indexOf('\uFFFD') < 0 ? RevCommit.parse(content.getBytes(UTF_8)) : commit;
     }
 }

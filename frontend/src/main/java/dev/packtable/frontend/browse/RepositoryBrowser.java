@@ -1,5 +1,9 @@
 package dev.packtable.frontend.browse;
 
+import java.util.Map;
+import java.util.stream.Stream;
+import dev.packtable.store.QueryBudget;
+import dev.packtable.store.TreeEntry;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
@@ -28,16 +32,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one repository's commits, trees and blobs for one request. Revisions and paths are byte strings. Not thread-safe. */
 public final class RepositoryBrowser {
+    private static final int MAX_DIFF_PATH_COUNT = 10_000;
+
+    /** {@code patches} computes each patch as it is consumed, so that only one is in memory. */
+    public record Diff(Stream<FilePatch> patches, boolean isTruncated) {}
+
     private final Repository repository;
     private final VisibleRefs refs;
     private final StoreObjectReader reader;
+    private final TreeReader trees;
     private final RevWalk walk;
 
-    /** {@code memoryReserver} is told of the bytes that the request keeps on the heap, and throws to refuse them. */
-    public RepositoryBrowser(Repository repository, Grant grant, IntConsumer memoryReserver) {
+    public RepositoryBrowser(Repository repository, Grant grant, QueryBudget budget) {
         this.repository = repository;
         refs = new VisibleRefs(repository, grant);
-        reader = new StoreObjectReader(repository, memoryReserver);
+        reader = new StoreObjectReader(List.of(repository), budget);
+        trees = new TreeReader(reader);
         walk = new RevWalk(reader);
     }
 
@@ -69,60 +79,58 @@ public final class RepositoryBrowser {
     }
 
     /** Returns a part of the directory at {@code path}, in Git's order. The root's path is empty. */
-    public List<TreeEntry> listTree(RevCommit commit, String path, int skipCount, int limit) throws IOException {
-        CanonicalTreeParser parser = new CanonicalTreeParser(null, reader, resolvePath(commit, path, OBJ_TREE));
-        for (int i = 0; i < skipCount && !parser.eof(); i++) {
-            parser.next(1);
+    public List<Map.Entry<String, TreeEntry>> listTree(RevCommit commit, String path, int skipCount, int limit) {
+        TreeEntry tree = trees.findEntry(getRoot(commit), path);
+        if (!tree.isTree()) {
+            throw createNotFound(tree.isAbsent() ? "path" : "tree", path);
         }
-        List<TreeEntry> entries = new ArrayList<>();
-        for (; entries.size() < limit && !parser.eof(); parser.next(1)) {
-            FileMode mode = parser.getEntryFileMode();
-            entries.add(new TreeEntry(
-                    Latin1Strings.toText(getEntryName(parser)),
-                    TreeEntry.formatMode(mode.getBits()),
-                    Constants.typeString(mode.getObjectType()),
-                    parser.getEntryObjectId().name()));
-        }
-        return entries;
+        return trees.streamEntries(tree).skip(skipCount).limit(limit).toList();
     }
 
-    public GitObject getBlob(RevCommit commit, String path) throws IOException {
-        return reader.findObject(resolvePath(commit, path, OBJ_BLOB)).orElseThrow();
+    public ObjectId resolveBlob(RevCommit commit, String path) {
+        TreeEntry entry = trees.findEntry(getRoot(commit), path);
+        if (!entry.isBlob()) {
+            throw createNotFound(entry.isAbsent() ? "path" : "blob", path);
+        }
+        return entry.id();
+    }
+
+    /** Returns the ID that {@code text} stands for. */
+    public ObjectId resolveId(String text) {
+        if (!ObjectId.isId(text)) {
+            throw createNotFound("object", text);
+        }
+        return ObjectId.fromString(text);
+    }
+
+    public GitObject getObject(ObjectId id) {
+        return reader.findObject(id).orElseThrow(() -> createNotFound("object", id.name()));
+    }
+
+    /** Looks up objects in one batch, for later calls of {@link #getObject} in the same order. */
+    public void prefetchObjects(Stream<ObjectId> ids) {
+        reader.prefetchObjects(ids);
     }
 
     /** Compares {@code commit} with {@code base}, or with an empty tree if {@code base} is null. */
-    public TreeDiff computeDiff(@Nullable ObjectId base, RevCommit commit) throws IOException {
-        return new TreeDiff(reader, base == null ? null : walk.parseCommit(base).getTree(), commit.getTree());
+    public Diff computeDiff(@Nullable ObjectId base, RevCommit commit) throws IOException {
+        TreeEntry oldRoot = base == null ? TreeEntry.ABSENT : getRoot(walk.parseCommit(base));
+        TreeDiff diff = TreeDiff.compute(reader, oldRoot, getRoot(commit), MAX_DIFF_PATH_COUNT);
+        reader.prefetchObjects(diff.changes().stream().flatMap(PathChange::streamEntries).filter(TreeEntry::isBlob).map(TreeEntry::id));
+        return new Diff(Renames.detectRenames(reader, diff.changes()).stream().map(new PatchFormatter(reader)::formatPatch), diff.isTruncated());
     }
 
-    public void writeArchive(RevCommit commit, ArchiveFormat format, String directoryName, OutputStream output)
-            throws IOException {
-        new ArchiveWriter(reader, commit, directoryName).writeArchive(format, output);
+    public void writeArchive(RevCommit commit, ArchiveFormat format, String directoryName, OutputStream output) throws IOException {
+        CommitFormat commitFormat = new CommitFormat(this, CommitInfo.from(commit), reader.getBudget());
+        new ArchiveWriter(reader, commit, commitFormat, directoryName).writeArchive(format, output);
     }
 
-    private ObjectId resolvePath(RevCommit commit, String path, int expectedType) throws IOException {
-        ObjectId id = commit.getTree();
-        int type = OBJ_TREE;
-        for (String name : path.isEmpty() ? new String[0] : path.split("/", -1)) {
-            CanonicalTreeParser parser =
-                    type == OBJ_TREE ? new CanonicalTreeParser(null, reader, id) : new CanonicalTreeParser();
-            while (!parser.eof() && !getEntryName(parser).equals(name)) {
-                parser.next(1);
-            }
-            if (parser.eof()) {
-                throw createNotFound("path", path);
-            }
-            id = parser.getEntryObjectId();
-            type = parser.getEntryFileMode().getObjectType();
-        }
-        if (type != expectedType) {
-            throw createNotFound(Constants.typeString(expectedType), path);
-        }
-        return id;
+    VisibleRefs getRefs() {
+        return refs;
     }
 
-    private static String getEntryName(CanonicalTreeParser parser) {
-        return new String(parser.getEntryPathBuffer(), 0, parser.getEntryPathLength(), ISO_8859_1);
+    static TreeEntry getRoot(RevCommit commit) {
+        return TreeEntry.ofTree(commit.getTree());
     }
 
     private static ProblemException createNotFound(String kind, String name) {

@@ -1,5 +1,6 @@
 package dev.packtable.frontend.browse;
 
+import dev.packtable.store.QueryBudget;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import dev.packtable.store.GitObject;
@@ -24,20 +25,26 @@ import org.eclipse.jgit.lib.ObjectLoader;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.lib.ObjectStream;
 
-/** Presents a {@link Repository} to JGit. Holds no resources. Not thread-safe. */
+/** Presents the objects that some repositories reach to JGit, for one request. Holds no resources. Not thread-safe. */
 final class StoreObjectReader extends ObjectReader {
-    private final Repository repository;
-    private final IntConsumer memoryReserver;
-    private final Map<ObjectId, GitObject> knownObjects = new HashMap<>();
+    private static final int MAX_KNOWN_OBJECT_COUNT = 50_000;
 
-    StoreObjectReader(Repository repository, IntConsumer memoryReserver) {
-        this.repository = repository;
-        this.memoryReserver = memoryReserver;
+    private final List<Repository> repositories;
+    private final QueryBudget budget;
+    private final Map<ObjectId, GitObject> knownObjects = new HashMap<>();
+    private long workingBytes;
+
+    StoreObjectReader(List<Repository> repositories, QueryBudget budget) {
+        this.repositories = repositories;
+        this.budget = budget;
     }
 
     /** Looks up objects that are about to be opened, which saves a storage round trip for each. */
     void prefetchObjects(Stream<ObjectId> ids) {
-        knownObjects.putAll(findObjects(ids.filter(id -> !knownObjects.containsKey(id) && !id.equals(ObjectId.zeroId()))
+        if (knownObjects.size() > MAX_KNOWN_OBJECT_COUNT) {
+            knownObjects.clear();
+        }
+        knownObjects.putAll(findObjects(ids.filter(id -> !knownObjects.containsKey(id) && !id.equals(ObjectId.zeroId())).limit(MAX_KNOWN_OBJECT_COUNT / 2)
                 .toList()));
     }
 
@@ -48,12 +55,35 @@ final class StoreObjectReader extends ObjectReader {
 
     /** Passes plain IDs, because the store's caches would keep a JGit subclass and all that it refers to. */
     Map<ObjectId, GitObject> findObjects(List<ObjectId> ids) {
-        return repository.findObjects(
-                ids.stream().map(ObjectId::copy).distinct().toList());
+        budget.checkCancelled();
+        Map<ObjectId, GitObject> found = new HashMap<>();
+        for (Repository repository : repositories) {
+            found.putAll(repository.findObjects(ids.stream().filter(id -> !found.containsKey(id)).map(ObjectId::copy).distinct().toList()));
+        }
+        return found;
     }
 
-    void reserveMemory(int byteCount) {
-        memoryReserver.accept(byteCount);
+    /** Returns an object that a reachable object refers to. */
+    GitObject getObject(ObjectId id) {
+        return findObject(id).orElseThrow(() -> new IllegalStateException("object " + id.name() + " is missing; run verify"));
+    }
+
+    /** Reads content that the caller needs only briefly. */
+    byte[] readContent(GitObject object) {
+        reserveWorkingMemory(2 * object.getSize());
+        return new Loader(object).getCachedBytes();
+    }
+
+    /** Reserves memory for one step of the request. Later steps use it again, so only the largest one counts. */
+    void reserveWorkingMemory(long byteCount) {
+        if (byteCount > workingBytes) {
+            budget.reserveMemory(byteCount - workingBytes);
+            workingBytes = byteCount;
+        }
+    }
+
+    QueryBudget getBudget() {
+        return budget;
     }
 
     @Override
@@ -64,14 +94,14 @@ final class StoreObjectReader extends ObjectReader {
         }
         if (object.getType() != OBJ_BLOB) {
             // JGit keeps the bytes until the request ends, and their decoded text takes twice as much.
-            reserveMemory(Math.clamp(3 * object.getSize(), 0, Integer.MAX_VALUE));
+            budget.reserveMemory(3 * object.getSize());
         }
         return new Loader(object);
     }
 
     @Override
     public ObjectReader newReader() {
-        return new StoreObjectReader(repository, memoryReserver);
+        return new StoreObjectReader(repositories, budget);
     }
 
     @Override

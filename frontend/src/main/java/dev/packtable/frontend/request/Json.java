@@ -60,7 +60,15 @@ public final class Json {
 
     /** Writes {@code value} and a line feed, and does not flush. */
     public static void writeLine(OutputStream output, Object value) throws IOException {
-        MAPPER.writeValue(output, value);
+        try {
+            MAPPER.writeValue(output, value);
+        } catch (JsonMappingException e) {
+            // The failure of a lazy iterator keeps its own status.
+            if (e.getCause() instanceof RuntimeException cause) {
+                throw cause;
+            }
+            throw e;
+        }
         output.write('\n');
     }
 

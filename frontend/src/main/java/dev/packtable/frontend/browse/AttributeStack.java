@@ -1,0 +1,107 @@
+package dev.packtable.frontend.browse;
+
+import java.util.Map;
+import java.util.HashMap;
+import org.eclipse.jgit.attributes.AttributesRule;
+import org.eclipse.jgit.lib.Constants;
+import java.util.ArrayList;
+import dev.packtable.frontend.request.Latin1Strings;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import org.eclipse.jgit.attributes.Attribute;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.List;
+import org.eclipse.jgit.attributes.Attributes;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import dev.packtable.store.GitObject;
+import dev.packtable.store.TreeEntry;
+import java.util.regex.PatternSyntaxException;
+import org.eclipse.jgit.util.QuotedString;
+
+/** The {@code .gitattributes} files above the current path of a pre-order walk. See gitattributes(5). Not thread-safe. */
+final class AttributeStack {
+    private static final int MAX_LINE_BYTES = 2_047;
+    private static final int PARSED_BYTES_PER_BYTE = 50;
+    private static final Pattern LINE_SYNTAX = Pattern.compile("\\s*+(\"(?:[^\"\\\\]|\\\\.)*+\"|[^#!]\\S*+)(.*)", Pattern.DOTALL);
+    private static final String MACRO_PREFIX = "[attr]";
+    private static final String BYTE_ORDER_MARK = Latin1Strings.fromText("\uFEFF");
+
+    private record Rule(GlobPattern pattern, List<Attribute> attributes) {}
+
+    /** {@code prefix} is the path of the file's directory with its slash, or empty for the root. */
+    private record AttributeFile(String prefix, List<Rule> rules, long sizeBytes) {}
+
+    private final StoreObjectReader reader;
+    private final Deque<AttributeFile> files = new ArrayDeque<>();
+    private final Map<String, List<Attribute>> macros = new HashMap<>(Map.of("binary", parseAttributes("-diff -merge -text")));
+
+    AttributeStack(StoreObjectReader reader) {
+        this.reader = reader;
+    }
+
+    /** Reads the attribute file of the directory that was last passed to {@link #getAttributes}. */
+    void enterDirectory(String path, TreeEntry tree) {
+        TreeEntry file = new TreeReader(reader).findEntry(tree, Constants.DOT_GIT_ATTRIBUTES);
+        if (!file.isBlob()) {
+            return;
+        }
+        GitObject blob = reader.getObject(file.id());
+        List<Rule> rules = new ArrayList<>();
+        files.push(new AttributeFile(TreePaths.joinPath(path, ""), rules, blob.getSize()));
+        reader.reserveWorkingMemory(PARSED_BYTES_PER_BYTE * files.stream().mapToLong(AttributeFile::sizeBytes).sum());
+        new String(reader.readContent(blob), ISO_8859_1).replaceFirst("^" + BYTE_ORDER_MARK, "").lines()
+                .filter(line -> line.length() <= MAX_LINE_BYTES)
+                .map(LINE_SYNTAX::matcher)
+                .filter(Matcher::matches)
+                .forEach(line -> addRule(rules, line.group(1), parseAttributes(line.group(2)), path.isEmpty()));
+    }
+
+    Attributes getAttributes(String path, boolean isDirectory) {
+        while (!files.isEmpty() && !path.startsWith(files.getFirst().prefix())) {
+            files.pop();
+        }
+        Attributes attributes = new Attributes();
+        for (AttributeFile file : files) {
+            String relativePath = path.substring(file.prefix().length());
+            for (Rule rule : file.rules().reversed()) {
+                reader.getBudget().checkCancelled();
+                if (rule.pattern().matches(relativePath, isDirectory)) {
+                    addMissing(attributes, rule.attributes());
+                }
+            }
+        }
+        return attributes;
+    }
+
+    private void addRule(List<Rule> rules, String pattern, List<Attribute> attributes, boolean isRoot) {
+        if (!pattern.startsWith(MACRO_PREFIX)) {
+            String glob = pattern.startsWith("\"") ? Latin1Strings.fromText(QuotedString.GIT_PATH.dequote(Latin1Strings.toText(pattern))) : pattern;
+            try {
+                rules.add(new Rule(new GlobPattern(glob), attributes));
+            } catch (PatternSyntaxException _) {
+                // An invalid pattern matches nothing.
+            }
+        } else if (isRoot) {
+            macros.put(pattern.substring(MACRO_PREFIX.length()), attributes);
+        }
+    }
+
+    /** Adds {@code assignments} and the macros among them, last first, unless an attribute is already decided. */
+    private void addMissing(Attributes attributes, List<Attribute> assignments) {
+        Deque<Attribute> pending = new ArrayDeque<>(assignments);
+        while (!pending.isEmpty()) {
+            Attribute attribute = pending.removeLast();
+            if (!attributes.containsKey(attribute.getKey())) {
+                attributes.put(attribute);
+                if (attribute.getState() == Attribute.State.SET) {
+                    pending.addAll(macros.getOrDefault(attribute.getKey(), List.of()));
+                }
+            }
+        }
+    }
+
+    private static List<Attribute> parseAttributes(String assignments) {
+        return new AttributesRule("*", assignments).getAttributes();
+    }
+}

@@ -1,0 +1,87 @@
+package dev.packtable.frontend.browse;
+
+import dev.packtable.store.InvalidRequestException;
+import java.util.stream.Collectors;
+import java.util.regex.Pattern;
+import java.util.Locale;
+/** A pattern of a {@code .gitattributes} file. JGit's matcher can backtrack without bound; this one cannot. */
+final class GlobPattern {
+    private static final int MAX_STEP_COUNT = 1_000_000;
+    private static final Pattern TOKEN = Pattern.compile(
+            "(?<![^/])\\*{2,}/|/\\*{2,}$|\\*+|\\[[!^]?+]?+(?:\\[:\\w+:]|\\\\.|[^]])*+]|\\\\?.", Pattern.DOTALL);
+    private static final Pattern CLASS_MEMBER = Pattern.compile("\\[:(\\w)(\\w+):]|\\\\?.", Pattern.DOTALL);
+
+    private final Pattern regex;
+    private final boolean isDirectoryOnly;
+    private final boolean isNameOnly;
+
+    /** Throws {@code PatternSyntaxException} if {@code glob} has an invalid character class. */
+    GlobPattern(String glob) {
+        isDirectoryOnly = glob.endsWith("/");
+        String path = isDirectoryOnly ? glob.substring(0, glob.length() - 1) : glob;
+        isNameOnly = !path.contains("/");
+        regex = Pattern.compile(TOKEN.matcher(path.startsWith("/") ? path.substring(1) : path).results()
+                .map(token -> translateToken(token.group())).collect(Collectors.joining()), Pattern.DOTALL);
+    }
+
+    /** {@code path} is relative to the directory of the {@code .gitattributes} file. */
+    boolean matches(String path, boolean isDirectory) {
+        return (isDirectory || !isDirectoryOnly) && regex.matcher(new CountedText(isNameOnly ? TreePaths.getName(path) : path)).matches();
+    }
+
+    private static String translateToken(String token) {
+        return switch (token.charAt(0)) {
+            case '*' -> token.endsWith("/") ? "(?:.*/)?" : "[^/]*";
+            case '?' -> "[^/]";
+            case '/' -> token.length() > 1 ? "/.*" : "/";
+            case '[' -> token.length() > 1 ? translateClass(token) : quoteLast(token);
+            default -> quoteLast(token);
+        };
+    }
+
+    private static String translateClass(String token) {
+        boolean isNegated = token.charAt(1) == '!' || token.charAt(1) == '^';
+        return CLASS_MEMBER.matcher(token.substring(isNegated ? 2 : 1, token.length() - 1)).results()
+                .map(member -> member.group(1) != null
+                        ? "\\p{" + member.group(1).toUpperCase(Locale.ROOT) + member.group(2).replace("digit", "Digit") + "}"
+                        : member.group().equals("-") ? "-" : quoteLast(member.group()))
+                .collect(Collectors.joining("", isNegated ? "(?!/)[^" : "(?!/)[", "]"));
+    }
+
+    private static String quoteLast(String token) {
+        return "\\x%02x".formatted((int) token.charAt(token.length() - 1));
+    }
+
+    /** Ends a match that reads too many characters. */
+    private static final class CountedText implements CharSequence {
+        private final String text;
+        private int stepCount;
+
+        CountedText(String text) {
+            this.text = text;
+        }
+
+        @Override
+        public char charAt(int index) {
+            if (++stepCount > MAX_STEP_COUNT) {
+                throw new InvalidRequestException("a .gitattributes pattern needs over " + MAX_STEP_COUNT + " steps for one path");
+            }
+            return text.charAt(index);
+        }
+
+        @Override
+        public int length() {
+            return text.length();
+        }
+
+        @Override
+        public CharSequence subSequence(int start, int end) {
+            return text.substring(start, end);
+        }
+
+        @Override
+        public String toString() {
+            return text;
+        }
+    }
+}

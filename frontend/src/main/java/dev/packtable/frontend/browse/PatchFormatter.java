@@ -1,0 +1,151 @@
+package dev.packtable.frontend.browse;
+
+import java.io.UncheckedIOException;
+import org.eclipse.jgit.diff.DiffEntry;
+import org.eclipse.jgit.diff.RawText;
+import java.io.IOException;
+import org.eclipse.jgit.diff.Edit;
+import org.eclipse.jgit.diff.DiffFormatter;
+import org.jspecify.annotations.Nullable;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.diff.EditList;
+import java.util.ArrayList;
+import java.io.OutputStream;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.regex.Pattern;
+import java.util.List;
+import dev.packtable.store.GitObject;
+import java.io.ByteArrayOutputStream;
+import dev.packtable.store.TreeEntry;
+/** Formats changes as git does. JGit writes the hunks; its headers cannot hold every path. Not thread-safe. */
+final class PatchFormatter {
+    private static final int MAX_TEXT_BYTES = 1 << 20;
+    private static final int MAX_FUNCTION_LINE_BYTES = 80;
+    private static final String ESCAPED_CHARACTERS = "\007\b\t\n\013\f\r\"\\";
+    private static final String ESCAPE_LETTERS = "abtnvfr\"\\";
+
+    private final StoreObjectReader reader;
+    private final LineDiffer differ;
+
+    PatchFormatter(StoreObjectReader reader) {
+        this.reader = reader;
+        differ = new LineDiffer(reader);
+    }
+
+    FilePatch formatPatch(PathChange change) {
+        if (!change.isAddition() && !change.isDeletion() && !change.oldEntry().hasSameType(change.newEntry())) {
+            FilePatch deletion = formatPatch(new PathChange(change.oldPath(), change.oldEntry(), TreeEntry.ABSENT));
+            FilePatch addition = formatPatch(new PathChange(change.newPath(), TreeEntry.ABSENT, change.newEntry()));
+            return new FilePatch(change, deletion.text() + addition.text(), deletion.isBinary() || addition.isBinary(), addition.addedLineCount(), deletion.deletedLineCount());
+        }
+        String header = formatHeader(change);
+        if (change.oldEntry().id().equals(change.newEntry().id())) {
+            return new FilePatch(change, header, false, 0, 0);
+        }
+        String oldLabel = change.isAddition() ? DiffEntry.DEV_NULL : quotePath("a/" + change.oldPath());
+        String newLabel = change.isDeletion() ? DiffEntry.DEV_NULL : quotePath("b/" + change.newPath());
+        RawText oldText = readText(change.oldEntry());
+        RawText newText = readText(change.newEntry());
+        if (oldText == null || newText == null) {
+            return new FilePatch(change, header + "Binary files " + oldLabel + " and " + newLabel + " differ\n", true, 0, 0);
+        }
+        EditList edits = differ.compareTexts(oldText, newText);
+        String body = edits.isEmpty() ? "" : formatLabel("--- ", oldLabel) + formatLabel("+++ ", newLabel) + formatHunks(edits, oldText, newText);
+        return new FilePatch(change, header + body, false, edits.stream().mapToInt(Edit::getLengthB).sum(), edits.stream().mapToInt(Edit::getLengthA).sum());
+    }
+
+    /** Returns null for a binary or large file. */
+    private @Nullable RawText readText(TreeEntry entry) {
+        if (!entry.isBlob()) {
+            return entry.isAbsent() ? RawText.EMPTY_TEXT : new RawText(Constants.encodeASCII("Subproject commit " + entry.id().name() + "\n"));
+        }
+        GitObject blob = reader.getObject(entry.id());
+return blob.getSize() > MAX_TEXT_BYTES || LineDiffer.isBinary(blob) ? null : new RawText(reader.readContent(blob));
+}
+
+    private static String formatHeader(PathChange change) {
+        TreeEntry oldEntry = change.oldEntry();
+        TreeEntry newEntry = change.newEntry();
+        List<String> lines = new ArrayList<>();
+        lines.add("diff --git " + quotePath("a/" + change.oldPath()) + " " + quotePath("b/" + change.newPath()));
+        if (change.isAddition()) {
+            lines.add("new file mode " + newEntry.formatMode());
+        } else if (change.isDeletion()) {
+            lines.add("deleted file mode " + oldEntry.formatMode());
+        } else if (oldEntry.mode() != newEntry.mode()) {
+            lines.add("old mode " + oldEntry.formatMode());
+            lines.add("new mode " + newEntry.formatMode());
+        }
+        if (change.isRename()) {
+            lines.add("similarity index " + change.similarityPercent() + "%");
+            lines.add("rename from " + quotePath(change.oldPath()));
+            lines.add("rename to " + quotePath(change.newPath()));
+        }
+        if (!oldEntry.id().equals(newEntry.id())) {
+            String mode = oldEntry.mode() == newEntry.mode() ? " " + newEntry.formatMode() : "";
+            lines.add("index " + oldEntry.id().name() + ".." + newEntry.id().name() + mode);
+        }
+        return String.join("\n", lines) + "\n";
+    }
+
+    private static String formatLabel(String marker, String label) {
+        return marker + label + (label.contains(" ") ? "\t\n" : "\n");
+    }
+
+    private static String formatHunks(EditList edits, RawText oldText, RawText newText) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try (DiffFormatter formatter = new HunkFormatter(output, oldText)) {
+            formatter.format(edits, oldText, newText);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return output.toString(ISO_8859_1);
+    }
+
+    private static String quotePath(String path) {
+        StringBuilder quoted = new StringBuilder();
+        path.chars().forEach(character -> {
+            int escapeIndex = ESCAPED_CHARACTERS.indexOf(character);
+            if (escapeIndex >= 0) {
+                quoted.append('\\').append(ESCAPE_LETTERS.charAt(escapeIndex));
+            } else if (character < ' ' || character > '~') {
+                quoted.append("\\%03o".formatted(character));
+            } else {
+                quoted.append((char) character);
+            }
+        });
+        return quoted.length() == path.length() ? path : "\"" + quoted + "\"";
+    }
+
+    /** Ends each hunk header with the last earlier line that starts with an identifier. */
+    private static final class HunkFormatter extends DiffFormatter {
+        private static final Pattern FUNCTION_START = Pattern.compile("[A-Za-z_$]");
+
+        private final RawText oldText;
+        private int scannedLineCount;
+        private String functionSuffix = "";
+
+        HunkFormatter(OutputStream output, RawText oldText) {
+            super(output);
+            this.oldText = oldText;
+        }
+
+        @Override
+        protected void writeHunkHeader(int oldStart, int oldEnd, int newStart, int newEnd, String functionName) throws IOException {
+            for (int line = oldStart - 1; line >= scannedLineCount; line--) {
+                String content = ISO_8859_1.decode(oldText.getRawString(line)).toString();
+                if (FUNCTION_START.matcher(content).lookingAt()) {
+                    functionSuffix = " " + content.substring(0, Math.min(content.length(), MAX_FUNCTION_LINE_BYTES)).stripTrailing();
+                    break;
+                }
+            }
+            scannedLineCount = oldStart;
+            String header = "@@ -" + formatRange(oldStart, oldEnd) + " +" + formatRange(newStart, newEnd) + " @@";
+            getOutputStream().write((header + functionSuffix + "\n").getBytes(ISO_8859_1));
+        }
+
+        private static String formatRange(int start, int end) {
+            return end - start == 1 ? Integer.toString(end) : Math.min(start + 1, end) + "," + (end - start);
+        }
+    }
+}

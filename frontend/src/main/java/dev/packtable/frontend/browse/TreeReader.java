@@ -1,0 +1,178 @@
+package dev.packtable.frontend.browse;
+
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Collection;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.LinkedHashMap;
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import org.eclipse.jgit.treewalk.CanonicalTreeParser;
+import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import dev.packtable.store.TreeEntry;
+import java.util.Iterator;
+/** Reads trees with one batched lookup per level, where a depth-first walk makes one per tree. Not thread-safe. */
+final class TreeReader {
+    private static final int BATCH_SIZE = 512;
+    private static final int PATH_OVERHEAD_BYTES = 200;
+
+    private final StoreObjectReader reader;
+
+    TreeReader(StoreObjectReader reader) {
+        this.reader = reader;
+    }
+
+    /** Returns the entries of {@code tree} with their names, in Git's order; none if it is not a tree. */
+    Stream<Map.Entry<String, TreeEntry>> streamEntries(TreeEntry tree) {
+        return Stream.iterate(openTree(tree), parser -> !parser.eof(), CanonicalTreeParser::next)
+                .map(parser -> Map.entry(getName(parser), getEntry(parser)));
+    }
+
+    TreeEntry findEntry(TreeEntry root, String path) {
+        return findEntries(root, List.of(path)).getOrDefault(path, TreeEntry.ABSENT);
+    }
+
+    /** Returns the entries that exist at {@code paths} and at the directories above them, by path. */
+    Map<String, TreeEntry> findEntries(TreeEntry root, Collection<String> paths) {
+        Map<String, Set<String>> namesByDirectory = groupByDirectory(paths);
+        Map<String, TreeEntry> found = new HashMap<>();
+        for (Map<String, TreeEntry> level = Map.of("", root); !level.isEmpty(); ) {
+            found.putAll(level);
+            var directories = level.entrySet().stream().filter(entry -> namesByDirectory.containsKey(entry.getKey())).toList();
+            prefetchTrees(directories.stream().map(Map.Entry::getValue));
+            Map<String, TreeEntry> nextLevel = new HashMap<>();
+            for (Map.Entry<String, TreeEntry> directory : directories) {
+                Set<String> names = requireNonNull(namesByDirectory.get(directory.getKey()));
+                streamEntries(directory.getValue())
+                        .takeWhile(_ -> !names.isEmpty())
+                        .filter(child -> names.remove(child.getKey()))
+                        .forEach(child -> nextLevel.put(TreePaths.joinPath(directory.getKey(), child.getKey()), child.getValue()));
+            }
+            level = nextLevel;
+        }
+        return found;
+    }
+
+    /**
+     * Returns the paths that differ, in Git's order with each directory before its content. A file that becomes a
+     * directory is a deletion and an addition. The iterator reads a few hundred paths ahead.
+     */
+    Iterator<PathChange> compareTrees(TreeEntry oldRoot, TreeEntry newRoot) {
+        return new Comparison(new PathChange("", oldRoot, newRoot));
+    }
+
+    private Map<String, Set<String>> groupByDirectory(Collection<String> paths) {
+        Map<String, Set<String>> namesByDirectory = new HashMap<>();
+        long byteCount = 0;
+        for (String leaf : paths) {
+            for (String path = leaf; !path.isEmpty(); path = TreePaths.getParent(path)) {
+                if (!namesByDirectory.computeIfAbsent(TreePaths.getParent(path), _ -> new HashSet<>()).add(TreePaths.getName(path))) {
+                    break;
+                }
+                byteCount += PATH_OVERHEAD_BYTES + 2L * path.length();
+                reader.reserveWorkingMemory(byteCount);
+            }
+        }
+        return namesByDirectory;
+    }
+
+    private void prefetchTrees(Stream<TreeEntry> entries) {
+        reader.prefetchObjects(entries.filter(TreeEntry::isTree).map(TreeEntry::id));
+    }
+
+    private List<PathChange> compareChildren(PathChange directory) {
+        // The map also pairs the entries of an imported tree that is not sorted.
+        Map<String, PathChange> changes = new LinkedHashMap<>();
+        CanonicalTreeParser oldTree = openTree(directory.oldEntry());
+        CanonicalTreeParser newTree = openTree(directory.newEntry());
+        while (!oldTree.eof() || !newTree.eof()) {
+            int order = oldTree.eof() ? 1 : newTree.eof() ? -1 : oldTree.pathCompare(newTree);
+            if (order != 0 || !oldTree.idEqual(newTree) || oldTree.getEntryRawMode() != newTree.getEntryRawMode()) {
+                String path = TreePaths.joinPath(directory.newPath(), getName(order < 0 ? oldTree : newTree));
+                PathChange change = new PathChange(path, order <= 0 ? getEntry(oldTree) : TreeEntry.ABSENT, order >= 0 ? getEntry(newTree) : TreeEntry.ABSENT);
+                changes.merge(change.isDirectory() ? path + "/" : path, change, TreeReader::pairChanges);
+                reader.reserveWorkingMemory((long) changes.size() * change.getSizeBytes());
+            }
+            if (order <= 0) {
+                oldTree.next(1);
+            }
+            if (order >= 0) {
+                newTree.next(1);
+            }
+        }
+        return changes.values().stream().filter(change -> !change.oldEntry().equals(change.newEntry())).toList();
+    }
+
+    private static PathChange pairChanges(PathChange first, PathChange second) {
+        return new PathChange(first.newPath(), (first.isAddition() ? second : first).oldEntry(), (first.isDeletion() ? second : first).newEntry());
+    }
+
+    private CanonicalTreeParser openTree(TreeEntry tree) {
+        CanonicalTreeParser parser = new CanonicalTreeParser();
+        if (tree.isTree()) {
+            parser.reset(reader.readContent(reader.getObject(tree.id())));
+        }
+        return parser;
+    }
+
+    private static String getName(CanonicalTreeParser parser) {
+        return new String(parser.getEntryPathBuffer(), 0, parser.getEntryPathLength(), ISO_8859_1);
+    }
+
+    private static TreeEntry getEntry(CanonicalTreeParser parser) {
+        return new TreeEntry(parser.getEntryRawMode(), parser.getEntryObjectId());
+    }
+
+    /** {@code needsExpansion} holds for a directory whose children are not in the queue yet. */
+    private record QueuedChange(PathChange change, boolean needsExpansion) {}
+
+    private final class Comparison implements Iterator<PathChange> {
+        private final Deque<QueuedChange> queue = new ArrayDeque<>();
+        private long queuedBytes;
+
+        Comparison(PathChange root) {
+            addFirst(root);
+        }
+
+        @Override
+        public boolean hasNext() {
+            return !queue.isEmpty();
+        }
+
+        @Override
+        public PathChange next() {
+            if (queue.getFirst().needsExpansion()) {
+                expandBatch();
+            }
+            PathChange change = queue.removeFirst().change();
+            queuedBytes -= change.getSizeBytes();
+            return change;
+        }
+
+        /** Inserts the children of the first directories after them. */
+        private void expandBatch() {
+            List<QueuedChange> batch = new ArrayList<>();
+            while (batch.size() < BATCH_SIZE && !queue.isEmpty()) {
+                batch.add(queue.removeFirst());
+            }
+            prefetchTrees(batch.stream().filter(QueuedChange::needsExpansion).flatMap(queued -> queued.change().streamEntries()));
+            for (QueuedChange queued : batch.reversed()) {
+                if (queued.needsExpansion()) {
+                    compareChildren(queued.change()).reversed().forEach(this::addFirst);
+                }
+                queue.addFirst(new QueuedChange(queued.change(), false));
+            }
+        }
+
+        private void addFirst(PathChange change) {
+            queuedBytes += change.getSizeBytes();
+            reader.reserveWorkingMemory(queuedBytes);
+            queue.addFirst(new QueuedChange(change, change.isDirectory()));
+        }
+    }
+}
