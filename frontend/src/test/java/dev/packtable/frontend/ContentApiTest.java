@@ -1,21 +1,23 @@
 package dev.packtable.frontend;
 
-import java.util.Map;
-import java.nio.file.Files;
-import java.util.HashMap;
-import org.junit.jupiter.api.BeforeEach;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Random;
 import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
-import java.util.HexFormat;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.List;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.frontend.admission.AdmissionLimits;
 import java.io.ByteArrayOutputStream;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** Compares patches, archives and object content with stock git's. */
 final class ContentApiTest extends FrontendTestBase {
     @BeforeEach
@@ -41,15 +43,27 @@ final class ContentApiTest extends FrontendTestBase {
 
         ByteArrayOutputStream patches = new ByteArrayOutputStream();
         for (JsonNode file : files) {
-            patches.write(file.has("patch_base64") ? file.get("patch_base64").binaryValue() : file.get("patch").asText().getBytes(UTF_8));
+            patches.write(
+                    file.has("patch_base64")
+                            ? file.get("patch_base64").binaryValue()
+                            : file.get("patch").asText().getBytes(UTF_8));
         }
         assertThat(patches.toString(ISO_8859_1)).isEqualTo(Files.readString(directory.resolve("expected"), ISO_8859_1));
-        assertThat(files.valueStream().map(file -> file.get("added_line_count").asText("-") + "\t" + file.get("deleted_line_count").asText("-")))
-                .containsExactlyElementsOf(runScript("git diff --numstat HEAD~ | cut -f1,2").lines().toList());
+        assertThat(files.valueStream()
+                        .map(file -> file.get("added_line_count").asText("-") + "\t"
+                                + file.get("deleted_line_count").asText("-")))
+                .containsExactlyElementsOf(runScript("git diff --numstat HEAD~ | cut -f1,2")
+                        .lines()
+                        .toList());
         assertThat(files.findValue("path_base64").binaryValue()).containsExactly(0351, '\t', '"');
         JsonNode entry = read("tree?size=true").getJson().findParent("name_base64");
         assertThat(entry.get("size_bytes").asInt()).isEqualTo(2);
-        assertThat(read("raw?path=" + HexFormat.of().withPrefix("%").formatHex(entry.get("name_base64").binaryValue())).getText()).isEqualTo("\351\n");
+        assertThat(read("raw?path="
+                                + HexFormat.of()
+                                        .withPrefix("%")
+                                        .formatHex(entry.get("name_base64").binaryValue()))
+                        .getText())
+                .isEqualTo("\351\n");
     }
 
     @Test
@@ -60,7 +74,12 @@ final class ContentApiTest extends FrontendTestBase {
         pushAll();
 
         assertThat(read("diff").getJson().findValuesAsText("added_line_count")).containsExactly("2");
-        Files.writeString(directory.resolve("patch"), read("diff?revision=" + runGit("-C work rev-parse main~")).getJson().findValue("patch").asText());
+        Files.writeString(
+                directory.resolve("patch"),
+                read("diff?revision=" + runGit("-C work rev-parse main~"))
+                        .getJson()
+                        .findValue("patch")
+                        .asText());
         runScript("git checkout -q main~2; git apply --index ../patch; git diff --quiet main~");
     }
 
@@ -84,7 +103,9 @@ final class ContentApiTest extends FrontendTestBase {
                 """);
         pushAll();
 
-        Files.write(directory.resolve("actual.tar"), read("archive?format=tar").http().body());
+        Files.write(
+                directory.resolve("actual.tar"),
+                read("archive?format=tar").http().body());
 
         runScript("""
                 mkdir ../actual ../expected; git archive main | tar -xC ../expected
@@ -101,8 +122,14 @@ final class ContentApiTest extends FrontendTestBase {
                 """);
         pushAll();
 
-        assertThat(read("log").getJson().get("commits").valueStream().map(commit -> commit.at("/author/name").asText() + commit.get("message").asText().strip()))
-                .containsExactlyElementsOf(runGit("-C work log --format=%an%s").lines().toList());
+        assertThat(read("log")
+                        .getJson()
+                        .get("commits")
+                        .valueStream()
+                        .map(commit -> commit.at("/author/name").asText()
+                                + commit.get("message").asText().strip()))
+                .containsExactlyElementsOf(
+                        runGit("-C work log --format=%an%s").lines().toList());
     }
 
     @Test
@@ -112,11 +139,19 @@ final class ContentApiTest extends FrontendTestBase {
         assertThat(whole.getHeader("X-Git-Object-Type")).isEqualTo("blob");
         assertThat(whole.getHeader("Cache-Control")).startsWith("private");
 
-        for (var range : Map.of("1-2", "ir", "4-", "t\n", "-3", "st\n", "5-99", "\n", "-99", "first\n").entrySet()) {
-            assertThat(frontend.sendGet(ADMIN_TOKEN, url, "Range", "bytes=" + range.getKey()).assertStatus(206).getText()).isEqualTo(range.getValue());
+        for (var range : Map.of("1-2", "ir", "4-", "t\n", "-3", "st\n", "5-99", "\n", "-99", "first\n")
+                .entrySet()) {
+            assertThat(frontend.sendGet(ADMIN_TOKEN, url, "Range", "bytes=" + range.getKey())
+                            .assertStatus(206)
+                            .getText())
+                    .isEqualTo(range.getValue());
         }
-        assertThat(frontend.sendGet(ADMIN_TOKEN, url, "Range", "bytes=6-").assertStatus(416).getHeader("Content-Range")).isEqualTo("bytes */6");
-        frontend.sendGet(ADMIN_TOKEN, url, "Range", "bytes=1-2", "If-Range", "\"other\"").assertStatus(200);
+        assertThat(frontend.sendGet(ADMIN_TOKEN, url, "Range", "bytes=6-")
+                        .assertStatus(416)
+                        .getHeader("Content-Range"))
+                .isEqualTo("bytes */6");
+        frontend.sendGet(ADMIN_TOKEN, url, "Range", "bytes=1-2", "If-Range", "\"other\"")
+                .assertStatus(200);
         frontend.sendGet(null, url, "If-None-Match", whole.getHeader("ETag")).assertStatus(401);
 
         Map<String, String> tags = new HashMap<>();
@@ -125,7 +160,8 @@ final class ContentApiTest extends FrontendTestBase {
         }
         for (int expectedStatus : List.of(304, 200)) {
             for (var tag : tags.entrySet()) {
-                frontend.sendGet(ADMIN_TOKEN, tag.getKey(), "If-None-Match", tag.getValue()).assertStatus(expectedStatus);
+                frontend.sendGet(ADMIN_TOKEN, tag.getKey(), "If-None-Match", tag.getValue())
+                        .assertStatus(expectedStatus);
             }
             commitFile("README", "status " + expectedStatus);
             pushAll();
@@ -133,6 +169,9 @@ final class ContentApiTest extends FrontendTestBase {
     }
 
     private static String generateDigits(int seed) {
-        return new Random(seed).ints(400_000, 0, 10).mapToObj(digit -> digit + "\n").collect(Collectors.joining());
+        return new Random(seed)
+                .ints(400_000, 0, 10)
+                .mapToObj(digit -> digit + "\n")
+                .collect(Collectors.joining());
     }
 }

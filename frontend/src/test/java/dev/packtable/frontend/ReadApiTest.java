@@ -137,5 +137,4 @@ final class ReadApiTest extends FrontendTestBase {
 
         assertThat(runGit(extracted + " write-tree")).isEqualTo(runGit("-C work rev-parse main^{tree}"));
     }
-
 }

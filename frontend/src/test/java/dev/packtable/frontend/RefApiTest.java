@@ -38,6 +38,54 @@ final class RefApiTest extends FrontendTestBase {
     }
 
     @Test
+    void refusesCursorOfEarlierRepositoryWithSameName() throws Exception {
+        String id = frontend.callApi("GET", APP, "").getJson().get("id").asText();
+        for (String idField : List.of(",'id':'" + id + "'", "")) {
+            String cursor = readLog("").get("next_cursor").asText();
+            frontend.callApi("POST", APP + "/-/maintenance", "{'tasks':['detach']}")
+                    .assertStatus(200);
+            assertThat(readLog(cursor).get("entries")).isEmpty();
+
+            frontend.callApi("DELETE", APP, "").assertStatus(204);
+            frontend.callApi("POST", "/repositories", "{'name':'acme/app'" + idField + "}")
+                    .assertStatus(201);
+            pushAll();
+
+            frontend.callApi("GET", APP + "/-/ref-log?cursor=" + cursor, "").assertStatus(400);
+            String bareSequence = readLog("0").get("next_cursor").asText().replaceFirst(".*-", "");
+            frontend.callApi("GET", APP + "/-/ref-log?cursor=" + bareSequence, "")
+                    .assertStatus(400);
+            assertThat(frontend.callApi("GET", "/repositories", "").getText().contains(id))
+                    .isEqualTo(!idField.isEmpty());
+        }
+        frontend.callApi(
+                        createToken(Permission.ADMIN, "acme/*"),
+                        "POST",
+                        "/repositories",
+                        "{'name':'acme/b','id':'" + id + "'}")
+                .assertStatus(403);
+    }
+
+    @Test
+    void onlyAdminForcesUpdate() throws Exception {
+        String newId = commitFile("file", "content");
+        pushAll();
+        String body = "{'updates':[{'name':'refs/heads/main','old_id':'%s','new_id':'%s','force':true}]}"
+                .formatted(newId, tipId);
+
+        updateRef(ADMIN_TOKEN, "refs/heads/main", newId, tipId, "").assertStatus(409);
+        frontend.callApi(writeToken, "POST", APP + "/-/refs", body).assertStatus(403);
+        frontend.callApi("POST", APP + "/-/refs", body).assertStatus(200);
+
+        pushAll();
+        String push = "-C work push -f -o packtable.import %s main~:main";
+        assertThat(runFailingGit(push.formatted(frontend.getGitUrl(writeToken, "acme/app"))))
+                .contains("needs admin permission");
+        runGit(push.formatted(frontend.getGitUrl()));
+        assertThat(readLog("").findValuesAsText("subject")).endsWith("admin", "import:admin");
+    }
+
+    @Test
     void onlyClusterAdminClearsTheLog() throws Exception {
         frontend.callApi(createToken(Permission.ADMIN, "acme/*"), "DELETE", APP + "/-/ref-log", "")
                 .assertStatus(403);

@@ -89,6 +89,9 @@ public interface Repository {
      */
     List<RefLogEntry> readRefLog(long afterSequence, int limit, IntConsumer memoryReserver);
 
+    /** Returns whether release 0.1.0, whose cursors name no ref log, can have issued {@code sequence} for this log. */
+    boolean acceptsBareSequence(long sequence, IntConsumer memoryReserver);
+
     /** Deletes every entry of the ref log. Later entries have higher sequences than the deleted ones. */
     void clearRefLog();
 }

@@ -2,6 +2,7 @@ package dev.packtable.store;
 
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
+
 /**
  * What a tree has under one name.
  *

@@ -7,12 +7,19 @@ import dev.packtable.store.RepositoryName;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the store what a pusher may do: its permission, and the verdict of the pre-receive callback. */
 public final class PushAuthorizer implements AutoCloseable {
     /** The commands of one push, and the client's push options. */
-    public record Proposal(List<RefCommand> commands, boolean isAtomic, List<String> options) {}
+    public record Proposal(List<RefCommand> commands, boolean isAtomic, List<String> options) {
+        /** Returns whether the push copies a repository from elsewhere, which forces every update. */
+        public boolean isImport() {
+            return options.contains("packtable.import");
+        }
+    }
 
     private final @Nullable PreReceiveCallback callback;
 
@@ -24,6 +31,20 @@ public final class PushAuthorizer implements AutoCloseable {
 
     /** {@code grant} must have write permission on {@code name}. */
     public PushRequest createRequest(RepositoryName name, Grant grant, Proposal proposal) {
+        return createRequest(
+                name,
+                grant,
+                proposal,
+                proposal.isImport()
+                        ? proposal.commands().stream().map(RefCommand::name).collect(Collectors.toSet())
+                        : Set.of());
+    }
+
+    /** Throws if there are {@code forcedRefNames} and {@code grant} lacks admin permission. */
+    public PushRequest createRequest(RepositoryName name, Grant grant, Proposal proposal, Set<String> forcedRefNames) {
+        if (!forcedRefNames.isEmpty()) {
+            grant.requirePermission(Permission.ADMIN, name);
+        }
         PushPolicy policy = commands ->
                 callback == null ? Map.of() : callback.findRejections(name, grant, commands, proposal.options());
         return new PushRequest(
@@ -31,7 +52,8 @@ public final class PushAuthorizer implements AutoCloseable {
                 proposal.isAtomic(),
                 grant.allows(Permission.ADMIN, name),
                 policy,
-                grant.subject());
+                (proposal.isImport() ? "import:" : "") + grant.subject(),
+                forcedRefNames);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.packtable.frontend.api;
 
-import dev.packtable.store.QueryBudget;
 import dev.packtable.frontend.access.Authenticator;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
@@ -8,6 +7,7 @@ import dev.packtable.frontend.admission.AdmissionPermit;
 import dev.packtable.frontend.http.Exchange;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.QueryBudget;
 import dev.packtable.store.RepositoryName;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;

@@ -78,7 +78,7 @@ public final class ApiRoutes {
                         makePreemptible(browse::listCommits)),
                 createRoute(GET, REPOSITORY + "/-/tree?revision&path&size&" + PAGING, "list_tree", browse::listTree),
                 createRoute(GET, REPOSITORY + "/-/raw?revision&path", "get_blob", makePreemptible(browse::getBlob)),
-createRoute(GET, REPOSITORY + "/-/objects/{id}", "get_object", makePreemptible(browse::getObject)),
+                createRoute(GET, REPOSITORY + "/-/objects/{id}", "get_object", makePreemptible(browse::getObject)),
                 createRoute(GET, REPOSITORY + "/-/diff?revision&base", "get_diff", makePreemptible(browse::getDiff)),
                 createRoute(
                         GET,

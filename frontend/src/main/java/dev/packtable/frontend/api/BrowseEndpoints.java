@@ -1,44 +1,53 @@
 package dev.packtable.frontend.api;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
-import org.eclipse.jgit.lib.FileMode;
-import dev.packtable.frontend.request.Latin1Strings;
-import java.util.function.Predicate;
-import dev.packtable.store.TreeEntry;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.browse.ArchiveFormat;
 import dev.packtable.frontend.browse.RepositoryBrowser;
-
-import dev.packtable.store.GitObject;
+import dev.packtable.frontend.request.Latin1Strings;
+import dev.packtable.store.TreeEntry;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.jspecify.annotations.Nullable;
 
 /** The read API: commits, log, trees, blobs, diffs and archives. */
 final class BrowseEndpoints {
-    
+
     private static final Pattern POSITION_SYNTAX = Pattern.compile("([0-9a-f]{40}):([0-9]{1,9})");
 
     record DiffJson(@Nullable String baseId, String commitId, boolean truncated, Iterator<FileChangeJson> files) {}
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
-    record TreeEntryJson(String name, @Nullable String nameBase64, String mode, String type, String id, @Nullable Long sizeBytes) {
+    record TreeEntryJson(
+            String name,
+            @Nullable String nameBase64,
+            String mode,
+            String type,
+            String id,
+            @Nullable Long sizeBytes) {
         static TreeEntryJson from(String name, TreeEntry entry, @Nullable Long sizeBytes) {
-            return new TreeEntryJson(Latin1Strings.toText(name), Latin1Strings.toBase64UnlessUtf8(name), entry.formatMode(),
-                    Constants.typeString(FileMode.fromBits(entry.mode()).getObjectType()), entry.id().name(), sizeBytes);
+            return new TreeEntryJson(
+                    Latin1Strings.toText(name),
+                    Latin1Strings.toBase64UnlessUtf8(name),
+                    entry.formatMode(),
+                    Constants.typeString(FileMode.fromBits(entry.mode()).getObjectType()),
+                    entry.id().name(),
+                    sizeBytes);
         }
     }
 
@@ -73,9 +82,15 @@ final class BrowseEndpoints {
         sendPage(call, browser, "entries", (commit, skipCount, limit) -> {
             var entries = browser.listTree(commit, getPath(call), skipCount, limit);
             Predicate<TreeEntry> hasSize = entry -> includesSize && entry.isBlob();
-            browser.prefetchObjects(entries.stream().map(Map.Entry::getValue).filter(hasSize).map(TreeEntry::id));
+            browser.prefetchObjects(
+                    entries.stream().map(Map.Entry::getValue).filter(hasSize).map(TreeEntry::id));
             return entries.stream()
-                    .map(entry -> TreeEntryJson.from(entry.getKey(), entry.getValue(), hasSize.test(entry.getValue()) ? browser.getObject(entry.getValue().id()).getSize() : null))
+                    .map(entry -> TreeEntryJson.from(
+                            entry.getKey(),
+                            entry.getValue(),
+                            hasSize.test(entry.getValue())
+                                    ? browser.getObject(entry.getValue().id()).getSize()
+                                    : null))
                     .toList();
         });
     }
@@ -100,7 +115,13 @@ final class BrowseEndpoints {
         ObjectId base = baseRevision.isEmpty() ? firstParent : browser.resolveCommit(baseRevision);
         if (!ConditionalResponses.trySendNotModified(call, commit, requireNonNullElse(base, ObjectId.zeroId()))) {
             RepositoryBrowser.Diff diff = browser.computeDiff(base, commit);
-            call.sendJson(new DiffJson(base == null ? null : base.name(), commit.name(), diff.isTruncated(), diff.patches().map(patch -> FileChangeJson.from(patch, browser)).iterator()));
+            call.sendJson(new DiffJson(
+                    base == null ? null : base.name(),
+                    commit.name(),
+                    diff.isTruncated(),
+                    diff.patches()
+                            .map(patch -> FileChangeJson.from(patch, browser))
+                            .iterator()));
         }
     }
 
@@ -110,9 +131,9 @@ final class BrowseEndpoints {
         ArchiveFormat format = ArchiveFormat.fromExtension(extension);
         RevCommit commit = browser.resolveCommit(getRevision(call));
         if (ConditionalResponses.trySendNotModified(call, commit)) {
-return;
-}
-call.permit().acquireSlot(Workload.LARGE);
+            return;
+        }
+        call.permit().acquireSlot(Workload.LARGE);
         String directoryName = call.getRepositoryName().getLastLevel() + "-"
                 + commit.abbreviate(12).name();
         call.exchange()
@@ -141,18 +162,16 @@ call.permit().acquireSlot(Workload.LARGE);
         int skipCount = isFirstPage ? 0 : Integer.parseInt(position.group(2));
         int pageSize = call.getPageSize();
         if (ConditionalResponses.trySendNotModified(call, commit)) {
-return;
-}
-List<?> items = listing.readItems(commit, skipCount, pageSize + 1);
+            return;
+        }
+        List<?> items = listing.readItems(commit, skipCount, pageSize + 1);
         call.sendJson(Page.collect(items.stream(), pageSize, _ -> commit.name() + ":" + (skipCount + pageSize))
                 .toJson(itemsField, item -> item));
     }
 
     private RepositoryBrowser openBrowser(ApiCall call) {
         return new RepositoryBrowser(
-                access.openReadable(call.grant(), call.getRepositoryName()),
-                call.grant(),
-                call.createBudget());
+                access.openReadable(call.grant(), call.getRepositoryName()), call.grant(), call.createBudget());
     }
 
     private static String getRevision(ApiCall call) {

@@ -1,27 +1,29 @@
 package dev.packtable.frontend.api;
 
-import dev.packtable.frontend.admission.Workload;
-import dev.packtable.frontend.request.ProblemException;
 import static java.util.Objects.requireNonNullElse;
-import java.util.stream.Collectors;
-import java.util.Arrays;
+
+import dev.packtable.frontend.admission.Workload;
+import dev.packtable.frontend.http.Exchange;
+import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.store.GitObject;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.regex.Matcher;
-import dev.packtable.frontend.http.Exchange;
-import org.eclipse.jgit.lib.ObjectId;
 import java.util.regex.Pattern;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import dev.packtable.store.GitObject;
-import org.jspecify.annotations.Nullable;
-import org.eclipse.jgit.lib.Constants;
-import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.stream.Collectors;
 import org.apache.commons.io.IOUtils;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 
 /** Entity tags and byte ranges, as in RFC 9110. Callers authorize the request first. */
 final class ConditionalResponses {
     private static final long MAX_SMALL_OBJECT_BYTES = 4 << 20;
-    private static final Pattern RANGE_SYNTAX = Pattern.compile("bytes=(?:([0-9]{1,18})-([0-9]{1,18})?|-([0-9]{1,18}))");
+    private static final Pattern RANGE_SYNTAX =
+            Pattern.compile("bytes=(?:([0-9]{1,18})-([0-9]{1,18})?|-([0-9]{1,18}))");
 
     /** {@code end} is exclusive. */
     private record ByteRange(long start, long end) {}
@@ -51,10 +53,12 @@ final class ConditionalResponses {
             content.skipNBytes(range.start());
             if (requested != null) {
                 exchange.setStatus(HttpResponseStatus.PARTIAL_CONTENT.code());
-                exchange.setHeader(HttpHeaderNames.CONTENT_RANGE, "bytes " + range.start() + "-" + (range.end() - 1) + "/" + size);
+                exchange.setHeader(
+                        HttpHeaderNames.CONTENT_RANGE, "bytes " + range.start() + "-" + (range.end() - 1) + "/" + size);
             }
             exchange.setHeader(HttpHeaderNames.CONTENT_LENGTH, range.end() - range.start());
-            IOUtils.copyLarge(content, exchange.openResponse("application/octet-stream"), 0, range.end() - range.start());
+            IOUtils.copyLarge(
+                    content, exchange.openResponse("application/octet-stream"), 0, range.end() - range.start());
         }
     }
 
@@ -73,17 +77,23 @@ final class ConditionalResponses {
     /** Returns null if the whole content is to be sent, as for a malformed header or one with several ranges. */
     private static @Nullable ByteRange parseRange(Exchange exchange, String tag, long size) {
         Matcher match = RANGE_SYNTAX.matcher(requireNonNullElse(exchange.getHeader(HttpHeaderNames.RANGE), ""));
-        if (!match.matches() || !requireNonNullElse(exchange.getHeader(HttpHeaderNames.IF_RANGE), tag).equals(tag)) {
+        if (!match.matches()
+                || !requireNonNullElse(exchange.getHeader(HttpHeaderNames.IF_RANGE), tag)
+                        .equals(tag)) {
             return null;
         }
-        long start = match.group(1) == null ? Math.max(0, size - Long.parseLong(match.group(3))) : Long.parseLong(match.group(1));
+        long start = match.group(1) == null
+                ? Math.max(0, size - Long.parseLong(match.group(3)))
+                : Long.parseLong(match.group(1));
         long end = match.group(2) == null ? Long.MAX_VALUE : Long.parseLong(match.group(2)) + 1;
         if (end <= start) {
             return null;
         }
         if (start >= size) {
             exchange.setHeader(HttpHeaderNames.CONTENT_RANGE, "bytes */" + size);
-            throw new ProblemException(HttpResponseStatus.REQUESTED_RANGE_NOT_SATISFIABLE.code(), "the range is outside the object's " + size + " bytes");
+            throw new ProblemException(
+                    HttpResponseStatus.REQUESTED_RANGE_NOT_SATISFIABLE.code(),
+                    "the range is outside the object's " + size + " bytes");
         }
         return new ByteRange(start, Math.min(end, size));
     }

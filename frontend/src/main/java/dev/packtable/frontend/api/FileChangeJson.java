@@ -1,12 +1,13 @@
 package dev.packtable.frontend.api;
 
-import dev.packtable.frontend.browse.FilePatch;
-import dev.packtable.frontend.request.Latin1Strings;
-import dev.packtable.frontend.browse.PathChange;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import org.jspecify.annotations.Nullable;
-import dev.packtable.store.TreeEntry;
+import dev.packtable.frontend.browse.FilePatch;
+import dev.packtable.frontend.browse.PathChange;
 import dev.packtable.frontend.browse.RepositoryBrowser;
+import dev.packtable.frontend.request.Latin1Strings;
+import dev.packtable.store.TreeEntry;
+import org.jspecify.annotations.Nullable;
+
 /** A {@link FilePatch} in a response. The line counts of a binary file are null. */
 record FileChangeJson(
         String change,
@@ -17,7 +18,12 @@ record FileChangeJson(
         String patch,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String patchBase64) {
     @JsonInclude(JsonInclude.Include.NON_NULL)
-    record FileVersion(String path, @Nullable String pathBase64, String mode, String id, @Nullable Long sizeBytes) {}
+    record FileVersion(
+            String path,
+            @Nullable String pathBase64,
+            String mode,
+            String id,
+            @Nullable Long sizeBytes) {}
 
     static FileChangeJson from(FilePatch patch, RepositoryBrowser browser) {
         PathChange change = patch.change();
@@ -32,6 +38,13 @@ record FileChangeJson(
     }
 
     private static @Nullable FileVersion describeSide(String path, TreeEntry entry, RepositoryBrowser browser) {
-        return entry.isAbsent() ? null : new FileVersion(Latin1Strings.toText(path), Latin1Strings.toBase64UnlessUtf8(path), entry.formatMode(), entry.id().name(), entry.isBlob() ? browser.getObject(entry.id()).getSize() : null);
+        return entry.isAbsent()
+                ? null
+                : new FileVersion(
+                        Latin1Strings.toText(path),
+                        Latin1Strings.toBase64UnlessUtf8(path),
+                        entry.formatMode(),
+                        entry.id().name(),
+                        entry.isBlob() ? browser.getObject(entry.id()).getSize() : null);
     }
 }

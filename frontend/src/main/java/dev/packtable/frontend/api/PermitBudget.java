@@ -1,10 +1,11 @@
 package dev.packtable.frontend.api;
 
-import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.frontend.admission.AdmissionPermit;
-import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ClientConnection;
+import dev.packtable.frontend.request.Problem;
+import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.QueryBudget;
+
 /** Charges a query to the admission permit of its request, and ends it when the client disconnects. */
 record PermitBudget(AdmissionPermit permit, ClientConnection connection) implements QueryBudget {
     @Override

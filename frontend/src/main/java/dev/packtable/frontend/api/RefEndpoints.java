@@ -25,6 +25,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,13 +46,23 @@ final class RefEndpoints {
 
     /** {@code source} names a repository of the same pool that reaches the new IDs. */
     record UpdateBody(
-            @Nullable List<RefUpdateJson> updates, @Nullable String source) {}
+            @Nullable List<Update> updates, @Nullable String source) {}
+
+    record Update(
+            @Nullable String name,
+            @Nullable String oldId,
+            @Nullable String newId,
+            boolean force) {
+        RefCommand toCommand() {
+            return new RefUpdateJson(name, oldId, newId).toCommand();
+        }
+    }
 
     /** {@code updates} is lazy, since one push can have a million. */
     record LogEntryJson(String cursor, String time, String subject, Iterator<RefUpdateJson> updates) {
-        static LogEntryJson from(RefLogEntry entry, VisibleRefs refs) {
+        static LogEntryJson from(RefLogEntry entry, Repository repository, VisibleRefs refs) {
             return new LogEntryJson(
-                    Long.toString(entry.sequence()),
+                    RefLogCursors.formatCursor(repository, entry.sequence()),
                     entry.time().toString(),
                     entry.subject(),
                     entry.commands().stream()
@@ -79,9 +91,12 @@ final class RefEndpoints {
     void updateRefs(ApiCall call) throws IOException {
         RepositoryName name = call.authorize(Permission.WRITE);
         UpdateBody body = call.readBody(UpdateBody.class);
-        List<RefCommand> commands = Json.requireField(body.updates(), "updates").stream()
-                .map(RefUpdateJson::toCommand)
-                .toList();
+        List<Update> updates = Json.requireField(body.updates(), "updates");
+        List<RefCommand> commands = updates.stream().map(Update::toCommand).toList();
+        Set<String> forcedNames = updates.stream()
+                .filter(Update::force)
+                .map(update -> update.toCommand().name())
+                .collect(Collectors.toSet());
         if (commands.isEmpty() || commands.size() > MAX_UPDATE_COUNT) {
             throw new InvalidRequestException("updates must have 1 to " + MAX_UPDATE_COUNT + " elements");
         }
@@ -89,7 +104,7 @@ final class RefEndpoints {
                 body.source() == null ? null : access.openReadable(call.grant(), new RepositoryName(body.source()));
         Repository repository = access.openReadable(call.grant(), name);
         PushRequest request = pushAuthorizer.createRequest(
-                name, call.grant(), new PushAuthorizer.Proposal(commands, true, List.of()));
+                name, call.grant(), new PushAuthorizer.Proposal(commands, true, List.of()), forcedNames);
         List<RefResult> results = source == null
                 ? repository.push(request, null, ProgressListener.NONE)
                 : repository.pushFrom(source, request);
@@ -101,14 +116,12 @@ final class RefEndpoints {
     /** The log names users, so a public repository does not open it to everyone. */
     void readRefLog(ApiCall call) throws IOException {
         Repository repository = access.openReadable(call.grant(), call.authorize(Permission.READ));
-        String cursor = call.exchange().getQueryParameter("cursor", "0");
-        if (!cursor.matches("[0-9]{1,18}")) {
-            throw new InvalidRequestException("cursor must be the cursor or next_cursor of an earlier response");
-        }
+        String cursor = call.exchange().getQueryParameter("cursor", RefLogCursors.formatCursor(repository, 0));
+        long sequence = RefLogCursors.parseSequence(repository, cursor, call.permit()::reserveMemory);
         VisibleRefs refs = new VisibleRefs(repository, call.grant());
         List<LogEntryJson> entries =
-                repository.readRefLog(Long.parseLong(cursor), call.getPageSize(), call.permit()::reserveMemory).stream()
-                        .map(entry -> LogEntryJson.from(entry, refs))
+                repository.readRefLog(sequence, call.getPageSize(), call.permit()::reserveMemory).stream()
+                        .map(entry -> LogEntryJson.from(entry, repository, refs))
                         .toList();
         call.sendJson(new LogJson(
                 entries.stream().filter(entry -> entry.updates().hasNext()).toList(),

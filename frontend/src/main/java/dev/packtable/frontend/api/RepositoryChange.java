@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The body of a request that creates or updates a repository. An absent field keeps its value. */
 record RepositoryChange(
+        @Nullable String id,
         @Nullable String name,
         @Nullable String forkOf,
         @Nullable String defaultBranch,

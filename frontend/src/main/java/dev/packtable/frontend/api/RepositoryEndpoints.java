@@ -13,7 +13,9 @@ import dev.packtable.store.RepositoryStore;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -29,12 +31,20 @@ final class RepositoryEndpoints {
 
     void createRepository(ApiCall call) throws IOException {
         RepositoryChange change = call.readBody(RepositoryChange.class);
-        RepositoryName name = RepositoryName.parseNew(Json.requireField(change.name(), "name"));
+        String nameText = Json.requireField(change.name(), "name");
+        // An ID marks a restore, which brings back an existing name.
+        RepositoryName name = change.id() == null ? RepositoryName.parseNew(nameText) : new RepositoryName(nameText);
+        if (change.id() != null) {
+            call.grant().requireClusterAdmin();
+            if (!change.id().matches("[0-9a-f]{32}")) {
+                throw new InvalidRequestException("id must be 32 lower-case hexadecimal digits");
+            }
+        }
         call.grant().requirePermission(Permission.ADMIN, name);
         // Computed for a fork too, so that an invalid field is refused before the fork exists.
         RepositorySettings settings = change.applyTo(RepositorySettings.createDefault(name));
         Repository repository = change.forkOf() == null
-                ? store.create(settings)
+                ? store.create(settings, change.id())
                 : forkRepository(call.grant(), new RepositoryName(change.forkOf()), name, change);
         call.exchange().setStatus(HttpResponseStatus.CREATED.code());
         call.exchange().setHeader(HttpHeaderNames.LOCATION, "/api/v1/repositories/" + name);
@@ -48,13 +58,16 @@ final class RepositoryEndpoints {
         String after = call.getPagePosition();
         int pageSize = call.getPageSize();
         // '*' sorts before every character of a name, so a pattern precedes those that it covers.
-        Stream<RepositorySettings> matches = call.grant().repositories().stream()
+        Set<RepositoryName> listedNames = new HashSet<>();
+        Stream<Repository> matches = call.grant().repositories().stream()
                 .sorted()
                 .flatMap(pattern -> listMatches(pattern, prefix, after, pageSize + 1).stream())
-                .distinct();
-        call.sendJson(
-                Page.collect(matches, pageSize, settings -> settings.name().value())
-                        .toJson("repositories", settings -> RepositoryJson.from(settings, null)));
+                .filter(repository -> listedNames.add(repository.getSettings().name()));
+        call.sendJson(Page.collect(
+                        matches,
+                        pageSize,
+                        repository -> repository.getSettings().name().value())
+                .toJson("repositories", RepositoryJson::fromListed));
     }
 
     void getRepository(ApiCall call) throws IOException {
@@ -64,8 +77,8 @@ final class RepositoryEndpoints {
     void updateRepository(ApiCall call) throws IOException {
         RepositoryName name = call.authorize(Permission.ADMIN);
         RepositoryChange change = call.readBody(RepositoryChange.class);
-        if (change.forkOf() != null) {
-            throw new InvalidRequestException("fork_of cannot be changed");
+        if (change.forkOf() != null || change.id() != null) {
+            throw new InvalidRequestException("id and fork_of cannot be changed");
         }
         if (change.name() != null && !change.name().equals(name.value())) {
             call.grant().requirePermission(Permission.ADMIN, RepositoryName.parseNew(change.name()));
@@ -85,27 +98,22 @@ final class RepositoryEndpoints {
                 throw new RepositoryNotFoundException(parent);
             }
         };
-        return store.fork(parent, name, parentCheck, change::applyTo);
+        return store.fork(parent, name, parentCheck, change::applyTo, change.id());
     }
 
-    private List<RepositorySettings> listMatches(String pattern, String prefix, String after, int limit) {
+    private List<Repository> listMatches(String pattern, String prefix, String after, int limit) {
         if (!pattern.endsWith("*")) {
             return pattern.startsWith(prefix) && pattern.compareTo(after) > 0
-                    ? listSettings(pattern, "", 1).stream()
-                            .filter(settings -> settings.name().value().equals(pattern))
+                    ? store.list(pattern, "", 1).stream()
+                            .filter(repository ->
+                                    repository.getSettings().name().value().equals(pattern))
                             .toList()
                     : List.of();
         }
         String scopePrefix = pattern.substring(0, pattern.length() - 1);
         if (prefix.startsWith(scopePrefix)) {
-            return listSettings(prefix, after, limit);
+            return store.list(prefix, after, limit);
         }
-        return scopePrefix.startsWith(prefix) ? listSettings(scopePrefix, after, limit) : List.of();
-    }
-
-    private List<RepositorySettings> listSettings(String prefix, String after, int limit) {
-        return store.list(prefix, after, limit).stream()
-                .map(Repository::getSettings)
-                .toList();
+        return scopePrefix.startsWith(prefix) ? store.list(scopePrefix, after, limit) : List.of();
     }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A repository in a response. A listing omits {@code pool}, which would cost a read per repository. */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record RepositoryJson(
+        String id,
         String name,
         String defaultBranch,
         @JsonProperty("public") boolean isPublic,
@@ -24,11 +25,17 @@ record RepositoryJson(
     /** The size of a pool depends on its private members, so only an admin of all repositories gets more than its ID. */
     static RepositoryJson from(Repository repository, Grant grant) {
         PoolStatistics pool = repository.getPoolStatistics();
-        return from(repository.getSettings(), grant.isClusterAdmin() ? pool : Map.of("id", pool.id()));
+        return create(repository, grant.isClusterAdmin() ? pool : Map.of("id", pool.id()));
     }
 
-    static RepositoryJson from(RepositorySettings settings, @Nullable Object pool) {
+    static RepositoryJson fromListed(Repository repository) {
+        return create(repository, null);
+    }
+
+    private static RepositoryJson create(Repository repository, @Nullable Object pool) {
+        RepositorySettings settings = repository.getSettings();
         return new RepositoryJson(
+                repository.getId(),
                 settings.name().value(),
                 Latin1Strings.toText(settings.defaultBranch()),
                 settings.isPublic(),

@@ -1,24 +1,18 @@
 package dev.packtable.frontend.browse;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import org.eclipse.jgit.attributes.Attributes;
-import dev.packtable.store.TreeEntry;
-import java.util.Iterator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.Objects.requireNonNull;
-import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
-import dev.packtable.store.GitObject;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.TreeEntry;
 import java.io.BufferedOutputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
@@ -26,6 +20,7 @@ import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.apache.commons.compress.archivers.tar.TarConstants;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipArchiveOutputStream;
+import org.eclipse.jgit.attributes.Attributes;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevCommit;
@@ -42,7 +37,7 @@ final class ArchiveWriter {
     private static final int DIRECTORY_MODE = FileMode.TYPE_TREE | 0755;
     private static final int SYMLINK_MODE = FileMode.TYPE_SYMLINK | 0777;
     private static final int BUFFER_BYTES = 64 << 10;
- private static final int BATCH_SIZE = 512;
+    private static final int BATCH_SIZE = 512;
     /** Linux's PATH_MAX. The tar encoder takes time quadratic in the length of a path or link target. */
     private static final int MAX_PATH_BYTES = 4_096;
 
@@ -55,18 +50,18 @@ final class ArchiveWriter {
     private final ObjectId treeId;
     private final FileTime time;
     private final String directoryName;
-private final CommitFormat commitFormat;
-private final AttributeStack attributeStack;
+    private final CommitFormat commitFormat;
+    private final AttributeStack attributeStack;
 
-/** The path, with its slash, of the last directory that has {@code export-ignore}. */
-private @Nullable String ignoredPrefix;
+    /** The path, with its slash, of the last directory that has {@code export-ignore}. */
+    private @Nullable String ignoredPrefix;
 
-/** Like git, the writer adds a directory only once it meets a file below it. */
-private final Deque<String> unwrittenDirectories = new ArrayDeque<>();
+    /** Like git, the writer adds a directory only once it meets a file below it. */
+    private final Deque<String> unwrittenDirectories = new ArrayDeque<>();
 
     ArchiveWriter(StoreObjectReader reader, RevCommit commit, CommitFormat commitFormat, String directoryName) {
-this.commitFormat = commitFormat;
-attributeStack = new AttributeStack(reader);
+        this.commitFormat = commitFormat;
+        attributeStack = new AttributeStack(reader);
         this.reader = reader;
         treeId = commit.getTree();
         time = FileTime.from(Integer.toUnsignedLong(commit.getCommitTime()), TimeUnit.SECONDS);
@@ -132,7 +127,10 @@ attributeStack = new AttributeStack(reader);
                     throw new InvalidRequestException("a path in an archive exceeds " + MAX_PATH_BYTES + " bytes");
                 }
             }
-            reader.prefetchObjects(batch.stream().map(PathChange::newEntry).filter(TreeEntry::isBlob).map(TreeEntry::id));
+            reader.prefetchObjects(batch.stream()
+                    .map(PathChange::newEntry)
+                    .filter(TreeEntry::isBlob)
+                    .map(TreeEntry::id));
             for (PathChange addition : batch) {
                 if (ignoredPrefix == null || !addition.newPath().startsWith(ignoredPrefix)) {
                     exportEntry(addition.newPath(), addition.newEntry(), writer);
@@ -152,16 +150,17 @@ attributeStack = new AttributeStack(reader);
             ignoredPrefix = path + "/";
         } else if (entry.isRegularFile()) {
             ExportedFile file = ExportedFile.of(reader.getObject(entry.id()));
-            writer.writeEntry(archivePath, entry.mode(), file.applyAttributes(attributes, entry.id(), commitFormat, reader));
+            writer.writeEntry(
+                    archivePath, entry.mode(), file.applyAttributes(attributes, entry.id(), commitFormat, reader));
         } else if (entry.isBlob()) {
             writer.writeEntry(archivePath, SYMLINK_MODE, ExportedFile.of(reader.getObject(entry.id())));
         } else {
             attributeStack.enterDirectory(path, entry);
             if (entry.isTree() && !path.isEmpty()) {
-unwrittenDirectories.add(archivePath + "/");
-} else {
-writer.writeEntry(archivePath + "/", DIRECTORY_MODE, ExportedFile.EMPTY);
-}
+                unwrittenDirectories.add(archivePath + "/");
+            } else {
+                writer.writeEntry(archivePath + "/", DIRECTORY_MODE, ExportedFile.EMPTY);
+            }
         }
     }
 

@@ -1,29 +1,31 @@
 package dev.packtable.frontend.browse;
 
-import java.util.Map;
-import java.util.HashMap;
-import org.eclipse.jgit.attributes.AttributesRule;
-import org.eclipse.jgit.lib.Constants;
-import java.util.ArrayList;
-import dev.packtable.frontend.request.Latin1Strings;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import org.eclipse.jgit.attributes.Attribute;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.List;
-import org.eclipse.jgit.attributes.Attributes;
-import java.util.ArrayDeque;
-import java.util.Deque;
+
+import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.TreeEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import org.eclipse.jgit.attributes.Attribute;
+import org.eclipse.jgit.attributes.Attributes;
+import org.eclipse.jgit.attributes.AttributesRule;
+import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.util.QuotedString;
 
 /** The {@code .gitattributes} files above the current path of a pre-order walk. See gitattributes(5). Not thread-safe. */
 final class AttributeStack {
     private static final int MAX_LINE_BYTES = 2_047;
     private static final int PARSED_BYTES_PER_BYTE = 50;
-    private static final Pattern LINE_SYNTAX = Pattern.compile("\\s*+(\"(?:[^\"\\\\]|\\\\.)*+\"|[^#!]\\S*+)(.*)", Pattern.DOTALL);
+    private static final Pattern LINE_SYNTAX =
+            Pattern.compile("\\s*+(\"(?:[^\"\\\\]|\\\\.)*+\"|[^#!]\\S*+)(.*)", Pattern.DOTALL);
     private static final String MACRO_PREFIX = "[attr]";
     private static final String BYTE_ORDER_MARK = Latin1Strings.fromText("\uFEFF");
 
@@ -34,7 +36,8 @@ final class AttributeStack {
 
     private final StoreObjectReader reader;
     private final Deque<AttributeFile> files = new ArrayDeque<>();
-    private final Map<String, List<Attribute>> macros = new HashMap<>(Map.of("binary", parseAttributes("-diff -merge -text")));
+    private final Map<String, List<Attribute>> macros =
+            new HashMap<>(Map.of("binary", parseAttributes("-diff -merge -text")));
 
     AttributeStack(StoreObjectReader reader) {
         this.reader = reader;
@@ -49,8 +52,11 @@ final class AttributeStack {
         GitObject blob = reader.getObject(file.id());
         List<Rule> rules = new ArrayList<>();
         files.push(new AttributeFile(TreePaths.joinPath(path, ""), rules, blob.getSize()));
-        reader.reserveWorkingMemory(PARSED_BYTES_PER_BYTE * files.stream().mapToLong(AttributeFile::sizeBytes).sum());
-        new String(reader.readContent(blob), ISO_8859_1).replaceFirst("^" + BYTE_ORDER_MARK, "").lines()
+        reader.reserveWorkingMemory(PARSED_BYTES_PER_BYTE
+                * files.stream().mapToLong(AttributeFile::sizeBytes).sum());
+        new String(reader.readContent(blob), ISO_8859_1)
+                .replaceFirst("^" + BYTE_ORDER_MARK, "")
+                .lines()
                 .filter(line -> line.length() <= MAX_LINE_BYTES)
                 .map(LINE_SYNTAX::matcher)
                 .filter(Matcher::matches)
@@ -76,7 +82,9 @@ final class AttributeStack {
 
     private void addRule(List<Rule> rules, String pattern, List<Attribute> attributes, boolean isRoot) {
         if (!pattern.startsWith(MACRO_PREFIX)) {
-            String glob = pattern.startsWith("\"") ? Latin1Strings.fromText(QuotedString.GIT_PATH.dequote(Latin1Strings.toText(pattern))) : pattern;
+            String glob = pattern.startsWith("\"")
+                    ? Latin1Strings.fromText(QuotedString.GIT_PATH.dequote(Latin1Strings.toText(pattern)))
+                    : pattern;
             try {
                 rules.add(new Rule(new GlobPattern(glob), attributes));
             } catch (PatternSyntaxException _) {

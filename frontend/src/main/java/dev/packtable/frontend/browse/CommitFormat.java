@@ -1,31 +1,34 @@
 package dev.packtable.frontend.browse;
 
-import java.util.Map;
-import dev.packtable.frontend.access.VisibleRefs;
 import static java.util.Objects.requireNonNullElse;
-import java.time.OffsetDateTime;
-import java.util.HashMap;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import org.eclipse.jgit.lib.Constants;
-import dev.packtable.store.Ref;
-import java.time.format.DateTimeFormatter;
-import dev.packtable.store.QueryBudget;
-import java.util.HexFormat;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
+
+import dev.packtable.frontend.access.VisibleRefs;
 import dev.packtable.frontend.request.Latin1Strings;
-import java.util.regex.Matcher;
-import org.eclipse.jgit.lib.ObjectId;
-import java.util.regex.Pattern;
+import dev.packtable.store.QueryBudget;
+import dev.packtable.store.Ref;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Expands the {@code $Format:...$} keywords of {@code export-subst}, with the placeholders of {@code git log --format}.
  * Like git, it leaves an unknown placeholder as it is. Not thread-safe.
  */
 final class CommitFormat {
     private static final Pattern KEYWORD = Pattern.compile("\\$Format:([^$]*+)\\$");
-    private static final Pattern PLACEHOLDER = Pattern.compile("%(x\\p{XDigit}{2}|[ac][a-zA-Z]|\\(describe[^)]{0,200}\\)|[a-zA-Z%])");
+    private static final Pattern PLACEHOLDER =
+            Pattern.compile("%(x\\p{XDigit}{2}|[ac][a-zA-Z]|\\(describe[^)]{0,200}\\)|[a-zA-Z%])");
     private static final Pattern PARAGRAPH_END = Pattern.compile("\n\\s*\n");
 
     private final RepositoryBrowser browser;
@@ -84,7 +87,10 @@ final class CommitFormat {
         ObjectId id = ObjectId.fromString(commit.id());
         VisibleRefs refs = browser.getRefs();
         List<String> labels = new ArrayList<>();
-        for (Ref ref : refs.streamRefs("", "").filter(ref -> id.equals(requireNonNullElse(ref.peeledId(), ref.id()))).toList().reversed()) {
+        for (Ref ref : refs.streamRefs("", "")
+                .filter(ref -> id.equals(requireNonNullElse(ref.peeledId(), ref.id())))
+                .toList()
+                .reversed()) {
             String label = org.eclipse.jgit.lib.Repository.shortenRefName(ref.name());
             if (ref.name().equals(refs.getHeadTarget())) {
                 labels.addFirst("HEAD -> " + label);

@@ -1,14 +1,15 @@
 package dev.packtable.frontend.browse;
 
-import java.util.Map;
-import static java.util.Objects.requireNonNullElse;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Locale;
+import static java.util.Objects.requireNonNullElse;
+
 import java.nio.charset.Charset;
 import java.time.DateTimeException;
 import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.PersonIdent;
@@ -27,7 +28,8 @@ public record CommitInfo(
     public record Person(String name, String email, String time) {}
 
     /** The names that git's iconv knows and Java does not. */
-    private static final Map<String, String> JAVA_ENCODINGS = Map.of("latin-1", "ISO-8859-1", "cp932", "windows-31j", "cp949", "x-windows-949");
+    private static final Map<String, String> JAVA_ENCODINGS =
+            Map.of("latin-1", "ISO-8859-1", "cp932", "windows-31j", "cp949", "x-windows-949");
 
     static CommitInfo from(RevCommit commit) {
         RevCommit text = convertToUtf8(commit);
@@ -65,6 +67,8 @@ public record CommitInfo(
         }
         String content = new String(commit.getRawBuffer(), charset);
         // Like git, keep the bytes of a commit that is not in the encoding that it declares.
-        return content.startsWith("tree ") && content.indexOf('\uFFFD') < 0 ? RevCommit.parse(content.getBytes(UTF_8)) : commit;
+        return content.startsWith("tree ") && content.indexOf('\uFFFD') < 0
+                ? RevCommit.parse(content.getBytes(UTF_8))
+                : commit;
     }
 }

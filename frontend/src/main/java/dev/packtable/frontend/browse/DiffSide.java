@@ -1,14 +1,16 @@
 package dev.packtable.frontend.browse;
 
-import java.util.Map;
-import org.eclipse.jgit.diff.RawText;
-import org.eclipse.jgit.diff.Edit;
-import java.util.stream.IntStream;
-import org.eclipse.jgit.util.RawParseUtils;
-import java.util.BitSet;
-import org.eclipse.jgit.diff.EditList;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.diff.Edit;
+import org.eclipse.jgit.diff.EditList;
+import org.eclipse.jgit.diff.RawText;
+import org.eclipse.jgit.util.RawParseUtils;
+
 /**
  * One text of a comparison, and which of its lines are changed. Many diffs are equally short. The steps here, before and
  * after the search, select the one that git shows. Not thread-safe.
@@ -28,7 +30,8 @@ final class DiffSide {
         byte[] content = text.getRawContent();
         for (int line = 0, start = 0; line < lineIds.length; line++) {
             int end = RawParseUtils.nextLF(content, start);
-            lineIds[line] = idsByContent.computeIfAbsent(new String(content, start, end - start, ISO_8859_1), _ -> idsByContent.size());
+            lineIds[line] = idsByContent.computeIfAbsent(
+                    new String(content, start, end - start, ISO_8859_1), _ -> idsByContent.size());
             start = end;
         }
     }
@@ -48,11 +51,13 @@ final class DiffSide {
     int[] selectCandidates(int start, int end, DiffSide other, int idCount) {
         int[] countsById = new int[idCount];
         Arrays.stream(other.lineIds).forEach(id -> countsById[id]++);
-        int[] matchCounts = Arrays.stream(lineIds, start, end).map(id -> countsById[id]).toArray();
+        int[] matchCounts =
+                Arrays.stream(lineIds, start, end).map(id -> countsById[id]).toArray();
         int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(lineIds.length);
         int frequentCount = Math.min(MAX_FREQUENT_MATCH_COUNT, 1 << Math.ceilDiv(bitCount, 2));
         for (int i = 0; i < matchCounts.length; i++) {
-            if (matchCounts[i] == 0 || (matchCounts[i] >= frequentCount && isAmongUnmatched(matchCounts, i, frequentCount))) {
+            if (matchCounts[i] == 0
+                    || (matchCounts[i] >= frequentCount && isAmongUnmatched(matchCounts, i, frequentCount))) {
                 changed.set(start + i);
             }
         }
@@ -108,7 +113,9 @@ final class DiffSide {
         int frequentLineCount = 2;
         for (int step = -1; step <= 1; step += 2) {
             int previousCount = unmatchedLineCount;
-            for (int i = index + step; i >= 0 && i < matchCounts.length && Math.abs(i - index) <= MAX_SCANNED_LINE_COUNT; i += step) {
+            for (int i = index + step;
+                    i >= 0 && i < matchCounts.length && Math.abs(i - index) <= MAX_SCANNED_LINE_COUNT;
+                    i += step) {
                 if (matchCounts[i] == 0) {
                     unmatchedLineCount++;
                 } else if (matchCounts[i] >= frequentCount) {

@@ -1,21 +1,23 @@
 package dev.packtable.frontend.browse;
 
-import java.util.Map;
-import static java.util.Objects.requireNonNullElse;
-import java.io.IOException;
-import java.util.Locale;
-import java.io.OutputStream;
-import dev.packtable.frontend.request.Latin1Strings;
-import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import org.eclipse.jgit.lib.ObjectId;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.eclipse.jgit.attributes.Attributes;
-import java.util.function.UnaryOperator;
-import java.nio.charset.Charset;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.GitObject;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.Charset;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.eclipse.jgit.attributes.Attributes;
+import org.eclipse.jgit.lib.ObjectId;
+
 /** A file's content after the conversions that its attributes select, as {@code git archive} applies them. */
 record ExportedFile(long sizeBytes, ContentWriter writer) {
     static final ExportedFile EMPTY = new ExportedFile(0, _ -> {});
@@ -24,7 +26,15 @@ record ExportedFile(long sizeBytes, ContentWriter writer) {
     private static final Pattern IDENT_KEYWORD = Pattern.compile("\\$Id(:[^$\n]?[^$\n ]*+ ?)?\\$");
 
     /** The names for which Java's byte order or byte order mark differs from git's. */
-    private static final Map<String, String> JAVA_ENCODINGS = Map.of("UTF-16", "x-UTF-16LE-BOM", "UTF-16LE-BOM", "x-UTF-16LE-BOM", "UTF-16BE-BOM", "UTF-16", "UTF-32", "X-UTF-32LE-BOM");
+    private static final Map<String, String> JAVA_ENCODINGS = Map.of(
+            "UTF-16",
+            "x-UTF-16LE-BOM",
+            "UTF-16LE-BOM",
+            "x-UTF-16LE-BOM",
+            "UTF-16BE-BOM",
+            "UTF-16",
+            "UTF-32",
+            "X-UTF-32LE-BOM");
 
     @FunctionalInterface
     interface ContentWriter {
@@ -40,19 +50,26 @@ record ExportedFile(long sizeBytes, ContentWriter writer) {
     }
 
     /** Converts line endings in a stream, and everything else on the heap. */
-    ExportedFile applyAttributes(Attributes attributes, ObjectId blobId, CommitFormat format, StoreObjectReader reader) throws IOException {
+    ExportedFile applyAttributes(Attributes attributes, ObjectId blobId, CommitFormat format, StoreObjectReader reader)
+            throws IOException {
         ExportedFile file = this;
         if (attributes.isSet("ident")) {
-            file = file.rewrite(reader, text -> IDENT_KEYWORD.matcher(text).replaceAll("\\$Id: " + blobId.name() + " \\$"));
+            file = file.rewrite(
+                    reader, text -> IDENT_KEYWORD.matcher(text).replaceAll("\\$Id: " + blobId.name() + " \\$"));
         }
         String textKey = attributes.isUnspecified("text") ? "crlf" : "text";
         if ("crlf".equals(attributes.getValue("eol")) && !attributes.isUnset(textKey)) {
             file = file.convertToCrlf("auto".equals(attributes.getValue(textKey)));
         }
-        String encoding = requireNonNullElse(attributes.getValue("working-tree-encoding"), "UTF-8").toUpperCase(Locale.ROOT);
+        String encoding = requireNonNullElse(attributes.getValue("working-tree-encoding"), "UTF-8")
+                .toUpperCase(Locale.ROOT);
         Charset charset = Charset.forName(JAVA_ENCODINGS.getOrDefault(encoding, encoding), UTF_8);
         if (!charset.equals(UTF_8) && charset.canEncode()) {
-            file = file.rewrite(reader, text -> Latin1Strings.isUtf8(text) && charset.newEncoder().canEncode(Latin1Strings.toText(text)) ? new String(Latin1Strings.toText(text).getBytes(charset), ISO_8859_1) : text);
+            file = file.rewrite(
+                    reader,
+                    text -> Latin1Strings.isUtf8(text) && charset.newEncoder().canEncode(Latin1Strings.toText(text))
+                            ? new String(Latin1Strings.toText(text).getBytes(charset), ISO_8859_1)
+                            : text);
         }
         return attributes.isSet("export-subst") ? file.rewrite(reader, format::expandKeywords) : file;
     }
@@ -75,7 +92,8 @@ record ExportedFile(long sizeBytes, ContentWriter writer) {
         writer.writeTo(statistics);
         return detectsBinary && !statistics.isPlainText(sizeBytes)
                 ? this
-                : new ExportedFile(sizeBytes + statistics.insertedCount, output -> writer.writeTo(new CrlfEncoder(output)));
+                : new ExportedFile(
+                        sizeBytes + statistics.insertedCount, output -> writer.writeTo(new CrlfEncoder(output)));
     }
 
     /** Inserts a CR before each LF that has none, and collects what {@code text=auto} decides by. */

@@ -1,9 +1,10 @@
 package dev.packtable.frontend.browse;
 
 import dev.packtable.store.InvalidRequestException;
-import java.util.stream.Collectors;
-import java.util.regex.Pattern;
 import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
 /** A pattern of a {@code .gitattributes} file. JGit's matcher can backtrack without bound; this one cannot. */
 final class GlobPattern {
     private static final int MAX_STEP_COUNT = 1_000_000;
@@ -20,13 +21,19 @@ final class GlobPattern {
         isDirectoryOnly = glob.endsWith("/");
         String path = isDirectoryOnly ? glob.substring(0, glob.length() - 1) : glob;
         isNameOnly = !path.contains("/");
-        regex = Pattern.compile(TOKEN.matcher(path.startsWith("/") ? path.substring(1) : path).results()
-                .map(token -> translateToken(token.group())).collect(Collectors.joining()), Pattern.DOTALL);
+        regex = Pattern.compile(
+                TOKEN.matcher(path.startsWith("/") ? path.substring(1) : path)
+                        .results()
+                        .map(token -> translateToken(token.group()))
+                        .collect(Collectors.joining()),
+                Pattern.DOTALL);
     }
 
     /** {@code path} is relative to the directory of the {@code .gitattributes} file. */
     boolean matches(String path, boolean isDirectory) {
-        return (isDirectory || !isDirectoryOnly) && regex.matcher(new CountedText(isNameOnly ? TreePaths.getName(path) : path)).matches();
+        return (isDirectory || !isDirectoryOnly)
+                && regex.matcher(new CountedText(isNameOnly ? TreePaths.getName(path) : path))
+                        .matches();
     }
 
     private static String translateToken(String token) {
@@ -41,9 +48,12 @@ final class GlobPattern {
 
     private static String translateClass(String token) {
         boolean isNegated = token.charAt(1) == '!' || token.charAt(1) == '^';
-        return CLASS_MEMBER.matcher(token.substring(isNegated ? 2 : 1, token.length() - 1)).results()
+        return CLASS_MEMBER
+                .matcher(token.substring(isNegated ? 2 : 1, token.length() - 1))
+                .results()
                 .map(member -> member.group(1) != null
-                        ? "\\p{" + member.group(1).toUpperCase(Locale.ROOT) + member.group(2).replace("digit", "Digit") + "}"
+                        ? "\\p{" + member.group(1).toUpperCase(Locale.ROOT)
+                                + member.group(2).replace("digit", "Digit") + "}"
                         : member.group().equals("-") ? "-" : quoteLast(member.group()))
                 .collect(Collectors.joining("", isNegated ? "(?!/)[^" : "(?!/)[", "]"));
     }
@@ -64,7 +74,8 @@ final class GlobPattern {
         @Override
         public char charAt(int index) {
             if (++stepCount > MAX_STEP_COUNT) {
-                throw new InvalidRequestException("a .gitattributes pattern needs over " + MAX_STEP_COUNT + " steps for one path");
+                throw new InvalidRequestException(
+                        "a .gitattributes pattern needs over " + MAX_STEP_COUNT + " steps for one path");
             }
             return text.charAt(index);
         }

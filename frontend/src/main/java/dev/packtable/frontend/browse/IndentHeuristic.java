@@ -2,6 +2,7 @@ package dev.packtable.frontend.browse;
 
 import java.nio.ByteBuffer;
 import org.eclipse.jgit.diff.RawText;
+
 /** Selects where a run of added or deleted lines ends, with the weights of git's {@code --indent-heuristic}. */
 record IndentHeuristic(RawText text) {
     private static final int MAX_SLIDE_LINE_COUNT = 100;

@@ -1,20 +1,22 @@
 package dev.packtable.frontend.browse;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import dev.packtable.store.GitObject;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.packtable.store.GitObject;
+import java.io.IOException;
 import java.io.InputStream;
-import java.util.Map;
-import java.util.HashMap;
-import org.eclipse.jgit.diff.RawText;
-import org.eclipse.jgit.diff.Edit;
-import java.util.stream.IntStream;
-import org.eclipse.jgit.diff.MyersDiff;
-import org.eclipse.jgit.diff.EditList;
-import org.eclipse.jgit.diff.Sequence;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.diff.Edit;
+import org.eclipse.jgit.diff.EditList;
+import org.eclipse.jgit.diff.MyersDiff;
+import org.eclipse.jgit.diff.RawText;
+import org.eclipse.jgit.diff.Sequence;
 import org.eclipse.jgit.diff.SequenceComparator;
+
 /**
  * Compares texts for one request, with JGit's Myers algorithm and a bound on its quadratic cost. Past the bound, all lines
  * between the first and the last difference count as changed, which is correct but not minimal. Not thread-safe.
@@ -34,11 +36,13 @@ final class LineDiffer {
     }
 
     /** Applies git's rule. JGit's own also calls a file with a lone CR binary. */
-static boolean isBinary(GitObject blob) {
-try (InputStream content = blob.openStream()) {
-return new String(content.readNBytes(BINARY_PROBE_BYTES), ISO_8859_1).indexOf(0) >= 0;
-} catch (IOException e) { throw new UncheckedIOException(e); }
-}
+    static boolean isBinary(GitObject blob) {
+        try (InputStream content = blob.openStream()) {
+            return new String(content.readNBytes(BINARY_PROBE_BYTES), ISO_8859_1).indexOf(0) >= 0;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     /** Returns whether the request has used up its comparisons, so that no further result is minimal. */
     boolean isExhausted() {
@@ -51,12 +55,15 @@ return new String(content.readNBytes(BINARY_PROBE_BYTES), ISO_8859_1).indexOf(0)
         Map<String, Integer> lineIds = new HashMap<>();
         DiffSide oldSide = new DiffSide(oldText, lineIds);
         DiffSide newSide = new DiffSide(newText, lineIds);
-        Edit region = new CountingComparator(Long.MAX_VALUE).reduceCommonStartEnd(
-                new Lines(oldSide, IntStream.range(0, oldText.size()).toArray()),
-                new Lines(newSide, IntStream.range(0, newText.size()).toArray()),
-                new Edit(0, oldText.size(), 0, newText.size()));
-        Lines oldLines = new Lines(oldSide, oldSide.selectCandidates(region.getBeginA(), region.getEndA(), newSide, lineIds.size()));
-        Lines newLines = new Lines(newSide, newSide.selectCandidates(region.getBeginB(), region.getEndB(), oldSide, lineIds.size()));
+        Edit region = new CountingComparator(Long.MAX_VALUE)
+                .reduceCommonStartEnd(
+                        new Lines(oldSide, IntStream.range(0, oldText.size()).toArray()),
+                        new Lines(newSide, IntStream.range(0, newText.size()).toArray()),
+                        new Edit(0, oldText.size(), 0, newText.size()));
+        Lines oldLines = new Lines(
+                oldSide, oldSide.selectCandidates(region.getBeginA(), region.getEndA(), newSide, lineIds.size()));
+        Lines newLines = new Lines(
+                newSide, newSide.selectCandidates(region.getBeginB(), region.getEndB(), oldSide, lineIds.size()));
         for (Edit edit : runMyers(oldLines, newLines)) {
             oldLines.markChanged(edit.getBeginA(), edit.getEndA());
             newLines.markChanged(edit.getBeginB(), edit.getEndB());

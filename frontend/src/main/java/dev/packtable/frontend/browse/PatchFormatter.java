@@ -1,22 +1,24 @@
 package dev.packtable.frontend.browse;
 
-import java.io.UncheckedIOException;
-import org.eclipse.jgit.diff.DiffEntry;
-import org.eclipse.jgit.diff.RawText;
-import java.io.IOException;
-import org.eclipse.jgit.diff.Edit;
-import org.eclipse.jgit.diff.DiffFormatter;
-import org.jspecify.annotations.Nullable;
-import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.diff.EditList;
-import java.util.ArrayList;
-import java.io.OutputStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.regex.Pattern;
-import java.util.List;
+
 import dev.packtable.store.GitObject;
-import java.io.ByteArrayOutputStream;
 import dev.packtable.store.TreeEntry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.eclipse.jgit.diff.DiffEntry;
+import org.eclipse.jgit.diff.DiffFormatter;
+import org.eclipse.jgit.diff.Edit;
+import org.eclipse.jgit.diff.EditList;
+import org.eclipse.jgit.diff.RawText;
+import org.eclipse.jgit.lib.Constants;
+import org.jspecify.annotations.Nullable;
+
 /** Formats changes as git does. JGit writes the hunks; its headers cannot hold every path. Not thread-safe. */
 final class PatchFormatter {
     private static final int MAX_TEXT_BYTES = 1 << 20;
@@ -36,7 +38,12 @@ final class PatchFormatter {
         if (!change.isAddition() && !change.isDeletion() && !change.oldEntry().hasSameType(change.newEntry())) {
             FilePatch deletion = formatPatch(new PathChange(change.oldPath(), change.oldEntry(), TreeEntry.ABSENT));
             FilePatch addition = formatPatch(new PathChange(change.newPath(), TreeEntry.ABSENT, change.newEntry()));
-            return new FilePatch(change, deletion.text() + addition.text(), deletion.isBinary() || addition.isBinary(), addition.addedLineCount(), deletion.deletedLineCount());
+            return new FilePatch(
+                    change,
+                    deletion.text() + addition.text(),
+                    deletion.isBinary() || addition.isBinary(),
+                    addition.addedLineCount(),
+                    deletion.deletedLineCount());
         }
         String header = formatHeader(change);
         if (change.oldEntry().id().equals(change.newEntry().id())) {
@@ -47,21 +54,34 @@ final class PatchFormatter {
         RawText oldText = readText(change.oldEntry());
         RawText newText = readText(change.newEntry());
         if (oldText == null || newText == null) {
-            return new FilePatch(change, header + "Binary files " + oldLabel + " and " + newLabel + " differ\n", true, 0, 0);
+            return new FilePatch(
+                    change, header + "Binary files " + oldLabel + " and " + newLabel + " differ\n", true, 0, 0);
         }
         EditList edits = differ.compareTexts(oldText, newText);
-        String body = edits.isEmpty() ? "" : formatLabel("--- ", oldLabel) + formatLabel("+++ ", newLabel) + formatHunks(edits, oldText, newText);
-        return new FilePatch(change, header + body, false, edits.stream().mapToInt(Edit::getLengthB).sum(), edits.stream().mapToInt(Edit::getLengthA).sum());
+        String body = edits.isEmpty()
+                ? ""
+                : formatLabel("--- ", oldLabel) + formatLabel("+++ ", newLabel) + formatHunks(edits, oldText, newText);
+        return new FilePatch(
+                change,
+                header + body,
+                false,
+                edits.stream().mapToInt(Edit::getLengthB).sum(),
+                edits.stream().mapToInt(Edit::getLengthA).sum());
     }
 
     /** Returns null for a binary or large file. */
     private @Nullable RawText readText(TreeEntry entry) {
         if (!entry.isBlob()) {
-            return entry.isAbsent() ? RawText.EMPTY_TEXT : new RawText(Constants.encodeASCII("Subproject commit " + entry.id().name() + "\n"));
+            return entry.isAbsent()
+                    ? RawText.EMPTY_TEXT
+                    : new RawText(Constants.encodeASCII(
+                            "Subproject commit " + entry.id().name() + "\n"));
         }
         GitObject blob = reader.getObject(entry.id());
-return blob.getSize() > MAX_TEXT_BYTES || LineDiffer.isBinary(blob) ? null : new RawText(reader.readContent(blob));
-}
+        return blob.getSize() > MAX_TEXT_BYTES || LineDiffer.isBinary(blob)
+                ? null
+                : new RawText(reader.readContent(blob));
+    }
 
     private static String formatHeader(PathChange change) {
         TreeEntry oldEntry = change.oldEntry();
@@ -131,11 +151,14 @@ return blob.getSize() > MAX_TEXT_BYTES || LineDiffer.isBinary(blob) ? null : new
         }
 
         @Override
-        protected void writeHunkHeader(int oldStart, int oldEnd, int newStart, int newEnd, String functionName) throws IOException {
+        protected void writeHunkHeader(int oldStart, int oldEnd, int newStart, int newEnd, String functionName)
+                throws IOException {
             for (int line = oldStart - 1; line >= scannedLineCount; line--) {
                 String content = ISO_8859_1.decode(oldText.getRawString(line)).toString();
                 if (FUNCTION_START.matcher(content).lookingAt()) {
-                    functionSuffix = " " + content.substring(0, Math.min(content.length(), MAX_FUNCTION_LINE_BYTES)).stripTrailing();
+                    functionSuffix = " "
+                            + content.substring(0, Math.min(content.length(), MAX_FUNCTION_LINE_BYTES))
+                                    .stripTrailing();
                     break;
                 }
             }

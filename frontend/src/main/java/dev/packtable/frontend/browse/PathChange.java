@@ -1,9 +1,11 @@
 package dev.packtable.frontend.browse;
 
-import java.util.stream.Stream;
 import dev.packtable.store.TreeEntry;
+import java.util.stream.Stream;
+
 /** A difference between two trees. The paths are byte strings, and differ only for a rename. */
-public record PathChange(String oldPath, TreeEntry oldEntry, String newPath, TreeEntry newEntry, int similarityPercent) {
+public record PathChange(
+        String oldPath, TreeEntry oldEntry, String newPath, TreeEntry newEntry, int similarityPercent) {
     private static final int OVERHEAD_BYTES = 200;
 
     PathChange(String path, TreeEntry oldEntry, TreeEntry newEntry) {

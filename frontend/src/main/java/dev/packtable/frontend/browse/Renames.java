@@ -1,25 +1,26 @@
 package dev.packtable.frontend.browse;
 
-import java.util.Map;
-import java.util.HashMap;
+import dev.packtable.store.TreeEntry;
 import java.io.IOException;
 import java.util.Collection;
-import java.util.Set;
-import org.eclipse.jgit.lib.Config;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.eclipse.jgit.api.errors.CanceledException;
+import org.eclipse.jgit.diff.DiffConfig;
+import org.eclipse.jgit.diff.DiffEntry;
+import org.eclipse.jgit.diff.RenameDetector;
+import org.eclipse.jgit.lib.AbbreviatedObjectId;
+import org.eclipse.jgit.lib.Config;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.NullProgressMonitor;
-import org.eclipse.jgit.diff.RenameDetector;
-import java.util.LinkedHashMap;
-import org.eclipse.jgit.api.errors.CanceledException;
-import java.util.stream.Collectors;
-import org.eclipse.jgit.lib.AbbreviatedObjectId;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.diff.DiffConfig;
-import java.util.List;
-import dev.packtable.store.TreeEntry;
-import org.eclipse.jgit.diff.DiffEntry;
+
 /** JGit's rename detection with git's defaults. Bounds its memory and time, which are quadratic in the number of files. */
 final class Renames {
     /** JGit allocates 8 bytes for each pair of a deleted and an added file with the same ID. */
@@ -56,7 +57,9 @@ final class Renames {
             TreeEntry newEntry = additions.get(pair.getNewPath());
             TreeEntry oldEntry = newEntry == null ? null : deletions.remove(pair.getOldPath());
             if (oldEntry != null && newEntry != null) {
-                renames.put(pair.getNewPath(), new PathChange(pair.getOldPath(), oldEntry, pair.getNewPath(), newEntry, pair.getScore()));
+                renames.put(
+                        pair.getNewPath(),
+                        new PathChange(pair.getOldPath(), oldEntry, pair.getNewPath(), newEntry, pair.getScore()));
             }
         }
         return changes.stream()
@@ -66,18 +69,31 @@ final class Renames {
     }
 
     /** Returns the most similar pairs first. */
-    private static List<DiffEntry> findPairs(StoreObjectReader reader, Map<String, TreeEntry> deletions, Map<String, TreeEntry> additions) throws IOException {
-        var deletionCounts = deletions.values().stream().collect(Collectors.groupingBy(TreeEntry::id, Collectors.counting()));
-        long exactPairCount = additions.values().stream().mapToLong(entry -> deletionCounts.getOrDefault(entry.id(), 0L)).sum();
+    private static List<DiffEntry> findPairs(
+            StoreObjectReader reader, Map<String, TreeEntry> deletions, Map<String, TreeEntry> additions)
+            throws IOException {
+        var deletionCounts =
+                deletions.values().stream().collect(Collectors.groupingBy(TreeEntry::id, Collectors.counting()));
+        long exactPairCount = additions.values().stream()
+                .mapToLong(entry -> deletionCounts.getOrDefault(entry.id(), 0L))
+                .sum();
         if (exactPairCount > MAX_EXACT_PAIR_COUNT) {
             return List.of();
         }
         List<ObjectId> oldIds = listUnmatchedBlobs(deletions.values(), additions.values());
         List<ObjectId> newIds = listUnmatchedBlobs(additions.values(), deletions.values());
         reader.prefetchObjects(Stream.concat(newIds.stream(), oldIds.stream()));
-        boolean comparesContent = !oldIds.isEmpty() && Math.max(oldIds.size(), newIds.size()) <= MAX_INEXACT_FILE_COUNT
-                && oldIds.size() * newIds.stream().mapToLong(id -> Math.min(MAX_FILE_BYTES, reader.getObject(id).getSize())).sum() <= MAX_HASHED_BYTES;
-        reader.reserveWorkingMemory(Long.BYTES * (exactPairCount + (comparesContent ? (long) oldIds.size() * newIds.size() : 0)));
+        boolean comparesContent = !oldIds.isEmpty()
+                && Math.max(oldIds.size(), newIds.size()) <= MAX_INEXACT_FILE_COUNT
+                && oldIds.size()
+                                * newIds.stream()
+                                        .mapToLong(id -> Math.min(
+                                                MAX_FILE_BYTES,
+                                                reader.getObject(id).getSize()))
+                                        .sum()
+                        <= MAX_HASHED_BYTES;
+        reader.reserveWorkingMemory(
+                Long.BYTES * (exactPairCount + (comparesContent ? (long) oldIds.size() * newIds.size() : 0)));
 
         RenameDetector detector = new RenameDetector(reader, new Config().get(DiffConfig.KEY));
         detector.setBigFileThreshold(MAX_FILE_BYTES);
@@ -96,7 +112,11 @@ final class Renames {
 
     private static List<ObjectId> listUnmatchedBlobs(Collection<TreeEntry> entries, Collection<TreeEntry> others) {
         Set<ObjectId> otherIds = others.stream().map(TreeEntry::id).collect(Collectors.toSet());
-        return entries.stream().filter(TreeEntry::isBlob).map(TreeEntry::id).filter(id -> !otherIds.contains(id)).toList();
+        return entries.stream()
+                .filter(TreeEntry::isBlob)
+                .map(TreeEntry::id)
+                .filter(id -> !otherIds.contains(id))
+                .toList();
     }
 
     /** An addition or deletion in JGit's terms. */

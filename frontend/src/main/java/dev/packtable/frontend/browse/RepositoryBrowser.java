@@ -1,33 +1,25 @@
 package dev.packtable.frontend.browse;
 
-import java.util.Map;
-import java.util.stream.Stream;
-import dev.packtable.store.QueryBudget;
-import dev.packtable.store.TreeEntry;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
-import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
-
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.VisibleRefs;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.GitObject;
+import dev.packtable.store.QueryBudget;
 import dev.packtable.store.Ref;
 import dev.packtable.store.Repository;
+import dev.packtable.store.TreeEntry;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntConsumer;
-import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.FileMode;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
-import org.eclipse.jgit.treewalk.CanonicalTreeParser;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one repository's commits, trees and blobs for one request. Revisions and paths are byte strings. Not thread-safe. */
@@ -116,11 +108,17 @@ public final class RepositoryBrowser {
     public Diff computeDiff(@Nullable ObjectId base, RevCommit commit) throws IOException {
         TreeEntry oldRoot = base == null ? TreeEntry.ABSENT : getRoot(walk.parseCommit(base));
         TreeDiff diff = TreeDiff.compute(reader, oldRoot, getRoot(commit), MAX_DIFF_PATH_COUNT);
-        reader.prefetchObjects(diff.changes().stream().flatMap(PathChange::streamEntries).filter(TreeEntry::isBlob).map(TreeEntry::id));
-        return new Diff(Renames.detectRenames(reader, diff.changes()).stream().map(new PatchFormatter(reader)::formatPatch), diff.isTruncated());
+        reader.prefetchObjects(diff.changes().stream()
+                .flatMap(PathChange::streamEntries)
+                .filter(TreeEntry::isBlob)
+                .map(TreeEntry::id));
+        return new Diff(
+                Renames.detectRenames(reader, diff.changes()).stream().map(new PatchFormatter(reader)::formatPatch),
+                diff.isTruncated());
     }
 
-    public void writeArchive(RevCommit commit, ArchiveFormat format, String directoryName, OutputStream output) throws IOException {
+    public void writeArchive(RevCommit commit, ArchiveFormat format, String directoryName, OutputStream output)
+            throws IOException {
         CommitFormat commitFormat = new CommitFormat(this, CommitInfo.from(commit), reader.getBudget());
         new ArchiveWriter(reader, commit, commitFormat, directoryName).writeArchive(format, output);
     }

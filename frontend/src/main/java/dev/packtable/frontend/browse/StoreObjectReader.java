@@ -1,9 +1,9 @@
 package dev.packtable.frontend.browse;
 
-import dev.packtable.store.QueryBudget;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import dev.packtable.store.GitObject;
+import dev.packtable.store.QueryBudget;
 import dev.packtable.store.Repository;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.eclipse.jgit.errors.IncorrectObjectTypeException;
 import org.eclipse.jgit.errors.MissingObjectException;
@@ -44,7 +43,8 @@ final class StoreObjectReader extends ObjectReader {
         if (knownObjects.size() > MAX_KNOWN_OBJECT_COUNT) {
             knownObjects.clear();
         }
-        knownObjects.putAll(findObjects(ids.filter(id -> !knownObjects.containsKey(id) && !id.equals(ObjectId.zeroId())).limit(MAX_KNOWN_OBJECT_COUNT / 2)
+        knownObjects.putAll(findObjects(ids.filter(id -> !knownObjects.containsKey(id) && !id.equals(ObjectId.zeroId()))
+                .limit(MAX_KNOWN_OBJECT_COUNT / 2)
                 .toList()));
     }
 
@@ -58,14 +58,19 @@ final class StoreObjectReader extends ObjectReader {
         budget.checkCancelled();
         Map<ObjectId, GitObject> found = new HashMap<>();
         for (Repository repository : repositories) {
-            found.putAll(repository.findObjects(ids.stream().filter(id -> !found.containsKey(id)).map(ObjectId::copy).distinct().toList()));
+            found.putAll(repository.findObjects(ids.stream()
+                    .filter(id -> !found.containsKey(id))
+                    .map(ObjectId::copy)
+                    .distinct()
+                    .toList()));
         }
         return found;
     }
 
     /** Returns an object that a reachable object refers to. */
     GitObject getObject(ObjectId id) {
-        return findObject(id).orElseThrow(() -> new IllegalStateException("object " + id.name() + " is missing; run verify"));
+        return findObject(id)
+                .orElseThrow(() -> new IllegalStateException("object " + id.name() + " is missing; run verify"));
     }
 
     /** Reads content that the caller needs only briefly. */

@@ -1,9 +1,10 @@
 package dev.packtable.frontend.browse;
 
-import java.util.List;
-import java.util.ArrayList;
 import dev.packtable.store.TreeEntry;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
+
 /**
  * The files that differ between two trees, in Git's order and without renames.
  *

@@ -1,6 +1,7 @@
 package dev.packtable.frontend.browse;
 
 import java.util.stream.Stream;
+
 /** Operations on the paths within a tree. The root's path is empty. */
 final class TreePaths {
     private TreePaths() {}

@@ -1,21 +1,23 @@
 package dev.packtable.frontend.browse;
 
-import java.util.Map;
-import java.util.HashMap;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import dev.packtable.store.TreeEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import java.util.LinkedHashMap;
-import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import org.eclipse.jgit.treewalk.CanonicalTreeParser;
-import java.util.List;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashSet;
-import dev.packtable.store.TreeEntry;
-import java.util.Iterator;
+
 /** Reads trees with one batched lookup per level, where a depth-first walk makes one per tree. Not thread-safe. */
 final class TreeReader {
     private static final int BATCH_SIZE = 512;
@@ -43,7 +45,9 @@ final class TreeReader {
         Map<String, TreeEntry> found = new HashMap<>();
         for (Map<String, TreeEntry> level = Map.of("", root); !level.isEmpty(); ) {
             found.putAll(level);
-            var directories = level.entrySet().stream().filter(entry -> namesByDirectory.containsKey(entry.getKey())).toList();
+            var directories = level.entrySet().stream()
+                    .filter(entry -> namesByDirectory.containsKey(entry.getKey()))
+                    .toList();
             prefetchTrees(directories.stream().map(Map.Entry::getValue));
             Map<String, TreeEntry> nextLevel = new HashMap<>();
             for (Map.Entry<String, TreeEntry> directory : directories) {
@@ -51,7 +55,8 @@ final class TreeReader {
                 streamEntries(directory.getValue())
                         .takeWhile(_ -> !names.isEmpty())
                         .filter(child -> names.remove(child.getKey()))
-                        .forEach(child -> nextLevel.put(TreePaths.joinPath(directory.getKey(), child.getKey()), child.getValue()));
+                        .forEach(child -> nextLevel.put(
+                                TreePaths.joinPath(directory.getKey(), child.getKey()), child.getValue()));
             }
             level = nextLevel;
         }
@@ -71,7 +76,9 @@ final class TreeReader {
         long byteCount = 0;
         for (String leaf : paths) {
             for (String path = leaf; !path.isEmpty(); path = TreePaths.getParent(path)) {
-                if (!namesByDirectory.computeIfAbsent(TreePaths.getParent(path), _ -> new HashSet<>()).add(TreePaths.getName(path))) {
+                if (!namesByDirectory
+                        .computeIfAbsent(TreePaths.getParent(path), _ -> new HashSet<>())
+                        .add(TreePaths.getName(path))) {
                     break;
                 }
                 byteCount += PATH_OVERHEAD_BYTES + 2L * path.length();
@@ -94,7 +101,10 @@ final class TreeReader {
             int order = oldTree.eof() ? 1 : newTree.eof() ? -1 : oldTree.pathCompare(newTree);
             if (order != 0 || !oldTree.idEqual(newTree) || oldTree.getEntryRawMode() != newTree.getEntryRawMode()) {
                 String path = TreePaths.joinPath(directory.newPath(), getName(order < 0 ? oldTree : newTree));
-                PathChange change = new PathChange(path, order <= 0 ? getEntry(oldTree) : TreeEntry.ABSENT, order >= 0 ? getEntry(newTree) : TreeEntry.ABSENT);
+                PathChange change = new PathChange(
+                        path,
+                        order <= 0 ? getEntry(oldTree) : TreeEntry.ABSENT,
+                        order >= 0 ? getEntry(newTree) : TreeEntry.ABSENT);
                 changes.merge(change.isDirectory() ? path + "/" : path, change, TreeReader::pairChanges);
                 reader.reserveWorkingMemory((long) changes.size() * change.getSizeBytes());
             }
@@ -105,11 +115,16 @@ final class TreeReader {
                 newTree.next(1);
             }
         }
-        return changes.values().stream().filter(change -> !change.oldEntry().equals(change.newEntry())).toList();
+        return changes.values().stream()
+                .filter(change -> !change.oldEntry().equals(change.newEntry()))
+                .toList();
     }
 
     private static PathChange pairChanges(PathChange first, PathChange second) {
-        return new PathChange(first.newPath(), (first.isAddition() ? second : first).oldEntry(), (first.isDeletion() ? second : first).newEntry());
+        return new PathChange(
+                first.newPath(),
+                (first.isAddition() ? second : first).oldEntry(),
+                (first.isDeletion() ? second : first).newEntry());
     }
 
     private CanonicalTreeParser openTree(TreeEntry tree) {
@@ -160,7 +175,9 @@ final class TreeReader {
             while (batch.size() < BATCH_SIZE && !queue.isEmpty()) {
                 batch.add(queue.removeFirst());
             }
-            prefetchTrees(batch.stream().filter(QueuedChange::needsExpansion).flatMap(queued -> queued.change().streamEntries()));
+            prefetchTrees(batch.stream()
+                    .filter(QueuedChange::needsExpansion)
+                    .flatMap(queued -> queued.change().streamEntries()));
             for (QueuedChange queued : batch.reversed()) {
                 if (queued.needsExpansion()) {
                     compareChildren(queued.change()).reversed().forEach(this::addFirst);

@@ -1,9 +1,10 @@
 package dev.packtable.frontend.request;
 
-import java.util.Base64;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between text and the store's byte strings, in which each {@code char} is one byte. */
 public final class Latin1Strings {

@@ -161,6 +161,14 @@ record TableRepository(RepositoryState state, Maintenance maintenance) implement
     }
 
     @Override
+    public boolean acceptsBareSequence(long sequence, IntConsumer memoryReserver) {
+        // The second case is that of a log that has been cleared since.
+        return !state.getRecord().getHasPublicIdSinceCreation()
+                && (readRefLog(sequence - 1, 1, memoryReserver).stream().anyMatch(entry -> entry.sequence() == sequence)
+                        || readRefLog(0, 1, memoryReserver).stream().allMatch(entry -> entry.sequence() > sequence));
+    }
+
+    @Override
     public void clearRefLog() {
         Backoff backoff = new Backoff("clearing the ref log");
         while (!RefLog.tryClear(state.refresh())) {

@@ -205,7 +205,9 @@ public final class TableRepositoryStore implements RepositoryStore {
         if (restoredId != null && !restoredId.matches("[0-9a-f]{32}")) {
             throw new InvalidRequestException("a repository ID must be 32 lowercase hexadecimal digits");
         }
-        return RepositoryRecord.newBuilder().setRestoredId(Objects.requireNonNullElse(restoredId, ""));
+        return RepositoryRecord.newBuilder()
+                .setHasPublicIdSinceCreation(true)
+                .setRestoredId(Objects.requireNonNullElse(restoredId, ""));
     }
 
     private static RepositoryRecord applySettings(RepositoryRecord.Builder record, RepositorySettings settings) {
