@@ -8,6 +8,7 @@ import org.eclipse.jgit.lib.ObjectId;
  *
  * @param lostObjectIds a sample of the objects that cannot be read
  * @param affectedRepositories the repositories that reach a lost object, or have lost a part of their ref log
+ * @param repairedRepositories the repositories in which verify has corrected object numbers; no ref has changed its ID
  */
 public record MaintenanceReport(
         long removedObjectCount,
@@ -15,4 +16,5 @@ public record MaintenanceReport(
         long repairedCopyCount,
         long lostObjectCount,
         List<ObjectId> lostObjectIds,
-        List<RepositoryName> affectedRepositories) {}
+        List<RepositoryName> affectedRepositories,
+        List<RepositoryName> repairedRepositories) {}

@@ -13,6 +13,8 @@ public record SalvagedRepository(RepositoryName name, Set<Loss> losses, List<Ref
     public enum Loss {
         /** No name led to the repository. It has one again. */
         NAME,
+        /** The object numbers of refs. They were found again, and those refs have kept their IDs. */
+        OBJECT_NUMBERS,
         /** Stored refs. They were rebuilt from the ref log, which lacks the refs that a fork inherited. */
         REF_SNAPSHOT,
         /** Records of the ref log, which now has a gap. */

@@ -39,6 +39,7 @@ record SalvagePrinter(PoolId pool, Path packDirectory, Set<RepositoryName> chang
     private static String describeLoss(SalvagedRepository.Loss loss) {
         return switch (loss) {
             case NAME -> "had lost its name, or its deletion was lost; restored as a private repository";
+            case OBJECT_NUMBERS -> "object numbers of refs repaired; those refs keep their IDs";
             case REF_SNAPSHOT -> "refs rebuilt from the ref log; those that it inherited as a fork may be gone";
             case REF_LOG -> "records of the ref log are lost";
         };

@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 /** {@code packtable verify}. */
 @Command(
         name = "verify",
-        description = "Hash every object, check connectivity and every replica, and repair bad copies.")
+        description = "Hash every object, check every ref and replica, and make the repairs that lose nothing.")
 public final class VerifyCommand implements Callable<Integer> {
     @Parameters(paramLabel = "OWNER/NAME", description = "Verify the pools of these repositories. Default: all pools.")
     private List<RepositoryName> requestedNames = new ArrayList<>();
@@ -58,9 +58,15 @@ public final class VerifyCommand implements Callable<Integer> {
                 report.path("verified_object_count").asLong(),
                 report.path("repaired_copy_count").asLong(),
                 report.path("lost_object_count").asLong());
+        report.path("repaired_repositories")
+                .forEach(repaired -> System.out.println("  repaired repository " + repaired.asText()));
         report.path("lost_object_ids").forEach(id -> System.out.println("  lost object " + id.asText()));
         report.path("affected_repositories")
                 .forEach(affected -> System.out.println("  affected repository " + affected.asText()));
+        if (hasDataLoss(report)) {
+            System.out.println("  If the lost objects cannot be pushed again, run: packtable cluster salvage "
+                    + report.path("affected_repositories").path(0).asText(name.value()) + " --accept-data-loss");
+        }
         return !hasDataLoss(report);
     }
 

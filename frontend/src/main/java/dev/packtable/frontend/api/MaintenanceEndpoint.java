@@ -36,7 +36,8 @@ final class MaintenanceEndpoint {
             long repairedCopyCount,
             long lostObjectCount,
             List<String> lostObjectIds,
-            List<String> affectedRepositories) {
+            List<String> affectedRepositories,
+            List<String> repairedRepositories) {
         /** The report covers the whole pool, so names and object IDs are limited to what {@code grant} may read. */
         static ReportJson from(MaintenanceReport report, Grant grant) {
             return new ReportJson(
@@ -49,10 +50,15 @@ final class MaintenanceEndpoint {
                                     .map(ObjectId::name)
                                     .toList()
                             : List.of(),
-                    report.affectedRepositories().stream()
-                            .filter(name -> grant.allows(Permission.READ, name))
-                            .map(RepositoryName::value)
-                            .toList());
+                    listReadableNames(report.affectedRepositories(), grant),
+                    listReadableNames(report.repairedRepositories(), grant));
+        }
+
+        private static List<String> listReadableNames(List<RepositoryName> names, Grant grant) {
+            return names.stream()
+                    .filter(name -> grant.allows(Permission.READ, name))
+                    .map(RepositoryName::value)
+                    .toList();
         }
     }
 

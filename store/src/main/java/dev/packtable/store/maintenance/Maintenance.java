@@ -3,6 +3,7 @@ package dev.packtable.store.maintenance;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.RepositoryName;
 import dev.packtable.store.SalvageListener;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.graph.Graph;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Decides when maintenance runs, and runs it. Thread-safe. Pushes and deletes trigger it, and the sweep catches up. */
@@ -37,14 +39,19 @@ public final class Maintenance implements AutoCloseable {
 
     private final StoreContext context;
     private final Consumer<PoolId> interruptedWorkResolver;
+    private final BiConsumer<RepositoryName, ProgressListener> detacher;
     private final BackgroundTasks tasks;
     private final Compactor compactor;
     private final Set<PoolId> compactingPools = ConcurrentHashMap.newKeySet();
 
     /** The sweep passes each pool to {@code interruptedWorkResolver}, for the work that other packages do on it. */
-    public Maintenance(StoreContext context, Consumer<PoolId> interruptedWorkResolver) {
+    public Maintenance(
+            StoreContext context,
+            Consumer<PoolId> interruptedWorkResolver,
+            BiConsumer<RepositoryName, ProgressListener> detacher) {
         this.context = context;
         this.interruptedWorkResolver = interruptedWorkResolver;
+        this.detacher = detacher;
         tasks = new BackgroundTasks(context.metrics());
         context.metrics().counter(ConsistencyCheck.FAILURE_METRIC);
         compactor = new Compactor(new DeletionQueue(context, tasks));
@@ -106,12 +113,14 @@ public final class Maintenance implements AutoCloseable {
 
     /** Runs {@code requested}, except {@link MaintenanceTask#DETACH}, after any running maintenance of the pool. */
     public MaintenanceReport runTasks(PoolId pool, Set<MaintenanceTask> requested, ProgressListener progress) {
-        long removedCount = createPoolMaintenance(pool)
-                .runOnRequest(
-                        requested.contains(MaintenanceTask.GC), requested.contains(MaintenanceTask.COMPACT), progress);
-        return requested.contains(MaintenanceTask.VERIFY)
-                ? new Verifier(context, pool, progress).verify(removedCount)
-                : new MaintenanceReport(removedCount, 0, 0, 0, List.of(), List.of());
+        PoolMaintenance maintenance = createPoolMaintenance(pool);
+        boolean shouldCollect = requested.contains(MaintenanceTask.GC);
+        boolean shouldCompact = requested.contains(MaintenanceTask.COMPACT);
+        if (requested.contains(MaintenanceTask.VERIFY)) {
+            return new PoolRepair(maintenance, detacher, progress).runTasks(shouldCollect, shouldCompact);
+        }
+        long removedCount = maintenance.runOnRequest(shouldCollect, shouldCompact, progress);
+        return new MaintenanceReport(removedCount, 0, 0, 0, List.of(), List.of(), List.of());
     }
 
     /** Moves back or deletes each ref of {@code pool} whose history cannot be read in full, and removes that history. */

@@ -48,11 +48,17 @@ final class MemberSalvage {
     private final RepositoryState state;
     private final Pool pool;
     private final IntactHistory history;
+    private final RefRepair refRepair;
     private final Predicate<StoredValue> isSnapshotValueLost;
 
-    MemberSalvage(RepositoryState state, IntactHistory history, Predicate<StoredValue> isSnapshotValueLost) {
+    MemberSalvage(
+            RepositoryState state,
+            IntactHistory history,
+            RefRepair refRepair,
+            Predicate<StoredValue> isSnapshotValueLost) {
         this.state = state;
         this.history = history;
+        this.refRepair = refRepair;
         this.isSnapshotValueLost = isSnapshotValueLost;
         pool = state.getPool();
     }
@@ -99,13 +105,14 @@ final class MemberSalvage {
         if (PoolReferences.listSnapshotValues(state.getRecord()).anyMatch(isSnapshotValueLost)) {
             return planSnapshotRebuild();
         }
-        if (history.isIntact(state)) {
+        Set<RefEntry> danglingRefs = Set.copyOf(refRepair.listDanglingRefs(state));
+        if (danglingRefs.isEmpty() && history.isIntact(state)) {
             return Optional.empty();
         }
         Map<String, List<ObjectId>> loggedValues = readLoggedValues();
         List<RefEntry> updates = state.getRefs()
                 .listAll()
-                .filter(ref -> !history.isIntact(pool, ref.getTarget()))
+                .filter(ref -> danglingRefs.contains(ref) || !history.isIntact(pool, ref.getTarget()))
                 .map(ref -> findReplacement(ref.name(), addValue(loggedValues, ref.name(), ref.getId())))
                 .toList();
         List<RefCommand> commands = toCommands(updates, state.getRefs()::getIdOrZero);

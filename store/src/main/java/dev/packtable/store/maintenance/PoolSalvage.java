@@ -5,6 +5,7 @@ import static dev.packtable.store.maintenance.LostData.isLost;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.SalvageListener;
+import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolRead;
@@ -22,8 +23,10 @@ import dev.packtable.table.Mutation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -32,6 +35,7 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * <ol>
  *   <li>Remove the metadata that points to a lost bitmap or segment header, without which nothing else can be read.
+ *   <li>Repair the dangling refs whose history is still stored.
  *   <li>Verify the rest, and move every ref that reaches an unverified object.
  *   <li>Save the readable objects that this leaves without a ref, since one lost object can cut off a long history.
  *   <li>Run GC. The lost objects and all that reach them die, so a push that brings them again stores them as new.
@@ -42,6 +46,7 @@ final class PoolSalvage {
     private final PoolMaintenance maintenance;
     private final StoreContext context;
     private final Verifier verifier;
+    private final RefRepair refRepair;
     private final SalvageListener listener;
     private final Map<StoredValue, Boolean> lostSnapshotValues = new HashMap<>();
     private int repairCount;
@@ -51,6 +56,8 @@ final class PoolSalvage {
         this.listener = listener;
         context = maintenance.context().withEmptyCaches();
         verifier = new Verifier(context, maintenance.poolId(), progress);
+        refRepair = new RefRepair(name -> listener.onChange(
+                new SalvagedRepository(name, Set.of(SalvagedRepository.Loss.OBJECT_NUMBERS), List.of())));
     }
 
     void salvage() {
@@ -60,6 +67,7 @@ final class PoolSalvage {
             // The lease keeps an automatic GC from removing objects before they are saved.
             try (var _ = Lease.acquire(context, maintenance.poolId(), Lease.Kind.MAJOR)) {
                 repairManifest();
+                new PoolMembers(context, maintenance.poolId()).forEach(refRepair::repairMember);
                 IntactHistory history = new IntactHistory(verifier.getVerified());
                 new PoolMembers(context, maintenance.poolId()).forEach(member -> repairMember(member, history));
                 Pool pool =
@@ -141,10 +149,11 @@ final class PoolSalvage {
                 state.isPresent();
                 state = RepositoryState.read(context, member.getId())) {
             Pool pool = state.get().getPool();
-            verifier.verifyNewSegments(pool);
+            verifier.verifyNewObjects(pool);
             Optional<MemberSalvage.Repair> repair = new MemberSalvage(
                             state.get(),
                             history,
+                            refRepair,
                             value -> lostSnapshotValues.computeIfAbsent(value, _ -> isLost(pool, value)))
                     .planRepair();
             if (repair.isEmpty()) {

@@ -4,14 +4,13 @@ import static dev.packtable.store.maintenance.LostData.tryRead;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
-import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.ProgressListener;
-import dev.packtable.store.RepositoryName;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.IndexCell;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.pool.PoolRead;
@@ -19,6 +18,7 @@ import dev.packtable.store.pool.PoolReferences;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.segment.ChunkSelection;
@@ -31,11 +31,14 @@ import dev.packtable.table.CellKey;
 import dev.packtable.table.RepairReport;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -54,43 +57,68 @@ final class Verifier {
     private final RoaringBitmap verified = new RoaringBitmap();
     private final List<ObjectInfo> unreadableSample = new ArrayList<>();
     private final Set<SegmentEntry> verifiedSegments = new HashSet<>();
+    private final Set<StoredValue> repairedSnapshots = new HashSet<>();
+    private final RoaringBitmap skippedDead = new RoaringBitmap();
+    private final RoaringBitmap lost = new RoaringBitmap();
+    private final Set<ObjectId> danglingIds = new LinkedHashSet<>();
+    private final DuplicateNumbers duplicates = new DuplicateNumbers();
     private volatile boolean hasLostChunks;
 
-    Verifier(StoreContext sharedContext, PoolId poolId, ProgressListener listener) {
-        // A cached copy would hide a lost chunk.
-        context = sharedContext.withEmptyCaches();
+    /** {@code context} must start with empty caches, since a cached copy would hide a lost chunk. */
+    Verifier(StoreContext context, PoolId poolId, ProgressListener listener) {
+        this.context = context;
         this.poolId = poolId;
         this.listener = listener;
     }
 
-    MaintenanceReport verify(long removedObjectCount) {
+    /** Verifies what the members share: the segments and the bitmap of dead objects. */
+    void verifyPool() {
         Pool pool = PoolRead.executeOrThrow(context, poolId).pool();
         repairValue(pool.getManifest().getEpoch().getDead());
-        verifyNewSegments(pool);
-        RoaringBitmap lost = new RoaringBitmap();
-        List<RepositoryName> affected = new ArrayList<>();
-        Set<StoredValue> repairedSnapshots = new HashSet<>();
-        new PoolMembers(context, poolId).forEach(member -> {
-            verifyNewSegments(member.getPool());
-            PoolReferences.listSnapshotValues(member.getRecord())
-                    .filter(repairedSnapshots::add)
-                    .forEach(this::repairValue);
-            Optional<RoaringBitmap> missing = tryRead(() -> RoaringBitmap.andNot(member.getReachable(), verified));
-            missing.ifPresent(numbers -> lost.or(numbers));
-            if (!repairRefLog(member) || missing.filter(RoaringBitmap::isEmpty).isEmpty()) {
-                affected.add(member.getSettings().name());
-            }
+        verifyNewObjects(pool);
+    }
+
+    /** Returns whether all refs of {@code member}, their history and its ref log can be read. */
+    boolean verifyMember(RepositoryState member, List<RefEntry> danglingRefs) {
+        Pool pool = member.getPool();
+        verifyNewObjects(pool);
+        PoolReferences.listSnapshotValues(member.getRecord())
+                .filter(repairedSnapshots::add)
+                .forEach(this::repairValue);
+        Optional<RoaringBitmap> missing = tryRead(() -> {
+            RoaringBitmap numbers = RoaringBitmap.andNot(member.getReachable(), verified);
+            // Until its last dangling ref is gone, a bitmap keeps the wrong numbers of the repaired ones.
+            return danglingRefs.isEmpty() ? numbers : RoaringBitmap.and(numbers, pool.listLiveNumbers());
         });
-        return new MaintenanceReport(
-                removedObjectCount,
-                verified.getCardinality(),
-                repairedCopyCount.sum(),
-                lost.getCardinality(),
-                unreadableSample.stream()
-                        .filter(object -> lost.contains(object.number()))
-                        .map(ObjectInfo::id)
-                        .toList(),
-                affected);
+        missing.ifPresent(numbers -> lost.or(numbers));
+        danglingRefs.forEach(ref -> danglingIds.add(ref.getId()));
+        return repairRefLog(member)
+                && danglingRefs.isEmpty()
+                && missing.filter(RoaringBitmap::isEmpty).isPresent();
+    }
+
+    long getRepairedCopyCount() {
+        return repairedCopyCount.sum();
+    }
+
+    /** Counts only the target of a dangling ref, since nothing records what that reached. */
+    long getLostObjectCount() {
+        return lost.getLongCardinality() + danglingIds.size();
+    }
+
+    /** Returns a sample of the objects that the verified members need and cannot read. */
+    List<ObjectId> listLostIds() {
+        return Stream.concat(
+                        danglingIds.stream(),
+                        unreadableSample.stream()
+                                .filter(object -> lost.contains(object.number()))
+                                .map(ObjectInfo::id))
+                .limit(MAX_REPORTED_ID_COUNT)
+                .toList();
+    }
+
+    DuplicateNumbers getDuplicates() {
+        return duplicates;
     }
 
     /** Returns the objects found intact so far. The bitmap grows as segments are verified. */
@@ -102,17 +130,30 @@ final class Verifier {
         return hasLostChunks;
     }
 
-    void verifyNewSegments(Pool pool) {
+    /** Verifies the objects that have become live since the last call. */
+    void verifyNewObjects(Pool pool) {
+        RoaringBitmap restored =
+                skippedDead.isEmpty() ? new RoaringBitmap() : RoaringBitmap.andNot(skippedDead, pool.getDead());
+        skippedDead.andNot(restored);
         for (SegmentEntry entry : pool.getManifest().getSegments().reversed()) {
             if (verifiedSegments.add(entry)) {
                 tryRead(() -> pool.getSegment(entry)).ifPresent(segment -> verifySegment(pool, segment));
+            } else if (!restored.isEmpty()) {
+                tryRead(() -> pool.getSegment(entry))
+                        .filter(segment -> RoaringBitmap.intersects(segment.getNumbers(), restored))
+                        .ifPresent(segment ->
+                                verifyObjects(pool, segment, RoaringBitmap.and(segment.getNumbers(), restored)));
             }
         }
     }
 
     private void verifySegment(Pool pool, Segment segment) {
         repairChunks(segment.listAllKeys());
-        RoaringBitmap objects = RoaringBitmap.andNot(segment.getNumbers(), pool.getDead());
+        skippedDead.or(RoaringBitmap.and(segment.getNumbers(), pool.getDead()));
+        verifyObjects(pool, segment, RoaringBitmap.andNot(segment.getNumbers(), pool.getDead()));
+    }
+
+    private void verifyObjects(Pool pool, Segment segment, RoaringBitmap objects) {
         ProgressCounter progress = new ProgressCounter(listener, "Verifying objects", objects.getCardinality());
         List<ChunkSelection> selections = selectLocatable(segment, objects);
         Parallel.forEachIndex(selections.size(), 1, () -> {
@@ -188,14 +229,29 @@ final class Verifier {
     private void repairIndexCells(Pool pool, List<ObjectInfo> objects) {
         Set<ObjectInfo> unindexed = new HashSet<>(objects);
         List<CellKey> keys = new ArrayList<>();
-        context.index().readCells(poolId, objects.stream().map(ObjectInfo::id).toList(), (cell, i) -> {
-            if (cell.object().number() == objects.get(i).number()) {
-                unindexed.remove(objects.get(i));
-                keys.add(cell.toKey(objects.get(i).id()));
-            }
+        readIndexCells(pool, objects, (object, cell) -> {
+            unindexed.remove(object);
+            keys.add(cell.toKey(object.id()));
         });
-        IndexRebuild.writeCells(pool, List.copyOf(unindexed));
+        if (!unindexed.isEmpty()) {
+            IndexRebuild.writeCells(pool, List.copyOf(unindexed));
+            // Another worker may have written the cell of a second number since the first read.
+            readIndexCells(pool, List.copyOf(unindexed), (_, _) -> {});
+        }
         repairedCopyCount.add(
                 unindexed.size() + context.tables().objectIndex().repair(keys).repairedCopyCount());
+    }
+
+    /** Passes the cells that have an object's own number to {@code visitor}, and records its other live numbers. */
+    private void readIndexCells(Pool pool, List<ObjectInfo> objects, BiConsumer<ObjectInfo, IndexCell> visitor) {
+        context.index().readCells(poolId, objects.stream().map(ObjectInfo::id).toList(), (cell, i) -> {
+            ObjectInfo object = objects.get(i);
+            int number = cell.object().number();
+            if (number == object.number()) {
+                visitor.accept(object, cell);
+            } else if (tryRead(() -> pool.isLive(number)).orElse(false)) {
+                duplicates.addPair(object.number(), number);
+            }
+        });
     }
 }

@@ -56,7 +56,10 @@ public final class TableRepositoryStore implements RepositoryStore {
     public TableRepositoryStore(StoreContext context) {
         this.context = context;
         names = new NameRegistry(context);
-        maintenance = new Maintenance(context, pool -> createDetacher().resolveIfInterrupted(pool));
+        maintenance = new Maintenance(
+                context,
+                pool -> createDetacher().resolveIfInterrupted(pool),
+                (name, progress) -> createDetacher().detach(names.resolveName(name), progress));
     }
 
     @Override

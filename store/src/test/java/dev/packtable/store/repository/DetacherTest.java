@@ -85,7 +85,7 @@ class DetacherTest {
     }
 
     private void resolveInterruptedDetaches() {
-        try (Maintenance maintenance = new Maintenance(context, _ -> {})) {
+        try (Maintenance maintenance = new Maintenance(context, _ -> {}, (_, _) -> {})) {
             for (PoolId pool : listPoolsWithChunks()) {
                 context.writeMetadata(pool, List.of(), List.of(Mutation.deleteRange(PoolCell.LEASE.getRange())));
                 new Detacher(context, new NameRegistry(context), maintenance).resolveIfInterrupted(pool);

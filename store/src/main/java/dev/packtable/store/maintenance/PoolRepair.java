@@ -1,0 +1,97 @@
+package dev.packtable.store.maintenance;
+
+import static dev.packtable.store.maintenance.LostData.tryRead;
+
+import dev.packtable.store.MaintenanceReport;
+import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.refs.RefEntry;
+import dev.packtable.store.refs.RepositoryState;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/**
+ * Runs {@link MaintenanceTask#VERIFY}: every repair that loses nothing. Not thread-safe. One instance makes one pass. Each
+ * repair is a conditional write, so an interrupted pass can be repeated.
+ */
+final class PoolRepair {
+    private final PoolMaintenance maintenance;
+    private final PoolMembers members;
+    private final Verifier verifier;
+    private final BiConsumer<RepositoryName, ProgressListener> detacher;
+    private final ProgressListener progress;
+    private final Set<RepositoryName> repairedNames = new LinkedHashSet<>();
+    private final List<RepositoryName> affectedNames = new ArrayList<>();
+    private final RefRepair refRepair = new RefRepair(repairedNames::add);
+
+    /** {@code detacher} moves a repository into a pool of its own. */
+    PoolRepair(
+            PoolMaintenance maintenance,
+            BiConsumer<RepositoryName, ProgressListener> detacher,
+            ProgressListener progress) {
+        this.maintenance = maintenance;
+        this.detacher = detacher;
+        this.progress = progress;
+        // A cached copy would hide a lost chunk.
+        var context = maintenance.context().withEmptyCaches();
+        members = new PoolMembers(context, maintenance.poolId());
+        verifier = new Verifier(context, maintenance.poolId(), progress);
+    }
+
+    /** Runs GC and compaction first, if requested. It skips them in a pool that stays inconsistent. */
+    MaintenanceReport runTasks(boolean shouldCollect, boolean shouldCompact) {
+        boolean isDeferred = (shouldCollect || shouldCompact) && !repairRefs();
+        long removedCount = isDeferred ? 0 : maintenance.runOnRequest(shouldCollect, shouldCompact, progress);
+        verifier.verifyPool();
+        members.forEach(this::verifyMember);
+        boolean hasDuplicates = !verifier.getDuplicates().isEmpty();
+        if (hasDuplicates) {
+            members.forEach(this::detachIfDuplicated);
+        }
+        if ((isDeferred || hasDuplicates) && affectedNames.isEmpty()) {
+            removedCount +=
+                    maintenance.runOnRequest(shouldCollect || hasDuplicates, shouldCompact && isDeferred, progress);
+        }
+        return new MaintenanceReport(
+                removedCount,
+                verifier.getVerified().getCardinality(),
+                verifier.getRepairedCopyCount(),
+                verifier.getLostObjectCount(),
+                verifier.listLostIds(),
+                List.copyOf(affectedNames),
+                List.copyOf(repairedNames));
+    }
+
+    /** Precedes GC and compaction, which drop dead objects that a repair needs. Returns whether all refs resolve. */
+    private boolean repairRefs() {
+        List<RepositoryName> inconsistentNames = new ArrayList<>();
+        members.forEach(member -> {
+            if (!refRepair.isConsistent(refRepair.repairMember(member))) {
+                inconsistentNames.add(member.getSettings().name());
+            }
+        });
+        return inconsistentNames.isEmpty();
+    }
+
+    private void verifyMember(RepositoryState initialMember) {
+        RepositoryState member = refRepair.repairMember(initialMember);
+        List<RefEntry> danglingRefs =
+                tryRead(() -> refRepair.listDanglingRefs(member)).orElse(List.of());
+        if (!verifier.verifyMember(member, danglingRefs)) {
+            affectedNames.add(member.getSettings().name());
+        }
+    }
+
+    /** Graph data is immutable and names objects by number, so only a copy in a new pool can merge two numbers. */
+    private void detachIfDuplicated(RepositoryState member) {
+        RepositoryName name = member.getSettings().name();
+        if (!affectedNames.contains(name) && !verifier.getDuplicates().tryRetain(member.getReachable())) {
+            detacher.accept(name, progress);
+            repairedNames.add(name);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package dev.packtable.store.maintenance;
+
+import static dev.packtable.store.maintenance.LostData.tryRead;
+import static java.util.Objects.requireNonNull;
+
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.Manifest;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.refs.RefEntry;
+import dev.packtable.store.refs.RefRenumbering;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Backoff;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.KeyRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Gives each dangling ref the number under which the pool stores its object ID. It never changes the ID of a ref, and so
+ * writes no ref log record. Not thread-safe. One instance serves one pass over a pool.
+ *
+ * <p>GC may have declared the real history of such a ref dead. If all of it is still stored, the same write makes it live
+ * again. This is the only way back from dead, and it can leave an object with two numbers: see {@link DuplicateNumbers}.
+ */
+final class RefRepair {
+    private final StoredIds storedIds = new StoredIds();
+    private final Consumer<RepositoryName> repairListener;
+
+    RefRepair(Consumer<RepositoryName> repairListener) {
+        this.repairListener = repairListener;
+    }
+
+    /** Repairs what it can, and returns the resulting state of {@code member}. */
+    RepositoryState repairMember(RepositoryState member) {
+        RepositoryName name = member.getSettings().name();
+        RepositoryState state = member;
+        for (Backoff backoff = new Backoff("the repair of " + name); ; backoff.awaitRetry(), state = state.refresh()) {
+            RepositoryState base = state;
+            Optional<PoolWrite> write = tryRead(() -> planWrite(base)).orElse(Optional.empty());
+            if (write.isEmpty()) {
+                return state;
+            }
+            if (write.get().tryCommit()) {
+                repairListener.accept(name);
+                return state.refresh();
+            }
+        }
+    }
+
+    /** Returns the refs whose number does not resolve to their ID, sorted by name. */
+    List<RefEntry> listDanglingRefs(RepositoryState member) {
+        return member.getRefs()
+                .listAll()
+                .filter(ref -> storedIds.isDangling(member.getPool(), ref))
+                .toList();
+    }
+
+    /** Returns whether no ref of {@code member} is dangling, and all that it reaches is live. */
+    boolean isConsistent(RepositoryState member) {
+        return tryRead(() -> listDanglingRefs(member).isEmpty()
+                        && RoaringBitmap.andNot(
+                                        member.getReachable(), member.getPool().listLiveNumbers())
+                                .isEmpty())
+                .orElse(false);
+    }
+
+    private Optional<PoolWrite> planWrite(RepositoryState member) {
+        if (isConsistent(member)) {
+            return Optional.empty();
+        }
+        Pool pool = member.getPool();
+        List<RefEntry> danglingRefs = listDanglingRefs(member);
+        Map<ObjectId, List<NumberedObject>> copies = storedIds.findObjects(
+                pool, danglingRefs.stream().map(RefEntry::getId).toList());
+        RoaringBitmap stored = pool.listNumbers(pool.getManifest().getSegments());
+        RoaringBitmap reachable = new RoaringBitmap();
+        List<RefEntry> updates = new ArrayList<>();
+        for (RefEntry ref : danglingRefs) {
+            requireNonNull(copies.get(ref.getId())).stream()
+                    .sorted(Comparator.comparing(copy -> !pool.isLive(copy.number())))
+                    .flatMap(copy -> tryRead(() -> readCandidate(pool, ref, copy)).stream())
+                    .filter(candidate ->
+                            RoaringBitmap.andNot(candidate.reachable(), stored).isEmpty())
+                    .findFirst()
+                    .ifPresent(candidate -> {
+                        updates.add(candidate.ref());
+                        reachable.or(candidate.reachable());
+                    });
+        }
+        RefRenumbering renumbering = RefRenumbering.write(member, updates);
+        if (renumbering.isEmpty()) {
+            return Optional.empty();
+        }
+        PoolWrite write = renumbering.startWrite().rescue(() -> reachable);
+        RoaringBitmap dead = RoaringBitmap.and(reachable, pool.getDead());
+        if (!dead.isEmpty()) {
+            restoreObjects(pool, dead, write);
+        }
+        return Optional.of(write);
+    }
+
+    private static Candidate readCandidate(Pool pool, RefEntry ref, NumberedObject target) {
+        Graph graph = new Graph(pool);
+        PoolObjects objects = new PoolObjects(pool);
+        return new Candidate(
+                new RefEntry(
+                        ref.name(),
+                        RefEntry.createRecord(
+                                ref.getId(),
+                                target,
+                                graph,
+                                peeled -> objects.readInfo(peeled.number()).id())),
+                graph.computeReachable(List.of(target)));
+    }
+
+    /** The owner floor fences the compactions that would drop {@code dead}, and the pushes that would number it again. */
+    private static void restoreObjects(Pool pool, RoaringBitmap dead, PoolWrite write) {
+        // A sweep may have deleted the old index cells, or be about to.
+        pool.selectEntries(dead)
+                .forEach(selection -> IndexRebuild.writeCells(pool, new PoolObjects(pool).readInfos(selection)));
+        Manifest manifest = pool.getManifest();
+        // A writer that started after any later write would be above the floor, and would still see the objects as
+        // dead.
+        write.requireNoneNewer(KeyRange.ALL)
+                .putEpoch(manifest.getEpoch().toBuilder()
+                        .setDead(pool.writeValue(Codecs.encodeBitmap(RoaringBitmap.andNot(pool.getDead(), dead))))
+                        .setOwnerFloor(manifest.getVersion() + 1));
+    }
+
+    /** A new value for a dangling ref, and the objects that it reaches. */
+    private record Candidate(RefEntry ref, RoaringBitmap reachable) {}
+}

@@ -1,0 +1,70 @@
+package dev.packtable.store.maintenance;
+
+import static dev.packtable.store.maintenance.LostData.tryRead;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.refs.RefEntry;
+import dev.packtable.store.support.Codecs;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.eclipse.jgit.lib.ObjectId;
+
+/**
+ * Maps between the numbers and IDs of a pool's stored objects, dead ones included. It reads local indexes, and so does
+ * not depend on the object index. Not thread-safe. One instance serves one pass, in which forks repeat most lookups.
+ */
+final class StoredIds {
+    private final Int2ObjectMap<Optional<ObjectId>> idsByNumber = new Int2ObjectOpenHashMap<>();
+    private final Map<ObjectId, List<NumberedObject>> objectsById = new HashMap<>();
+
+    /** Returns whether a number in {@code ref} is known not to be a live number of the ID beside it. */
+    boolean isDangling(Pool pool, RefEntry ref) {
+        return isDangling(pool, ref.record().getNumber(), ref.getId())
+                || (ref.record().getType() == OBJ_TAG
+                        && isDangling(
+                                pool,
+                                ref.record().getPeeledNumber(),
+                                Codecs.decodeId(ref.record().getPeeledId())));
+    }
+
+    /** Returns a map that has every stored copy of each of {@code ids}. New IDs cost one scan of all local indexes. */
+    Map<ObjectId, List<NumberedObject>> findObjects(Pool pool, Collection<ObjectId> ids) {
+        Map<ObjectId, List<NumberedObject>> found = new HashMap<>();
+        ids.stream().filter(id -> !objectsById.containsKey(id)).forEach(id -> found.put(id, new ArrayList<>()));
+        if (!found.isEmpty()) {
+            pool.getManifest().getSegments().stream()
+                    .flatMap(entry -> tryRead(() -> pool.getSegment(entry)).stream())
+                    .flatMap(segment -> segment.selectEntries(segment.getNumbers()).stream())
+                    .flatMap(selection -> tryRead(() -> new PoolObjects(pool).readInfos(selection)).stream())
+                    .flatMap(List::stream)
+                    .forEach(object -> {
+                        List<NumberedObject> copies = found.get(object.id());
+                        if (copies != null) {
+                            copies.add(new NumberedObject(object.number(), object.type()));
+                        }
+                    });
+            objectsById.putAll(found);
+        }
+        return objectsById;
+    }
+
+    private boolean isDangling(Pool pool, int number, ObjectId expectedId) {
+        return !tryRead(() -> pool.isLive(number)).orElse(true)
+                || idsByNumber
+                        .computeIfAbsent(
+                                number,
+                                (int _) -> tryRead(() ->
+                                        new PoolObjects(pool).readInfo(number).id()))
+                        .filter(id -> !id.equals(expectedId))
+                        .isPresent();
+    }
+}

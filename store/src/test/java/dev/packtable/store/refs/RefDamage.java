@@ -1,0 +1,48 @@
+package dev.packtable.store.refs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.proto.RefRecord;
+import dev.packtable.store.proto.RefSnapshot;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.Mutation;
+import java.util.function.IntUnaryOperator;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Writes ref snapshots whose object IDs are right and whose numbers are wrong. */
+public final class RefDamage {
+    private RefDamage() {}
+
+    /** Replaces the branches and tags of {@code state} with a snapshot in which {@code mapping} has changed each number. */
+    public static void replaceNumbers(RepositoryState state, IntUnaryOperator mapping) {
+        Pool pool = state.getPool();
+        RefLayer layer = RefLayer.create(
+                state.getRefs().listAll().map(ref -> mapNumbers(ref, mapping)).iterator());
+        RoaringBitmap reachable = RoaringBitmap.bitmapOfUnordered(
+                state.getReachable().stream().map(mapping).toArray());
+        RefSnapshot.Builder snapshot = RefSnapshot.newBuilder()
+                .addLayers(pool.writeValue(ByteString.copyFrom(layer.getBytes())))
+                .setReachable(pool.writeValue(Codecs.encodeBitmap(reachable)));
+        assertThat(state.startWrite()
+                        .add(state.replaceRecord(state.getRecord().toBuilder()
+                                .setSharedRefs(snapshot)
+                                .build()))
+                        .add(Mutation.deleteRange(
+                                PoolCell.REF.getRange(state.getId().member())))
+                        .tryCommit())
+                .isTrue();
+    }
+
+    private static RefEntry mapNumbers(RefEntry ref, IntUnaryOperator mapping) {
+        RefRecord.Builder record = ref.record().toBuilder();
+        record.setNumber(mapping.applyAsInt(record.getNumber()));
+        if (record.getType() == OBJ_TAG) {
+            record.setPeeledNumber(mapping.applyAsInt(record.getPeeledNumber()));
+        }
+        return new RefEntry(ref.name(), record.build());
+    }
+}
