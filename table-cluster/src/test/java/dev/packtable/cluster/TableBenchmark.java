@@ -16,6 +16,8 @@ import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.TestCells;
 import dev.packtable.table.WriteResult;
+import io.micrometer.core.instrument.Counter;
+import io.netty.pkitesting.X509Bundle;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +28,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -34,8 +41,8 @@ import java.util.stream.Stream;
 
 /**
  * Measures the table's hot paths, with 6 storage nodes and 8 clients in one process, on Linux. Arguments: a directory that
- * does not exist yet, and any of {@code push}, {@code push-steps}, {@code chunks}, {@code index}, {@code catch-up} and
- * {@code reclaim}.
+ * does not exist yet, and any of {@code push}, {@code push-steps}, {@code chunks}, {@code index}, {@code catch-up},
+ * {@code outage} and {@code reclaim}. {@code -Dtls=true} selects mutual TLS.
  * {@code -Drate} is the pushes per second and scales the other cases. Run it with {@code -XX:-UseDynamicNumberOfCompilerThreads}.
  */
 public final class TableBenchmark {
@@ -56,9 +63,13 @@ public final class TableBenchmark {
         clients = Stream.generate(cluster::connect).limit(8).toList();
     }
 
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws Exception {
         Path directory = Files.createDirectory(Path.of(arguments[0]));
-        try (LocalCluster cluster = new LocalCluster(directory, 6, LocalCluster.PLAIN_NETWORK, 512 << 20)) {
+        X509Bundle authority = TestCertificates.createAuthority();
+        NetworkConfig network = Boolean.getBoolean("tls")
+                ? TestCertificates.createNetwork(directory, authority, authority)
+                : LocalCluster.PLAIN_NETWORK;
+        try (LocalCluster cluster = new LocalCluster(directory, 6, network, 512 << 20)) {
             TableBenchmark benchmark = new TableBenchmark(cluster);
             for (String name : Arrays.copyOfRange(arguments, 1, arguments.length)) {
                 benchmark.runCase(name);
@@ -68,13 +79,14 @@ public final class TableBenchmark {
         }
     }
 
-    private void runCase(String name) throws IOException {
+    private void runCase(String name) throws IOException, InterruptedException {
         switch (name) {
             case "push" -> measurePushes();
             case "push-steps" -> measurePushSteps();
             case "chunks" -> measureChunks();
             case "index" -> measureIndex();
             case "catch-up" -> measureCatchUp();
+            case "outage" -> measureOutage();
             case "reclaim" -> measureReclamation();
             default -> throw new IllegalArgumentException("unknown case '" + name + "'");
         }
@@ -173,6 +185,45 @@ public final class TableBenchmark {
                 used.wallNanos() / 1e9,
                 used.cpuNanos() / 1e9,
                 cluster.meters.counter("packtable.node.repaired.cells").count());
+    }
+
+    /** Stops two zones for 5 s while metadata reads keep arriving, and reports how long those stay slow afterwards. */
+    private void measureOutage() throws IOException, InterruptedException {
+        List<Integer> stoppedIndexes = List.of(0, 1, 3, 4);
+        stoppedIndexes.forEach(cluster::stopNode);
+        BenchmarkRunner.Usage start = BenchmarkRunner.Usage.read();
+        Counter requests = cluster.meters.counter("packtable.storage.requests");
+        double startRequestCount = requests.count();
+        AtomicLong firstEndNanos = new AtomicLong(Long.MAX_VALUE);
+        AtomicLong lastSlowEndNanos = new AtomicLong();
+        Runnable timedRead = () -> {
+            long startNanos = System.nanoTime();
+            readMetadata(ThreadLocalRandom.current().nextInt(1000));
+            long endNanos = System.nanoTime();
+            firstEndNanos.accumulateAndGet(endNanos, Math::min);
+            if (endNanos - startNanos > Duration.ofMillis(100).toNanos()) {
+                lastSlowEndNanos.accumulateAndGet(endNanos, Math::max);
+            }
+        };
+        long restartNanos;
+        try (ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
+                ScheduledExecutorService arrivals = Executors.newSingleThreadScheduledExecutor()) {
+            var _ = arrivals.scheduleAtFixedRate(
+                    () -> readers.execute(timedRead), 0, 1_000_000 / RATE, TimeUnit.MICROSECONDS);
+            Thread.sleep(Duration.ofSeconds(5));
+            restartNanos = System.nanoTime();
+            for (int index : stoppedIndexes) {
+                cluster.startNode(index);
+            }
+            cluster.waitUntilReady();
+            Thread.sleep(Duration.ofSeconds(3));
+        }
+        System.out.printf(
+                "outage: first answer %d ms after the restart, last slow one %d ms; %.0f requests, %.1f s CPU%n",
+                (firstEndNanos.get() - restartNanos) / 1_000_000,
+                (lastSlowEndNanos.get() - restartNanos) / 1_000_000,
+                requests.count() - startRequestCount,
+                BenchmarkRunner.Usage.read().subtract(start).cpuNanos() / 1e9);
     }
 
     /** Deletes every tenth of large and small chunks, so that each file is left with a little garbage. */

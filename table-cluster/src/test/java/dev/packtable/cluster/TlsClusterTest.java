@@ -1,5 +1,6 @@
 package dev.packtable.cluster;
 
+import static dev.packtable.cluster.TestCertificates.createAuthority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,10 +9,7 @@ import dev.packtable.table.CellVerifier;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.TestCells;
 import dev.packtable.table.UnavailableException;
-import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -25,27 +23,8 @@ class TlsClusterTest {
     @TempDir
     Path directory;
 
-    private static X509Bundle createAuthority() throws Exception {
-        return new CertificateBuilder()
-                .subject("CN=authority")
-                .setIsCertificateAuthority(true)
-                .buildSelfSigned();
-    }
-
     private NetworkConfig createNetwork(X509Bundle issuer, X509Bundle trusted) throws Exception {
-        X509Bundle leaf = new CertificateBuilder()
-                .subject("CN=node")
-                .addSanIpAddress("127.0.0.1")
-                .buildIssuedBy(issuer);
-        TlsConfig tls = new TlsConfig(
-                writeFile(leaf.getCertificatePEM()),
-                writeFile(leaf.getPrivateKeyPEM()),
-                writeFile(trusted.getCertificatePEM()));
-        return new NetworkConfig(LocalCluster.PLAIN_NETWORK.clusterSecret(), tls, Map.of());
-    }
-
-    private Path writeFile(String text) throws IOException {
-        return Files.writeString(Files.createTempFile(directory, "", ".pem"), text);
+        return TestCertificates.createNetwork(directory, issuer, trusted);
     }
 
     @Test
