@@ -1,8 +1,9 @@
 package dev.packtable.table;
 
-/** The caller's check of a value, in addition to the table's checksum. A copy that fails is treated as corrupt. */
+/** The caller's check of a value. It replaces the table's checksum, so it must cover every byte. A copy that fails is corrupt. */
 @FunctionalInterface
 public interface CellVerifier {
+    /** Leaves the check to the table. */
     CellVerifier CHECKSUM_ONLY = (_, _) -> true;
 
     boolean isValid(CellKey key, byte[] value);

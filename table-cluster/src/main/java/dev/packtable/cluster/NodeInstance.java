@@ -46,6 +46,7 @@ import org.slf4j.LoggerFactory;
 final class NodeInstance implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeInstance.class);
     private static final long BUDGET_BYTES_PER_THREAD = 32 << 20;
+    private static final int MAX_CONCURRENT_DISK_READS = 16;
 
     private final StorageNodeConfig config;
     private final Deque<Closeable> closeActions = new ArrayDeque<>();
@@ -78,6 +79,9 @@ final class NodeInstance implements AutoCloseable {
                 threadCount + 1,
                 Thread.ofPlatform().name("table-worker-", 1).daemon().factory());
         closeActions.push(workers::close);
+        // Unlike a fixed pool, this one starts a thread only when the others are busy, and reuses the last idle one.
+        ExecutorService readers = Executors.newWorkStealingPool(MAX_CONCURRENT_DISK_READS);
+        closeActions.push(readers::close);
         EventLoops loops = new EventLoops(Math.clamp(threadCount / 2, 1, 4));
         closeActions.push(loops::close);
 
@@ -93,7 +97,7 @@ final class NodeInstance implements AutoCloseable {
                 getRequestBudgetBytes());
         Transport transport = config.network().createTransport(loops, identity);
         Node created = new Node(new NodeContext(
-                settings, loops, workers, transport, disk, new SecureRandom(), meters, this::reportFailure));
+                settings, loops, workers, readers, transport, disk, new SecureRandom(), meters, this::reportFailure));
         Address address = config.listenAddress();
         RpcServer.listen(
                 new InetSocketAddress(address.host(), address.port()), loops, identity, new RequestDispatcher(created));

@@ -51,7 +51,7 @@ final class CellReadCall extends ReplicaCall {
         this.verifier = verifier;
     }
 
-    /** A key prefers the same replica from every client, so that only one node's page cache needs to hold it. */
+    /** Clients without a zone prefer the same replica of a key, so that only one page cache needs to hold it. */
     private CompletableFuture<Done> start() {
         return sendWithHedging(1, slots.getFirst().key.hashCode(), slots.size());
     }
@@ -88,9 +88,7 @@ final class CellReadCall extends ReplicaCall {
         for (int index = 0; index < found.getKeyIndexesCount(); index++) {
             Slot slot = requested.get(found.getKeyIndexes(index));
             byte[] value = reply.getReceivedBytes(index);
-            if (slot.value == null
-                    && ContentKeys.computeChecksum(slot.key, value) == found.getChecksums(index)
-                    && verifier.isValid(slot.cellKey, value)) {
+            if (slot.value == null && isValid(slot, value, found.getChecksums(index))) {
                 slot.value = value;
             }
         }
@@ -98,6 +96,12 @@ final class CellReadCall extends ReplicaCall {
             slotsToRepair.put(nodeId, selectMissing(requested));
         }
         return reply.response().getCurrent();
+    }
+
+    private boolean isValid(Slot slot, byte[] value, int checksum) {
+        return verifier.equals(CellVerifier.CHECKSUM_ONLY)
+                ? ContentKeys.computeChecksum(slot.key, value) == checksum
+                : verifier.isValid(slot.cellKey, value);
     }
 
     @Override

@@ -51,6 +51,7 @@ public final class ClusterConnection implements NodeCaller {
     final HedgeDelays hedgeDelays = new HedgeDelays();
     final ClientRecord self;
     final NodeHealth health;
+    final RetryThrottle retries;
     final Counter readRepairs;
     private final Counter requests;
     private final List<NodeRecord> seeds;
@@ -74,6 +75,7 @@ public final class ClusterConnection implements NodeCaller {
             long firstId,
             MeterRegistry meters) {
         this.self = self;
+        this.retries = new RetryThrottle(nanoClock);
         this.seeds = seeds;
         this.transport = transport;
         this.nanoClock = nanoClock;

@@ -35,6 +35,7 @@ final class LeaderCall {
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
     private int nextHostIndex;
     private boolean indeterminate;
+    private boolean retrying;
 
     LeaderCall(ClusterConnection cluster, Deadline deadline, Request.Builder request) {
         this.cluster = cluster;
@@ -71,6 +72,10 @@ final class LeaderCall {
             return;
         }
         outstandingIds.forEach(cluster.health::markSlow);
+        if (retrying && !cluster.retries.tryAcquire(group.getId())) {
+            scheduleRequest(deadline.getRetryDelay(), presumedLeaderId);
+            return;
+        }
         selectNode(group.getHosts(), presumedLeaderId).ifPresent(nodeId -> {
             outstandingIds.add(nodeId);
             deadline.getScheduler()
@@ -108,6 +113,7 @@ final class LeaderCall {
         outstandingIds.remove(nodeId);
         timer.cancel();
         if (reply.isOk()) {
+            cluster.retries.recordSuccess(request.getTabletId());
             cluster.leaderIds.put(request.getTabletId(), nodeId);
             result.complete(reply.response());
         } else if (reply.getStatus() == Status.INVALID) {
@@ -125,8 +131,8 @@ final class LeaderCall {
             boolean followHint = newLeader
                     || leaderId.equals(nodeId)
                     || cluster.health.getRankAndPingIfDue(leaderId) == NodeHealth.Rank.GOOD;
-            scheduleRequest(
-                    firstFailure || newLeader ? Duration.ZERO : deadline.getRetryDelay(), followHint ? leaderId : null);
+            retrying = !firstFailure && !newLeader;
+            scheduleRequest(retrying ? deadline.getRetryDelay() : Duration.ZERO, followHint ? leaderId : null);
         }
     }
 }

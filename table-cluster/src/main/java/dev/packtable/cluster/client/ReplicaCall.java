@@ -152,7 +152,7 @@ abstract class ReplicaCall {
                     reply.isOk()
                             ? "the replica has not caught up"
                             : reply.response().getError());
-            attempt.getScheduler().schedule(attempt.deadline().getRetryDelay(), () -> retry(nodeId));
+            scheduleRetry(nodeId);
         }
         completeIfSatisfied();
         if (!result.isDone() && (!answered || outstandingIds.isEmpty())) {
@@ -163,6 +163,7 @@ abstract class ReplicaCall {
     final void completeIfSatisfied() {
         try {
             if (!result.isDone() && isSatisfied()) {
+                attempt.cluster().retries.recordSuccess(attempt.tablet().getId());
                 result.complete(Done.DONE);
             }
         } catch (RuntimeException e) {
@@ -179,6 +180,10 @@ abstract class ReplicaCall {
                 .orElse(timeout);
     }
 
+    private void scheduleRetry(String nodeId) {
+        attempt.getScheduler().schedule(attempt.deadline().getRetryDelay(), () -> retry(nodeId));
+    }
+
     private void retry(String nodeId) {
         if (result.isDone()) {
             return;
@@ -187,6 +192,8 @@ abstract class ReplicaCall {
             result.completeExceptionally(createTimeoutError());
         } else if (!attempt.isTabletCurrent()) {
             result.completeExceptionally(RpcException.ofRefusal("the tablet map has changed"));
+        } else if (!attempt.cluster().retries.tryAcquire(attempt.tablet().getId())) {
+            scheduleRetry(nodeId);
         } else {
             if (errors.size() >= attempt.tablet().getCatchUpSourceCount()) {
                 attempt.cluster().searchForNewerMap();

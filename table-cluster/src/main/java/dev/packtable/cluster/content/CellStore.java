@@ -15,9 +15,9 @@ import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.KeyValueStore;
 import dev.packtable.cluster.storage.StorageException;
 import dev.packtable.cluster.storage.ValueFiles;
-import java.io.IOException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -55,16 +55,7 @@ public final class CellStore {
     private static final short LOCATION_PREFIX = 3;
 
     /** A stored copy, which has not been checked against its checksum. */
-    record StoredValue(int checksum, Attachment value) {
-        /** A value that cannot be read is returned empty, and so fails its checksum like any other corrupt copy. */
-        byte[] loadBytes() {
-            try {
-                return value.readBytes();
-            } catch (IOException _) {
-                return new byte[0];
-            }
-        }
-    }
+    record StoredValue(int checksum, Attachment value) {}
 
     /** The result of {@link #verifyPage}. {@code nextKey} is absent at the end of the range. */
     public record VerifiedPage(KeyList corruptKeys, long costBytes, Optional<ByteString> nextKey) {}
@@ -107,6 +98,11 @@ public final class CellStore {
     /** Moves the values of {@code storedCells} to the current value file, which changes no tablet's size. */
     CompletableFuture<Done> rewriteCells(List<ContentCell> storedCells) {
         return commitWrite(WriteCells.newBuilder().addAllCells(storedCells).build(), store::write);
+    }
+
+    /** Returns whether {@link #write} uses the disk on the calling thread. */
+    static boolean mayBlock(WriteCells write) {
+        return write.getDeletedKeysCount() > 0 || write.getCellsList().stream().anyMatch(CellStore::isFileValue);
     }
 
     private static boolean isFileValue(ContentCell cell) {
@@ -187,25 +183,42 @@ public final class CellStore {
         return ValueFiles.Location.readFrom(ByteBuffer.wrap(record).position(HEADER_BYTES));
     }
 
-    private StoredValue decode(byte[] record) {
-        int checksum = ByteBuffer.wrap(record).getInt(1);
-        if (isInline(record)) {
-            return new StoredValue(
-                    checksum, new Attachment.Bytes(Arrays.copyOfRange(record, HEADER_BYTES, record.length)));
-        }
-        ValueFiles.Location location = decodeLocation(record);
-        FileChannel file = files.findFile(location);
-        return new StoredValue(
-                checksum,
-                file == null
-                        ? new Attachment.Bytes(new byte[0])
-                        : new Attachment.FileRange(file, location.offset(), location.size()));
+    private static int getChecksum(byte[] record) {
+        return ByteBuffer.wrap(record).getInt(1);
     }
 
+    /** A value that cannot be read is returned empty, and so fails its checksum like any other corrupt copy. */
+    private byte[] loadValue(byte[] record) {
+        if (isInline(record)) {
+            return Arrays.copyOfRange(record, HEADER_BYTES, record.length);
+        }
+        ValueFiles.Location location = decodeLocation(record);
+        byte[] value = new byte[location.size()];
+        return files.read(location, ByteBuffer.wrap(value)) ? value : new byte[0];
+    }
+
+    /** The caller must send or release the value. */
     @Nullable
-    StoredValue find(ByteString key) {
+    StoredValue loadForSending(ByteString key) {
         byte[] record = store.get(key.toByteArray());
-        return record == null ? null : decode(record);
+        return record == null
+                ? null
+                : new StoredValue(
+                        getChecksum(record),
+                        isInline(record)
+                                ? new Attachment.Bytes(loadValue(record))
+                                : loadDirect(decodeLocation(record)));
+    }
+
+    private Attachment loadDirect(ValueFiles.Location location) {
+        ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(location.size());
+        try {
+            return files.read(location, buffer.nioBuffer(0, location.size()))
+                    ? new Attachment.Direct(buffer.writerIndex(location.size()).retain(), location.size())
+                    : new Attachment.Bytes(new byte[0]);
+        } finally {
+            buffer.release();
+        }
     }
 
     public boolean contains(ByteString key) {
@@ -214,11 +227,11 @@ public final class CellStore {
 
     /** Returns the cell if this node has a copy that matches its checksum. */
     public Optional<ContentCell> findVerified(ByteString key) {
-        StoredValue stored = find(key);
-        return stored == null
+        byte[] record = store.get(key.toByteArray());
+        return record == null
                 ? Optional.empty()
-                : Optional.of(ContentKeys.createCell(key, stored.loadBytes()))
-                        .filter(cell -> cell.getChecksum() == stored.checksum());
+                : Optional.of(ContentKeys.createCell(key, loadValue(record)))
+                        .filter(cell -> cell.getChecksum() == getChecksum(record));
     }
 
     void readRows(List<ByteString> rowPrefixes, ObjIntConsumer<ContentCell> cellAndRowIndexConsumer) {
@@ -228,11 +241,10 @@ public final class CellStore {
     }
 
     private ContentCell decodeCell(byte[] key, byte[] record) {
-        StoredValue stored = decode(record);
         return ContentCell.newBuilder()
                 .setKey(UnsafeByteOperations.unsafeWrap(key))
-                .setValue(UnsafeByteOperations.unsafeWrap(stored.loadBytes()))
-                .setChecksum(stored.checksum())
+                .setValue(UnsafeByteOperations.unsafeWrap(loadValue(record)))
+                .setChecksum(getChecksum(record))
                 .build();
     }
 
@@ -269,8 +281,7 @@ public final class CellStore {
         AtomicReference<ByteString> lastKey = new AtomicReference<>(startKey);
         store.scan(startKey.toByteArray(), endKey.toByteArray(), (keyBytes, record) -> {
             ByteString key = UnsafeByteOperations.unsafeWrap(keyBytes);
-            StoredValue stored = decode(record);
-            if (ContentKeys.computeChecksum(key, stored.loadBytes()) != stored.checksum()) {
+            if (ContentKeys.computeChecksum(key, loadValue(record)) != getChecksum(record)) {
                 corruptKeys.addKeys(key).addValueSizes(getValueSize(record));
             }
             lastKey.set(key);

@@ -10,6 +10,7 @@ import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Response;
 import dev.packtable.cluster.proto.RowCells;
 import dev.packtable.cluster.proto.Status;
+import dev.packtable.cluster.proto.WriteCells;
 import dev.packtable.cluster.rpc.Attachment;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.rpc.RpcException;
@@ -28,11 +29,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Serves the requests of {@link TrafficClass#CONTENT}. Thread-safe. A request for a few keys runs on the network thread that
- * received it, since a hand-off would cost more than the work. Larger ones run on workers.
+ * Serves the requests of {@link TrafficClass#CONTENT}. Thread-safe. A request for a few keys has threads of its own,
+ * so that it never waits behind a large batch or repair work. The network thread runs only what cannot block on the disk.
  */
 public final class ContentService {
-    private static final int MAX_INLINE_KEYS = 64;
+    private static final int MAX_SMALL_REQUEST_KEYS = 64;
     /** Leaves room for a value of the largest size at the end of a batch. */
     private static final int MAX_RESPONSE_BYTES = ContentTable.MAX_VALUE_BYTES + (2 << 20);
     /** Charged for each request beside its size, so that the budget also bounds the number of queued requests. */
@@ -46,6 +47,7 @@ public final class ContentService {
     private final CellStore cells;
     private final TabletStatistics statistics;
     private final Executor workers;
+    private final Executor readers;
     private final long budgetBytes;
     private final Counter readRowCounter;
     private final Counter readByteCounter;
@@ -59,6 +61,7 @@ public final class ContentService {
             TabletStatistics statistics,
             Scheduler scheduler,
             Executor workers,
+            Executor readers,
             long budgetBytes,
             MeterRegistry meters) {
         this.scheduler = scheduler;
@@ -66,6 +69,7 @@ public final class ContentService {
         this.cells = replicas.getCells();
         this.statistics = statistics;
         this.workers = workers;
+        this.readers = readers;
         this.budgetBytes = budgetBytes;
         this.readRowCounter = meters.counter("packtable.node.read.rows");
         this.readByteCounter = meters.counter("packtable.node.read.bytes");
@@ -80,13 +84,21 @@ public final class ContentService {
         admittedBytes.addAndGet(costBytes);
         long arrivalNanos = scheduler.getNanoTime();
         return Done.asFuture()
-                .thenComposeAsync(_ -> execute(request, arrivalNanos), isSmall(request) ? Runnable::run : workers)
+                .thenComposeAsync(_ -> execute(request, arrivalNanos), selectExecutor(request))
                 .whenComplete((_, _) -> admittedBytes.addAndGet(-costBytes));
     }
 
     private RpcException createOverloadRefusal() {
         refusalCounter.increment();
         return RpcException.ofRefusal("the node is overloaded");
+    }
+
+    private Executor selectExecutor(Request request) {
+        if (!isSmall(request)) {
+            return workers;
+        }
+        WriteCells write = request.getWriteCells();
+        return request.hasWriteCells() && !write.getReadRows() && !CellStore.mayBlock(write) ? Runnable::run : readers;
     }
 
     private static boolean isSmall(Request request) {
@@ -98,7 +110,7 @@ public final class ContentService {
             case READ_ROWS -> request.getReadRows().getKeysCount();
             default -> Integer.MAX_VALUE;
         };
-        return keyCount <= MAX_INLINE_KEYS;
+        return keyCount <= MAX_SMALL_REQUEST_KEYS;
     }
 
     private CompletableFuture<Reply> execute(Request request, long arrivalNanos) {
@@ -181,14 +193,19 @@ public final class ContentService {
         FoundCells.Builder found = FoundCells.newBuilder();
         List<Attachment> values = new ArrayList<>();
         long sizeBytes = 0;
-        for (int index = 0; index < keys.getKeysCount(); index++) {
-            CellStore.StoredValue stored = cells.find(keys.getKeys(index));
-            if (stored != null) {
-                found.addKeyIndexes(index).addChecksums(stored.checksum());
-                values.add(stored.value());
-                sizeBytes += stored.value().size();
-                checkResponseSize(sizeBytes, keys);
+        try {
+            for (int index = 0; index < keys.getKeysCount(); index++) {
+                CellStore.StoredValue stored = cells.loadForSending(keys.getKeys(index));
+                if (stored != null) {
+                    found.addKeyIndexes(index).addChecksums(stored.checksum());
+                    values.add(stored.value());
+                    sizeBytes += stored.value().size();
+                    checkResponseSize(sizeBytes, keys);
+                }
             }
+        } catch (RuntimeException | Error e) {
+            values.forEach(Attachment::release);
+            throw e;
         }
         recordRead(request, keys);
         readByteCounter.increment((double) sizeBytes);

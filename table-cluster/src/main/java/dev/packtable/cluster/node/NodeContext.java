@@ -18,6 +18,7 @@ import java.util.random.RandomGenerator;
  * Everything that a {@link Node} takes from outside.
  *
  * @param workers runs tasks that may block on the disk
+ * @param readers runs small requests that may block on the disk
  * @param random used on the scheduler's thread only
  * @param failureListener told when the node cannot continue and must be started again from its disk
  */
@@ -25,6 +26,7 @@ public record NodeContext(
         Settings settings,
         Scheduler scheduler,
         Executor workers,
+        Executor readers,
         Transport transport,
         Disk disk,
         RandomGenerator random,

@@ -44,6 +44,7 @@ public final class RequestDispatcher implements RequestHandler {
                 node.statistics,
                 context.scheduler(),
                 context.workers(),
+                context.readers(),
                 context.settings().requestBudgetBytes(),
                 context.meters());
         for (Request.BodyCase kind : Request.BodyCase.values()) {

@@ -7,10 +7,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.DefaultFileRegion;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -46,27 +44,16 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
     static void write(Channel channel, Frame frame) {
         channel.write(encodeHeader(channel, frame.header()), channel.voidPromise());
         for (Attachment attachment : frame.attachments()) {
-            channel.write(encodeAttachment(channel, attachment), channel.voidPromise());
+            channel.write(toBuffer(attachment), channel.voidPromise());
         }
         channel.flush();
     }
 
-    private static Object encodeAttachment(Channel channel, Attachment attachment) {
-        if (attachment instanceof Attachment.FileRange range
-                && channel.pipeline().get(SslHandler.class) == null) {
-            return new DefaultFileRegion(range.file(), range.offset(), range.size()) {
-                @Override
-                protected void deallocate() {
-                    // The superclass would close the file, which other reads share.
-                }
-            };
-        }
-        try {
-            return Unpooled.wrappedBuffer(attachment.readBytes());
-        } catch (IOException _) {
-            // The size has been sent already. The reader's checksum rejects these bytes, and it repairs the cell.
-            return Unpooled.wrappedBuffer(new byte[attachment.size()]);
-        }
+    private static ByteBuf toBuffer(Attachment attachment) {
+        return switch (attachment) {
+            case Attachment.Bytes bytes -> Unpooled.wrappedBuffer(bytes.array());
+            case Attachment.Direct direct -> direct.buffer();
+        };
     }
 
     private static ByteBuf encodeHeader(Channel channel, FrameHeader header) {

@@ -1,19 +1,15 @@
 package dev.packtable.cluster.rpc;
 
 import dev.packtable.cluster.proto.Hello;
-import dev.packtable.cluster.proto.Request;
-import dev.packtable.cluster.runtime.Futures;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,8 +64,13 @@ public final class RpcServer extends ChannelInitializer<Channel> {
     /** The client sends nothing until it has {@code proof}, so no request is in flight while the thread changes. */
     private void moveToEventLoop(Channel channel, Hello peer, ByteBuf proof) {
         TrafficClass trafficClass = peer.getContentTraffic() ? TrafficClass.CONTENT : TrafficClass.CONTROL;
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        if (tls != null && trafficClass == TrafficClass.CONTENT) {
+            // Encrypts each value into one buffer, instead of regrouping the values into pieces of 16 KiB.
+            tls.setWrapDataSize(0);
+        }
         Runnable serve = () -> {
-            FrameCodec.install(channel, new FrameHandler(trafficClass, peer.getNodeId()));
+            FrameCodec.install(channel, new ServerConnection(handler, trafficClass, peer.getNodeId()));
             channel.writeAndFlush(proof);
         };
         if (trafficClass == TrafficClass.CONTROL) {
@@ -78,69 +79,6 @@ public final class RpcServer extends ChannelInitializer<Channel> {
             channel.deregister()
                     .addListener(_ ->
                             loops.selectLoop(trafficClass).register(channel).addListener(_ -> serve.run()));
-        }
-    }
-
-    /** Returns false if {@code request} names its sender, and that is not {@code nodeId}. */
-    private static boolean isSentBy(Request request, String nodeId) {
-        return nodeId.equals(
-                switch (request.getBodyCase()) {
-                    case RAFT -> request.getRaft().getSender().getNodeId();
-                    case JOIN_GROUP -> request.getJoinGroup().getEndpoint().getNodeId();
-                    case PULL_HINTS -> request.getPullHints().getNodeId();
-                    case PING -> request.getPing().getHeartbeat().getNodeId();
-                    case REGISTER_NODE -> request.getRegisterNode().getId();
-                    default -> nodeId;
-                });
-    }
-
-    private final class FrameHandler extends SimpleChannelInboundHandler<Frame> {
-        private final TrafficClass trafficClass;
-        private final String peerId;
-
-        FrameHandler(TrafficClass trafficClass, String peerId) {
-            this.peerId = peerId;
-            this.trafficClass = trafficClass;
-        }
-
-        @Override
-        protected void channelRead0(ChannelHandlerContext context, Frame frame) throws IOException {
-            if (!frame.header().hasRequest()) {
-                FrameCodec.write(context.channel(), Frame.KEEPALIVE);
-                return;
-            }
-            Request request = frame.header().getRequest();
-            if (TrafficClass.of(request) != trafficClass) {
-                throw new IOException(
-                        "request " + request.getBodyCase() + " does not belong to traffic class " + trafficClass);
-            }
-            if (!isSentBy(request, peerId)) {
-                throw new IOException(
-                        "request " + request.getBodyCase() + " names a sender other than '" + peerId + "'");
-            }
-            long callId = frame.header().getCallId();
-            Channel channel = context.channel();
-            CompletableFuture<Reply> result = handler.handle(request);
-            if (callId != 0) {
-                Futures.onSuccess(
-                        result,
-                        reply -> EventLoops.runOn(
-                                channel.eventLoop(), () -> FrameCodec.write(channel, Frame.ofReply(callId, reply))));
-            }
-        }
-
-        /** Stops reading the requests of a caller that does not read its responses. */
-        @Override
-        public void channelWritabilityChanged(ChannelHandlerContext context) {
-            context.channel().config().setAutoRead(context.channel().isWritable());
-        }
-
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (!(cause instanceof IOException)) {
-                LOG.warn("closing the connection from {}", context.channel().remoteAddress(), cause);
-            }
-            context.close();
         }
     }
 }

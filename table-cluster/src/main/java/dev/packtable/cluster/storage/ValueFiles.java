@@ -19,10 +19,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Append-only files of large values, which the kernel can send to a socket without a copy. Thread-safe. A file is
+ * Append-only files of large values, which RocksDB's compactions would copy repeatedly. Thread-safe. A file is
  * {@code PTV}, the format version, and values with no framing: their locations and checksums are kept by the caller.
  */
 public final class ValueFiles implements AutoCloseable {
@@ -121,15 +120,26 @@ public final class ValueFiles implements AutoCloseable {
         }
     }
 
-    /** Returns the open file that holds the value, or null if the file is missing or too short. */
-    public @Nullable FileChannel findFile(Location location) {
+    /** Fills {@code target}, which has room for exactly the value. Returns false if the value cannot be read. */
+    public boolean read(Location location, ByteBuffer target) {
+        FileChannel channel;
         try {
-            FileChannel channel = openChannel(location.fileId());
-            return channel.size() >= (long) location.offset() + location.size() ? channel : null;
+            channel = openChannel(location.fileId());
         } catch (NoSuchFileException _) {
-            return null;
+            return false;
         } catch (IOException e) {
             throw new StorageException(StorageException.Kind.IO_ERROR, "cannot open " + getPath(location.fileId()), e);
+        }
+        long endOffset = (long) location.offset() + location.size();
+        try {
+            while (target.hasRemaining()) {
+                if (channel.read(target, endOffset - target.remaining()) < 0) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -12,7 +12,9 @@ import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.rpc.Transport;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.WriteResult;
+import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -188,6 +190,27 @@ class MetadataScenarioTest {
 
         simulation.schedule(Duration.ofSeconds(2).toNanos(), follower::start);
         assertThat(client.getValue()).isEqualTo("value");
+    }
+
+    @Test
+    void readsThatWaitOutAnOutageShareTheirRetriesAndEndTogether() {
+        client.putValue("value");
+        leader.kill();
+        follower.kill();
+        List<CompletableFuture<String>> reads = new ArrayList<>();
+        for (int count = 0; count < 500; count++) {
+            reads.add(client.startGet());
+            simulation.runFor(Duration.ofMillis(2));
+        }
+        Counter requests = cluster.meters.counter("packtable.storage.requests");
+        double startCount = requests.count();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(requests.count() - startCount).as("at most one round of 3 replicas per 10 ms").isBetween(50.0, 300.0);
+
+        follower.start();
+        simulation.runUntil("a read ends", () -> reads.stream().anyMatch(CompletableFuture::isDone));
+        simulation.runFor(Duration.ofMillis(400));
+        assertThat(reads).allSatisfy(read -> assertThat(read).isCompletedWithValue("value"));
     }
 
     @Test

@@ -73,6 +73,7 @@ final class SimulatedNode {
                         REQUEST_BUDGET_BYTES),
                 process,
                 process,
+                process,
                 cluster.network.createTransport(id),
                 new NodeContext.Disk(
                         raftStore.open(id, process),

@@ -1,0 +1,69 @@
+package dev.packtable.cluster.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.cluster.proto.KeyList;
+import dev.packtable.cluster.proto.PullHints;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.Response;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ServerConnectionTest {
+    private final List<CompletableFuture<Reply>> startedReads = new ArrayList<>();
+    private final EmbeddedChannel channel = new EmbeddedChannel(new ServerConnection(
+            _ -> {
+                startedReads.add(new CompletableFuture<>());
+                return startedReads.getLast();
+            },
+            TrafficClass.CONTENT,
+            "node-1"));
+
+    private void sendReads(int count) {
+        for (int index = 0; index < count; index++) {
+            channel.writeInbound(Frame.ofRequest(
+                    1,
+                    Request.newBuilder()
+                            .setReadCells(KeyList.getDefaultInstance())
+                            .build()));
+        }
+    }
+
+    @Test
+    void readsWaitUpToTheLimitAndAreDroppedWithTheirConnection() {
+        sendReads(ServerConnection.MAX_RUNNING_READS + ServerConnection.MAX_WAITING_READS);
+        assertThat(startedReads).hasSize(ServerConnection.MAX_RUNNING_READS);
+        assertThat(channel.outboundMessages()).isEmpty();
+        sendReads(1);
+        assertThat(channel.outboundMessages()).as("the refusal").hasSize(1);
+
+        startedReads.getFirst().complete(Reply.OK);
+        channel.runPendingTasks();
+        assertThat(startedReads).hasSize(ServerConnection.MAX_RUNNING_READS + 1);
+
+        channel.finishAndReleaseAll();
+        ByteBuf value = Unpooled.directBuffer().writeByte(1);
+        startedReads
+                .getLast()
+                .complete(new Reply(Response.getDefaultInstance(), List.of(new Attachment.Direct(value, 1))));
+        channel.runPendingTasks();
+        assertThat(startedReads).hasSize(ServerConnection.MAX_RUNNING_READS + 1);
+        assertThat(value.refCnt()).isZero();
+    }
+
+    @Test
+    void requestInTheNameOfAnotherNodeClosesTheConnection() {
+        channel.writeInbound(Frame.ofRequest(
+                1,
+                Request.newBuilder()
+                        .setPullHints(PullHints.newBuilder().setNodeId("node-2"))
+                        .build()));
+        assertThat(startedReads).isEmpty();
+        assertThat(channel.isOpen()).isFalse();
+    }
+}
