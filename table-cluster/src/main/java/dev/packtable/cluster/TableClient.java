@@ -6,7 +6,6 @@ import dev.packtable.cluster.client.ContentClient;
 import dev.packtable.cluster.client.MetadataClient;
 import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.proto.ClientRecord;
-import dev.packtable.cluster.rpc.ClientTransport;
 import dev.packtable.cluster.rpc.EventLoops;
 import dev.packtable.cluster.rpc.LocalIdentity;
 import dev.packtable.cluster.runtime.CallerScheduler;
@@ -38,7 +37,7 @@ public final class TableClient implements AutoCloseable {
                         .setSoftware(ClusterVersions.THIS_BUILD)
                         .build(),
                 config.seeds().stream().map(Member::toRecord).toList(),
-                new ClientTransport(config.network().createTransport(loops, identity)),
+                config.network().createTransport(loops, identity),
                 System::nanoTime,
                 config.requestTimeout(),
                 random.nextLong(),

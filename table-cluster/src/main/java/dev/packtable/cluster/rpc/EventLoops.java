@@ -10,7 +10,6 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.nio.channels.spi.SelectorProvider;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -36,9 +35,7 @@ public final class EventLoops implements Scheduler, AutoCloseable {
 
     private static EventLoopGroup createGroup(String name, int threadCount) {
         return new MultiThreadIoEventLoopGroup(
-                threadCount,
-                new DefaultThreadFactory(name, true),
-                NioIoHandler.newFactory(SelectorProvider.provider(), PollingStrategy::new));
+                threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
     }
 
     /** {@code channel} becomes unwritable when more than {@code maxUnsentBytes} wait for the socket. */

@@ -2,13 +2,11 @@ package dev.packtable.cluster.rpc;
 
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.Request;
-import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 
 /** A {@link Transport} over TCP, with one lazily opened connection for each node and traffic class. */
 public final class NettyTransport implements Transport {
@@ -16,27 +14,15 @@ public final class NettyTransport implements Transport {
 
     private record Route(String nodeId, String host, int port, TrafficClass trafficClass) {}
 
-    private final Function<TrafficClass, EventLoop> loopSelector;
+    private final EventLoops loops;
     private final LocalIdentity identity;
     private final Map<String, InetSocketAddress> dialOverrides;
     private final Map<Route, Connection> connections = new ConcurrentHashMap<>();
 
     public NettyTransport(EventLoops loops, LocalIdentity identity, Map<String, InetSocketAddress> dialOverrides) {
-        this(loops::selectLoop, identity, dialOverrides);
-    }
-
-    private NettyTransport(
-            Function<TrafficClass, EventLoop> loopSelector,
-            LocalIdentity identity,
-            Map<String, InetSocketAddress> dialOverrides) {
-        this.loopSelector = loopSelector;
+        this.loops = loops;
         this.identity = identity;
         this.dialOverrides = dialOverrides;
-    }
-
-    /** Returns a transport with connections of its own, all of which use the control thread. */
-    NettyTransport copyOntoControlThread() {
-        return new NettyTransport(_ -> loopSelector.apply(TrafficClass.CONTROL), identity, dialOverrides);
     }
 
     @Override
@@ -60,6 +46,6 @@ public final class NettyTransport implements Transport {
         InetSocketAddress address = dialOverrides.getOrDefault(
                 route.nodeId(), InetSocketAddress.createUnresolved(route.host(), route.port()));
         return new Connection(
-                route.nodeId(), address, route.trafficClass(), loopSelector.apply(route.trafficClass()), identity);
+                route.nodeId(), address, route.trafficClass(), loops.selectLoop(route.trafficClass()), identity);
     }
 }

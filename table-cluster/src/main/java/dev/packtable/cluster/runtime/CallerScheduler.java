@@ -53,7 +53,7 @@ public final class CallerScheduler implements Scheduler {
         } else if (next == null) {
             LockSupport.park(this);
         } else if (next.dueNanos() - getNanoTime() > 0) {
-            CoarseParker.parkUntil(next.dueNanos());
+            LockSupport.parkNanos(this, next.dueNanos() - getNanoTime());
         } else {
             timedTasks.remove().task().run();
         }

@@ -8,15 +8,11 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A thread that commits all waiting items together, so that they share one fsync. After a failure it commits nothing. */
 final class GroupCommitter<T> implements AutoCloseable {
-    /** Applies only after a commit of several items, so a single writer never waits. */
-    private static final long MIN_COMMIT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** A null item stops the thread. */
     private record Submission<T>(@Nullable T item, CompletableFuture<Done> committed) {}
@@ -40,13 +36,13 @@ final class GroupCommitter<T> implements AutoCloseable {
     private void run() {
         try {
             boolean running = true;
-            long nextCommitNanos = System.nanoTime();
+
             while (running) {
                 List<Submission<T>> group = new ArrayList<>();
                 group.add(queue.take());
-                LockSupport.parkNanos(nextCommitNanos - System.nanoTime());
+
                 queue.drainTo(group);
-                nextCommitNanos = System.nanoTime() + (group.size() > 1 ? MIN_COMMIT_INTERVAL_NANOS : 0);
+
                 running = !group.removeIf(submission -> submission.item() == null);
                 commit(group);
             }

@@ -205,7 +205,9 @@ class MetadataScenarioTest {
         Counter requests = cluster.meters.counter("packtable.storage.requests");
         double startCount = requests.count();
         simulation.runFor(Duration.ofSeconds(1));
-        assertThat(requests.count() - startCount).as("at most one round of 3 replicas per 10 ms").isBetween(50.0, 300.0);
+        assertThat(requests.count() - startCount)
+                .as("at most one round of 3 replicas per 10 ms")
+                .isBetween(50.0, 300.0);
 
         follower.start();
         simulation.runUntil("a read ends", () -> reads.stream().anyMatch(CompletableFuture::isDone));
