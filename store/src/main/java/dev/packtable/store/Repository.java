@@ -65,7 +65,14 @@ public interface Repository {
     List<RefResult> push(PushRequest request, @Nullable InputStream pack, ProgressListener progress) throws IOException;
 
     /** Updates refs like a push, also to objects that {@code source}, a member of the pool, reaches. Copies no bytes. */
-    List<RefResult> pushFrom(Repository source, PushRequest request);
+    default List<RefResult> pushFrom(Repository source, PushRequest request) throws IOException {
+        return pushFrom(source, request, null, ProgressListener.NONE);
+    }
+
+    /** Like {@link #push}, but the new objects may also refer to those that {@code source} reaches. */
+    List<RefResult> pushFrom(
+            Repository source, PushRequest request, @Nullable InputStream pack, ProgressListener progress)
+            throws IOException;
 
     /**
      * Returns those of {@code ids} that this repository reaches, with one batched lookup. Reading one of them prefetches

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.store.index.ObjectIndex;
-import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.table.DataLossException;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
@@ -108,8 +107,7 @@ class DuplicateTest {
     @Test
     void collisionIsRejectedAndChangesNothing() throws IOException {
         ObjectId weakId = ObjectId.fromString("1".repeat(40));
-        RepositoryStore store =
-                new TableRepositoryStore(fixture.createContext(fixture.tables, false, (_, _) -> weakId));
+        RepositoryStore store = fixture.createStore(fixture.tables, false, (_, _) -> weakId);
         byte[] firstPack = history.createThinPack(List.of(history.createBlob("first")), List.of());
         byte[] otherPack = history.createThinPack(List.of(history.createBlob("other")), List.of());
         assertThat(StoreFixture.pushPack(store.open(UPSTREAM), "refs/tags/a", weakId, firstPack))

@@ -7,7 +7,6 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.proto.RepositoryRecord;
-import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
@@ -26,8 +25,7 @@ class ForkTest {
         CollidingTable metadata = new CollidingTable(fixture.tables.metadata());
         Tables tables = new Tables(fixture.chunks, fixture.objectIndex, metadata);
 
-        new TableRepositoryStore(fixture.createContext(tables, false, ObjectHasher.SHA_1))
-                .fork(StoreFixture.UPSTREAM, StoreFixture.FORK);
+        fixture.createStore(tables, false, ObjectHasher.SHA_1).fork(StoreFixture.UPSTREAM, StoreFixture.FORK);
 
         PoolId pool =
                 new PoolId(fixture.store.open(StoreFixture.FORK).getVersion().poolId());

@@ -68,7 +68,7 @@ public final class PackFuzzTest {
     /** Adds a command to {@code commands} for each whole object. */
     private static byte[] encodePack(byte[] data, List<RefCommand> commands) {
         ByteArrayOutputStream entries = new ByteArrayOutputStream();
-        ScratchSpace scratch = new ScratchSpace(SCRATCH_DIRECTORY);
+        ScratchSpace scratch = new ScratchSpace(SCRATCH_DIRECTORY, StoreFixture.RUNTIME);
         int entryCount = 0;
         int previousOffset = 0;
         for (ByteBuffer input = ByteBuffer.wrap(data); input.remaining() >= 2; entryCount++) {

@@ -1,10 +1,9 @@
 package dev.packtable.store;
 
-import dev.packtable.store.support.Tasks;
+import dev.packtable.store.runtime.Tasks;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** An operation on a store of its own, which is paused before one of its calls to the tables. */
@@ -13,7 +12,7 @@ final class PausedOperation implements AutoCloseable {
     private final CompletableFuture<Boolean> isPaused = new CompletableFuture<>();
     private final CompletableFuture<Boolean> shouldContinue = new CompletableFuture<>();
     private final RepositoryStore store;
-    private final Future<?> result;
+    private final CompletableFuture<?> result;
 
     /** Returns when the operation has made {@code step} calls, or has finished with fewer. */
     PausedOperation(StoreFixture fixture, int step, Operation operation) {
@@ -25,7 +24,7 @@ final class PausedOperation implements AutoCloseable {
                 }
             }
         });
-        result = Tasks.start(() -> {
+        result = Tasks.start(StoreFixture.RUNTIME, () -> {
             try {
                 operation.run(store);
                 return true;
@@ -42,7 +41,7 @@ final class PausedOperation implements AutoCloseable {
 
     void finish() {
         shouldContinue.complete(true);
-        Tasks.getResult(result);
+        Tasks.getResult(StoreFixture.RUNTIME, result);
     }
 
     /** Lets no further call reach the tables. */

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
-import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.EpochRecord;
@@ -234,11 +233,11 @@ class PoolRepairTest {
         assertThat(StoreFixture.pushPack(fixture.createColdStore().open(FORK), TOPIC, topic, pack))
                 .isEqualTo(UPDATED);
         assertThatThrownBy(() -> fixture.assertCloneIsExact(FORK)).hasMessageContaining("distinct objects");
-        var upstreamId = fixture.getRepositoryId(UPSTREAM);
+        var upstreamId = fixture.getMemberId(UPSTREAM);
 
         assertRepaired(fixture.runMaintenance(UPSTREAM, VERIFY), FORK);
 
-        assertThat(fixture.getRepositoryId(UPSTREAM)).isEqualTo(upstreamId);
+        assertThat(fixture.getMemberId(UPSTREAM)).isEqualTo(upstreamId);
         assertThat(StoreFixture.listTips(fixture.store.open(FORK))).containsExactly(forkTip, topic, tag);
         assertEachObjectIsStoredOnce();
     }
@@ -318,7 +317,7 @@ class PoolRepairTest {
             }
         };
         try (var store = (TableRepositoryStore) fixture.createColdStore()) {
-            store.createSalvager().salvagePool(fixture.getRepositoryId(FORK).pool(), ProgressListener.NONE, listener);
+            store.createSalvager().salvagePool(fixture.getMemberId(FORK).pool(), ProgressListener.NONE, listener);
         }
         return refUpdates;
     }
@@ -328,8 +327,7 @@ class PoolRepairTest {
     }
 
     private RepositoryState readState(RepositoryName name) {
-        return RepositoryState.read(
-                        fixture.createContext(fixture.tables, false, ObjectHasher.SHA_1), fixture.getRepositoryId(name))
+        return RepositoryState.read(fixture.createPools(), fixture.getMemberId(name))
                 .orElseThrow();
     }
 }

@@ -6,8 +6,7 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.packtable.store.format.ObjectHasher;
-import dev.packtable.store.pool.RepositoryId;
+import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.table.CellKey;
@@ -121,8 +120,7 @@ class RefLogTest {
     }
 
     private RefLog readLog() {
-        RepositoryId id = fixture.getRepositoryId(UPSTREAM);
-        return RefLog.read(RepositoryState.read(fixture.createContext(fixture.tables, false, ObjectHasher.SHA_1), id)
-                .orElseThrow());
+        MemberId id = fixture.getMemberId(UPSTREAM);
+        return RefLog.read(RepositoryState.read(fixture.createPools(), id).orElseThrow());
     }
 }

@@ -8,11 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.store.format.ObjectHasher;
-import dev.packtable.store.pool.RepositoryId;
-import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.Pools;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -99,9 +98,9 @@ class RefsTest {
     void automaticMaintenanceKeepsRefsLogAndObjects() throws IOException {
         Random random = new Random(1);
         List<String> expectedLog = new ArrayList<>(List.of(MAIN));
-        StoreContext context = fixture.createContext(fixture.tables, true, ObjectHasher.SHA_1);
-        try (RepositoryStore store = new TableRepositoryStore(context)) {
-            RepositoryId id = fixture.getRepositoryId(UPSTREAM);
+        Pools pools = fixture.createPools();
+        try (RepositoryStore store = fixture.createStore(fixture.tables, true, ObjectHasher.SHA_1)) {
+            MemberId id = fixture.getMemberId(UPSTREAM);
             ObjectId tip = base;
             for (int i = 0; i < 200; i++) {
                 ObjectId parent = tip;
@@ -111,12 +110,12 @@ class RefsTest {
                 assertThat(StoreFixture.pushPack(store.open(UPSTREAM), expectedLog.getLast(), tip, pack))
                         .isEqualTo(UPDATED);
                 if (i % 30 == 0) {
-                    RefLog.read(RepositoryState.read(context, id).orElseThrow()).archiveCells();
+                    RefLog.read(RepositoryState.read(pools, id).orElseThrow()).archiveCells();
                 }
             }
             Awaitility.await()
                     .until(() -> store.open(UPSTREAM).getPoolStatistics().segmentCount() < 64
-                            && RepositoryState.read(context, id).orElseThrow().getOverlaySize() < 100);
+                            && RepositoryState.read(pools, id).orElseThrow().getOverlaySize() < 100);
         }
         fixture.assertCloneIsExact(UPSTREAM);
         assertThat(fixture.store.open(UPSTREAM).listRefs("", "")).hasSize(151);

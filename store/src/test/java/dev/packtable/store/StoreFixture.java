@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ObjectHasher;
-import dev.packtable.store.pool.RepositoryId;
-import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.Pools;
 import dev.packtable.store.repository.TableRepositoryStore;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.SystemRuntime;
+import dev.packtable.store.support.ScratchSpace;
+import dev.packtable.store.support.StoreCaches;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.memory.InMemoryContentTable;
@@ -29,6 +33,7 @@ import org.eclipse.jgit.lib.ObjectId;
 public final class StoreFixture {
     public static final RepositoryName UPSTREAM = new RepositoryName("test/upstream");
     public static final RepositoryName FORK = new RepositoryName("test/fork");
+    public static final StoreRuntime RUNTIME = new SystemRuntime(new SimpleMeterRegistry());
     public static final String MAIN = "refs/heads/main";
     public static final RefResult UPDATED = new RefResult.Updated();
 
@@ -53,14 +58,31 @@ public final class StoreFixture {
         this(scratchDirectory, new TestHistory());
     }
 
-    public StoreContext createContext(Tables contextTables, boolean isMaintenanceAutomatic, ObjectHasher hasher) {
-        var options = new StoreOptions(
+    public static StoreOptions createOptions(Path scratchDirectory, boolean isMaintenanceAutomatic) {
+        return new StoreOptions(
                 scratchDirectory, 16 << 20, 1L << 30, isMaintenanceAutomatic, Duration.ofHours(1), Duration.ofHours(6));
-        return StoreContext.create(contextTables, options, metrics, hasher);
+    }
+
+    public TableRepositoryStore createStore(Tables storeTables, boolean isMaintenanceAutomatic, ObjectHasher hasher) {
+        StoreOptions options = createOptions(scratchDirectory, isMaintenanceAutomatic);
+        StoreRuntime runtime = new SystemRuntime(metrics);
+        return new TableRepositoryStore(
+                storeTables, options, runtime, StoreCaches.create(runtime, options.cacheBytes()), hasher);
+    }
+
+    /** Returns a reader of the pools, with empty caches. */
+    public Pools createPools() {
+        StoreRuntime runtime = new SystemRuntime(metrics);
+        return new Pools(
+                tables,
+                runtime,
+                StoreCaches.create(runtime, 16 << 20),
+                new ScratchSpace(scratchDirectory, runtime),
+                ObjectHasher.SHA_1);
     }
 
     public RepositoryStore createColdStore() {
-        return new TableRepositoryStore(createContext(tables, false, ObjectHasher.SHA_1));
+        return createStore(tables, false, ObjectHasher.SHA_1);
     }
 
     /** Returns a store that runs {@code hook} before each call to a table. */
@@ -69,7 +91,7 @@ public final class StoreFixture {
                 addHook(ContentTable.class, chunks, hook),
                 addHook(ContentTable.class, objectIndex, hook),
                 addHook(MetadataTable.class, tables.metadata(), hook));
-        return new TableRepositoryStore(createContext(hooked, false, ObjectHasher.SHA_1));
+        return createStore(hooked, false, ObjectHasher.SHA_1);
     }
 
     /** Pushes a thin pack as a client that has all of the repository's refs, and expects success. */
@@ -136,9 +158,9 @@ public final class StoreFixture {
         return store.runMaintenance(name, Set.of(tasks), ProgressListener.NONE);
     }
 
-    public RepositoryId getRepositoryId(RepositoryName name) {
+    public MemberId getMemberId(RepositoryName name) {
         RepositoryVersion version = store.open(name).getVersion();
-        return new RepositoryId(new PoolId(version.poolId()), version.repositoryId());
+        return new MemberId(new PoolId(version.poolId()), version.repositoryId());
     }
 
     public long getObjectCount(RepositoryName name) {

@@ -1,17 +1,17 @@
 package dev.packtable.system;
 
-import static com.tngtech.archunit.base.DescribedPredicate.not;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.packtable.cli.support.Subprocess;
-import dev.packtable.store.support.Tasks;
+import dev.packtable.store.runtime.SystemRuntime;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +23,13 @@ class ArchitectureTest {
     private static final String STORE = "dev.packtable.store..";
     private static final String TABLE_CLUSTER = "dev.packtable.cluster..";
     private static final String TABLE_API = "dev.packtable.table..";
+    private static final Pattern AMBIENT_ACCESS = Pattern.compile(String.join(
+            "|",
+            "System\\.(currentTimeMillis|nanoTime)",
+            "^java\\.time\\.\\w+\\.(now|system)",
+            "Math\\.random|UUID\\.randomUUID|ThreadLocalRandom\\.|Random\\.<init>",
+            "Thread\\.(<init>|of|start|sleep)",
+            "Executors\\.new|Executor\\.<init>|CompletableFuture\\.\\w+(Async|Timeout)|\\.parallel(Stream)?\\("));
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("dev.packtable");
@@ -76,12 +83,28 @@ class ArchitectureTest {
 
     @Test
     void frontendUsesOnlyInterfaceOfStore() {
-        // Tasks only starts threads, and exposes nothing of the store.
+
         noClasses()
                 .that()
                 .resideInAPackage(FRONTEND)
                 .should()
-                .dependOnClassesThat(resideInAPackage("dev.packtable.store.*..").and(not(equivalentTo(Tasks.class))))
+                .dependOnClassesThat(resideInAPackage("dev.packtable.store.*.."))
+                .check(CLASSES);
+    }
+
+    @Test
+    void storeTakesTimeRandomnessAndThreadsFromItsRuntime() {
+        noClasses()
+                .that()
+                .resideInAPackage(STORE)
+                .and()
+                .doNotBelongToAnyOf(SystemRuntime.class)
+                .should()
+                .accessTargetWhere(DescribedPredicate.describe(
+                        "the target is a clock, a global random source or a new thread",
+                        access -> AMBIENT_ACCESS
+                                .matcher(access.getTarget().getFullName())
+                                .find()))
                 .check(CLASSES);
     }
 

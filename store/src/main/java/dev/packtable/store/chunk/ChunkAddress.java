@@ -13,15 +13,15 @@ import java.util.stream.Stream;
 public sealed interface ChunkAddress {
     int size();
 
-    static ChunkAddress of(ByteString owner, ChunkPointer pointer) {
+    static ChunkAddress of(ByteString writeId, ChunkPointer pointer) {
         return pointer.hasId()
-                ? new Stored(new CellKey(pointer.getId(), owner), pointer.getSize())
+                ? new Stored(new CellKey(pointer.getId(), writeId), pointer.getSize())
                 : new Inline(pointer.getInlineContent().toByteArray());
     }
 
     static List<ChunkAddress> listParts(StoredValue value) {
         return value.getPartsList().stream()
-                .map(part -> of(value.getOwner(), part))
+                .map(part -> of(value.getWriteId(), part))
                 .toList();
     }
 

@@ -3,6 +3,7 @@ package dev.packtable.store.chunk;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.CellKey;
@@ -12,7 +13,6 @@ import dev.packtable.table.MissingCellException;
 import dev.packtable.table.RepairReport;
 import dev.packtable.table.UnavailableException;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -25,26 +25,28 @@ public final class ChunkStore {
     public static final int MAX_CHUNK_BYTES = 256 << 10;
 
     private final ContentTable table;
+    private final StoreRuntime runtime;
     private final SharedCache cache;
-    private final Predicate<OwnerId> isReferenced;
+    private final Predicate<WriteId> isReferenced;
     private final Counter readBytes;
     private final Counter writtenBytes;
 
     /** {@code isReferenced} tells a lost chunk from one that maintenance has replaced and deleted. */
-    public ChunkStore(ContentTable table, SharedCache cache, Predicate<OwnerId> isReferenced, MeterRegistry metrics) {
+    public ChunkStore(ContentTable table, SharedCache cache, Predicate<WriteId> isReferenced, StoreRuntime runtime) {
+        this.runtime = runtime;
         this.isReferenced = isReferenced;
         this.table = table;
         this.cache = cache;
-        readBytes = metrics.counter("packtable.chunk.read.bytes");
-        writtenBytes = metrics.counter("packtable.chunk.written.bytes");
+        readBytes = runtime.getMetrics().counter("packtable.chunk.read.bytes");
+        writtenBytes = runtime.getMetrics().counter("packtable.chunk.written.bytes");
     }
 
     static ByteString computeId(byte[] chunk) {
         return UnsafeByteOperations.unsafeWrap(Codecs.createDigest("SHA-256").digest(chunk));
     }
 
-    public ChunkWriter createWriter(OwnerId owner) {
-        return new ChunkWriter(table, owner, writtenBytes);
+    public ChunkWriter createWriter(WriteId writeId) {
+        return new ChunkWriter(table, runtime, writeId, writtenBytes);
     }
 
     public byte[] read(ChunkAddress address) {
@@ -144,7 +146,7 @@ public final class ChunkStore {
 
     /** Returns {@code failure}, unless maintenance has deleted the chunk at {@code key}. */
     private RuntimeException classifyAbsence(CellKey key, RuntimeException failure) {
-        return isReferenced.test(OwnerId.parse(key.column()))
+        return isReferenced.test(WriteId.parse(key.column()))
                 ? failure
                 : new UnavailableException(
                         "the request outlasted the grace period of data that maintenance has replaced", failure);

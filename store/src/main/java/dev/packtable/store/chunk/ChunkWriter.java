@@ -3,7 +3,9 @@ package dev.packtable.store.chunk;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.proto.ChunkPointer;
 import dev.packtable.store.proto.StoredValue;
-import dev.packtable.store.support.Tasks;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Tasks;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.ContentTable;
@@ -13,32 +15,34 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 
-/** Stores the chunks of one owner, in parallel batches. Not thread-safe. They are durable after {@link #flush}. */
+/** Stores the chunks of one write, in parallel batches. Not thread-safe. They are durable after {@link #flush}. */
 public final class ChunkWriter {
     private static final int BATCH_BYTES = 1 << 20;
     private static final int MAX_RUNNING_BATCH_COUNT = 8;
 
     private final ContentTable table;
-    private final ByteString owner;
+    private final StoreRuntime runtime;
+    private final ByteString writeId;
     private final Counter writtenBytesCounter;
-    private final Queue<Future<?>> runningBatches = new ArrayDeque<>();
+    private final Queue<CompletableFuture<?>> runningBatches = new ArrayDeque<>();
     private List<Cell> batch = new ArrayList<>();
     private int batchBytes;
     private int chunkCount;
     private long writtenBytes;
 
-    ChunkWriter(ContentTable table, OwnerId owner, Counter writtenBytesCounter) {
+    ChunkWriter(ContentTable table, StoreRuntime runtime, WriteId writeId, Counter writtenBytesCounter) {
         this.table = table;
-        this.owner = owner.toBytes();
+        this.runtime = runtime;
+        this.writeId = writeId.toBytes();
         this.writtenBytesCounter = writtenBytesCounter;
     }
 
     public ChunkPointer write(byte[] chunk) {
         ByteString id = ChunkStore.computeId(chunk);
-        batch.add(new Cell(new CellKey(id, owner), chunk));
+        batch.add(new Cell(new CellKey(id, writeId), chunk));
         batchBytes += chunk.length;
         chunkCount++;
         writtenBytes += chunk.length;
@@ -46,7 +50,7 @@ public final class ChunkWriter {
         if (batchBytes >= BATCH_BYTES) {
             awaitBatches(MAX_RUNNING_BATCH_COUNT - 1);
             List<Cell> cells = takeBatch();
-            runningBatches.add(Tasks.start(Executors.callable(() -> table.write(cells))));
+            runningBatches.add(Tasks.start(runtime, Executors.callable(() -> table.write(cells))));
         }
         return ChunkPointer.newBuilder().setId(id).setSize(chunk.length).build();
     }
@@ -55,7 +59,7 @@ public final class ChunkWriter {
     public List<ChunkPointer> writeParts(ByteBuffer content) {
         List<ChunkPointer> parts = new ArrayList<>();
         for (ByteBuffer input = content.duplicate(); input.hasRemaining(); ) {
-            byte[] part = new byte[Math.min(input.remaining(), ChunkStore.MAX_CHUNK_BYTES)];
+            byte[] part = new byte[Math.min(input.remaining(), runtime.getThreshold(Threshold.CHUNK_BYTES))];
             input.get(part);
             parts.add(write(part));
         }
@@ -64,7 +68,7 @@ public final class ChunkWriter {
 
     public StoredValue writeValue(ByteString content) {
         return StoredValue.newBuilder()
-                .setOwner(owner)
+                .setWriteId(writeId)
                 .addAllParts(writeParts(content.asReadOnlyByteBuffer()))
                 .build();
     }
@@ -74,6 +78,10 @@ public final class ChunkWriter {
             table.write(takeBatch());
         }
         awaitBatches(0);
+    }
+
+    public StoreRuntime getRuntime() {
+        return runtime;
     }
 
     public int getChunkCount() {
@@ -93,7 +101,7 @@ public final class ChunkWriter {
 
     private void awaitBatches(int maxRunningCount) {
         while (runningBatches.size() > maxRunningCount) {
-            Tasks.getResult(runningBatches.remove());
+            Tasks.getResult(runtime, runningBatches.remove());
         }
     }
 }

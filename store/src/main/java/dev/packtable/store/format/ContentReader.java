@@ -1,6 +1,5 @@
 package dev.packtable.store.format;
 
-import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.ScratchSpace;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -11,8 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves delta chains, and keeps recent results as bases for later reads. Not thread-safe. */
 public final class ContentReader {
-    private static final long MAX_CACHED_BYTES =
-            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8 / Parallel.CPU_WORKER_COUNT);
+
     private static final int ENTRY_OVERHEAD_BYTES = 100;
     private static final int DEPTH_FIRST_CACHED_COUNT = 512;
 
@@ -74,7 +72,7 @@ public final class ContentReader {
     private void cacheContent(int key, ByteBuffer content) {
         recentContents.put(key, content);
         cachedBytes += content.limit() + ENTRY_OVERHEAD_BYTES;
-        while (recentContents.size() > (cachedBytes > MAX_CACHED_BYTES ? 2 : maxCachedCount)) {
+        while (recentContents.size() > (cachedBytes > scratch.getWorkerCacheBytes() ? 2 : maxCachedCount)) {
             cachedBytes -= recentContents.removeFirst().limit() + ENTRY_OVERHEAD_BYTES;
         }
     }

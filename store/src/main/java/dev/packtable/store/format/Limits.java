@@ -12,15 +12,16 @@ public final class Limits {
 
     public static final int MAX_TAG_DEPTH = 100;
 
-    /** Of one repository. Merging its ref layers takes four times their size on the heap. */
-    public static final long MAX_REF_BYTES =
-            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
-
     private static final int MAX_READS_PER_TREE = 16;
     private static final long BASE_EXPANSION_BYTES = 8L << 30;
     private static final int MAX_EXPANSION_RATIO = 1000;
 
     private Limits() {}
+
+    /** Returns the most bytes of one repository's refs. Merging its layers takes four times that on the heap. */
+    public static long getMaxRefBytes(long heapBytes) {
+        return Math.min(256 << 20, heapBytes / 16);
+    }
 
     /** Returns the most object bytes that a pack of {@code packBytes} may expand to. */
     public static long getMaxExpandedBytes(long packBytes) {

@@ -1,6 +1,5 @@
 package dev.packtable.store.format;
 
-import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.ScratchSpace;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -15,6 +14,7 @@ import java.util.zip.Inflater;
 
 /** The zlib stream of a pack entry, which holds an object's content or a delta. */
 public record Payload(ByteBuffer deflated, int inflatedSize) {
+    private static final int MAX_IDLE_DEFLATER_COUNT = 16;
     private static final Queue<Inflater> IDLE_INFLATERS = new ConcurrentLinkedQueue<>();
     private static final Map<Integer, Queue<Deflater>> IDLE_DEFLATERS = new ConcurrentHashMap<>();
 
@@ -27,7 +27,7 @@ public record Payload(ByteBuffer deflated, int inflatedSize) {
         // More than zlib's compressBound.
         ByteBuffer output = scratch.allocate(size + (size >> 10) + 64);
         Queue<Deflater> idleDeflaters =
-                IDLE_DEFLATERS.computeIfAbsent(level, _ -> new ArrayBlockingQueue<>(Parallel.CPU_WORKER_COUNT));
+                IDLE_DEFLATERS.computeIfAbsent(level, _ -> new ArrayBlockingQueue<>(MAX_IDLE_DEFLATER_COUNT));
         Deflater deflater = Objects.requireNonNullElseGet(idleDeflaters.poll(), () -> new Deflater(level));
         deflater.setInput(content.duplicate());
         deflater.finish();

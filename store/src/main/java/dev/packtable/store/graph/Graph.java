@@ -75,7 +75,7 @@ public final class Graph {
             }
         }
         List<GraphNode> read = missing.isEmpty() ? List.of() : readNodes(missing);
-        read.forEach(node -> pool.getContext().derivedCache().put(new NodeKey(pool.getId(), node.getNumber()), node));
+        read.forEach(node -> pool.getCaches().derived().put(new NodeKey(pool.getId(), node.getNumber()), node));
         Iterator<GraphNode> readNodes = read.iterator();
         List<GraphNode> nodes = new ArrayList<>(numbers.size());
         loaded.forEach(node -> nodes.add(node != null ? node : readNodes.next()));
@@ -86,8 +86,7 @@ public final class Graph {
         List<SegmentEntry> entries =
                 numbers.intStream().mapToObj(pool::getSegmentOrThrow).toList();
         pool.loadSegments(entries);
-        List<byte[]> pages = pool.getContext()
-                .chunks()
+        List<byte[]> pages = pool.getChunks()
                 .readAll(IntStream.range(0, numbers.size())
                         .mapToObj(i -> pool.getSegment(entries.get(i)).getGraphPage(numbers.getInt(i)))
                         .toList());
@@ -211,7 +210,7 @@ public final class Graph {
 
     private @Nullable GraphNode findLoadedNode(int number) {
         GraphNode node = unpublishedNodes.get(number);
-        return node != null ? node : pool.getContext().derivedCache().getIfPresent(new NodeKey(pool.getId(), number));
+        return node != null ? node : pool.getCaches().derived().getIfPresent(new NodeKey(pool.getId(), number));
     }
 
     private record NodeKey(PoolId pool, int number) implements SharedCache.Key<GraphNode> {

@@ -29,8 +29,8 @@ public record PathMatcher(Pool pool) {
 
     /** Returns the match of each object that has one, by number. The caller must not modify the map. */
     public Int2IntMap matchIntroduced(int commit, int otherCommit) {
-        return pool.getContext()
-                .derivedCache()
+        return pool.getCaches()
+                .derived()
                 .get(new MatchKey(pool.getId(), commit, otherCommit), () -> computeMatches(commit, otherCommit));
     }
 
@@ -50,8 +50,7 @@ public record PathMatcher(Pool pool) {
             for (int tree : level) {
                 otherIds.putAll(matchChildren(tree, matches.get(tree), unmatched));
             }
-            Map<ObjectId, NumberedObject> others =
-                    pool.getContext().index().find(pool.getId(), otherIds.values(), pool::isLive);
+            Map<ObjectId, NumberedObject> others = pool.getIndex().find(pool.getId(), otherIds.values(), pool::isLive);
             otherIds.values().retainAll(others.keySet());
             otherIds.forEach((object, id) ->
                     matches.put(object.number(), requireNonNull(others.get(id)).number()));

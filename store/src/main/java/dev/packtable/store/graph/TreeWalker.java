@@ -47,7 +47,7 @@ public final class TreeWalker {
 
     public TreeWalker(Pool pool) {
         this.pool = pool;
-        cache = pool.getContext().derivedCache();
+        cache = pool.getCaches().derived();
     }
 
     /** Returns a tree and everything below it. The caller must not modify the bitmap. */
@@ -117,7 +117,7 @@ public final class TreeWalker {
                     trees.forEach(tree -> childIds.add(readChildIds(tree)));
                 });
         List<ObjectId> allIds = childIds.stream().flatMap(List::stream).toList();
-        ObjectIndex index = pool.getContext().index();
+        ObjectIndex index = pool.getIndex();
         Set<ObjectId> uncachedIds = new HashSet<>(allIds);
         uncachedIds.removeIf(id -> index.isCached(pool.getId(), id));
         cacheNumbersFromSameChunks(keys, uncachedIds);
@@ -133,8 +133,7 @@ public final class TreeWalker {
                 .takeWhile(_ -> !uncachedIds.isEmpty())
                 .map(tree -> pool.locate(tree.treeNumber()).chunk().index())
                 .distinct()
-                .flatMap(address ->
-                        ObjectInfo.findByIdPrefix(pool.getContext().chunks().read(address), idPrefixes))
+                .flatMap(address -> ObjectInfo.findByIdPrefix(pool.getChunks().read(address), idPrefixes))
                 .filter(object -> uncachedIds.remove(object.id()))
                 .forEach(this::cacheNumber);
     }
@@ -154,9 +153,7 @@ public final class TreeWalker {
 
     private void cacheNumber(ObjectInfo object) {
         if (!pool.getDead().contains(object.number())) {
-            pool.getContext()
-                    .index()
-                    .addToCache(pool.getId(), object.id(), new NumberedObject(object.number(), object.type()));
+            pool.getIndex().addToCache(pool.getId(), object.id(), new NumberedObject(object.number(), object.type()));
         }
     }
 

@@ -4,21 +4,21 @@ import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.packtable.store.chunk.OwnerId;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.chunk.WriteId;
 import dev.packtable.table.CellKey;
 import java.nio.ByteBuffer;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** A writer's claim that an object has a number. It counts only if the pool's manifest holds that number. */
-public record IndexCell(OwnerId owner, NumberedObject object) {
+public record IndexCell(WriteId writeId, NumberedObject object) {
     private static final int COLUMN_BYTES = 2 * Long.BYTES + Integer.BYTES + 1;
 
     /** Parses a cell from its key, which holds all of it, so that the sweep needs no values. */
     public static IndexCell parse(PoolId pool, CellKey key) {
         ByteBuffer column = key.column().asReadOnlyByteBuffer();
         return new IndexCell(
-                new OwnerId(pool, column.getLong(), column.getLong()),
+                new WriteId(pool, column.getLong(), column.getLong()),
                 new NumberedObject(column.getInt(), column.get()));
     }
 
@@ -31,10 +31,10 @@ public record IndexCell(OwnerId owner, NumberedObject object) {
     public CellKey toKey(ObjectId id) {
         byte[] column = new byte[COLUMN_BYTES];
         ByteBuffer.wrap(column)
-                .putLong(owner.startVersion())
-                .putLong(owner.nonce())
+                .putLong(writeId.startVersion())
+                .putLong(writeId.nonce())
                 .putInt(object.number())
                 .put((byte) object.type());
-        return new CellKey(toRow(owner.pool(), id), UnsafeByteOperations.unsafeWrap(column));
+        return new CellKey(toRow(writeId.pool(), id), UnsafeByteOperations.unsafeWrap(column));
     }
 }

@@ -1,16 +1,18 @@
 package dev.packtable.store.index;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.chunk.OwnerId;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.chunk.WriteId;
+import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.KeyScan;
-import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.Cell;
+import dev.packtable.table.CellKey;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
+import dev.packtable.table.RepairReport;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -33,13 +35,15 @@ public final class ObjectIndex {
     private static final byte[] EMPTY_VALUE = {};
 
     private final ContentTable table;
+    private final StoreRuntime runtime;
     private final SharedCache cache;
     private final Counter keysRead;
 
-    public ObjectIndex(ContentTable table, SharedCache cache, MeterRegistry metrics) {
+    public ObjectIndex(ContentTable table, SharedCache cache, StoreRuntime runtime) {
+        this.runtime = runtime;
         this.table = table;
         this.cache = cache;
-        keysRead = metrics.counter("packtable.object.index.keys.read");
+        keysRead = runtime.getMetrics().counter("packtable.object.index.keys.read");
     }
 
     /**
@@ -58,7 +62,7 @@ public final class ObjectIndex {
             }
         }
         List<ObjectId> sortedIds = uncached.stream().sorted().toList();
-        Parallel.forEachBatch(sortedIds.size(), BATCH_SIZE, (start, end) -> {
+        Parallel.forEachBatch(runtime, sortedIds.size(), BATCH_SIZE, (start, end) -> {
             List<ObjectId> batch = sortedIds.subList(start, end);
             // A valid cell is an answer wherever it comes from. Only absence needs a quorum.
             collectValid(pool, batch, table::readRowsFromAny, isValid, found);
@@ -80,14 +84,14 @@ public final class ObjectIndex {
      * Writes one cell for each of {@code ids}, and returns the other cells of their rows. Of two concurrent writers of a
      * row, at least one gets the other's cell. {@code objects} maps the index of an ID to its object.
      */
-    public List<IndexCell> writeCells(OwnerId owner, List<ObjectId> ids, IntFunction<NumberedObject> objects) {
+    public List<IndexCell> writeCells(WriteId writeId, List<ObjectId> ids, IntFunction<NumberedObject> objects) {
         List<Cell> cells = new ArrayList<>(ids.size());
         for (int i = 0; i < ids.size(); i++) {
-            cells.add(new Cell(new IndexCell(owner, objects.apply(i)).toKey(ids.get(i)), EMPTY_VALUE));
+            cells.add(new Cell(new IndexCell(writeId, objects.apply(i)).toKey(ids.get(i)), EMPTY_VALUE));
         }
         return table.writeAndReadRows(cells).stream()
                 .flatMap(List::stream)
-                .map(cell -> IndexCell.parse(owner.pool(), cell.key()))
+                .map(cell -> IndexCell.parse(writeId.pool(), cell.key()))
                 .toList();
     }
 
@@ -98,6 +102,16 @@ public final class ObjectIndex {
                 .flatMap(List::stream)
                 .forEach(key -> numbers.add(IndexCell.parse(pool, key).object().number()));
         return numbers;
+    }
+
+    /** See {@link ContentTable#getGeneration}. */
+    public long getGeneration() {
+        return table.getGeneration();
+    }
+
+    /** Rewrites the missing copies of cells. */
+    public RepairReport repair(List<CellKey> keys) {
+        return table.repair(keys);
     }
 
     public boolean isCached(PoolId pool, ObjectId id) {

@@ -74,8 +74,9 @@ final class CommandSet {
         rejectIf(
                 command -> command.isDelete() && command.name().equals(headTarget),
                 "deletion of the current branch prohibited");
-        if (state.getSnapshotBytes() + estimateCreatedBytes() > Limits.MAX_REF_BYTES) {
-            rejectIf(RefCommand::isCreate, "the refs would exceed the limit of " + Limits.MAX_REF_BYTES + " bytes");
+        long maxRefBytes = Limits.getMaxRefBytes(state.getPool().getRuntime().getHeapBytes());
+        if (state.getSnapshotBytes() + estimateCreatedBytes() > maxRefBytes) {
+            rejectIf(RefCommand::isCreate, "the refs would exceed the limit of " + maxRefBytes + " bytes");
         }
         Set<String> deleted = pending.stream()
                 .filter(RefCommand::isDelete)

@@ -10,7 +10,8 @@ import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.support.Parallel;
+import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.ProgressCounter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
@@ -22,7 +23,7 @@ import org.eclipse.jgit.lib.ObjectId;
 
 /** Computes the type and ID of every entry of a scanned pack, in parallel, and applies the fsck rules. */
 final class DeltaResolver {
-    private static final int MIN_PARALLEL_ENTRY_COUNT = 500;
+
     private static final int ROOT_BATCH_SIZE = 8;
 
     private final RepositoryState state;
@@ -45,7 +46,7 @@ final class DeltaResolver {
 
         // A thin pack's base must be reachable from this repository. Being in the pool is not enough.
         var bases = List.copyOf(state.findReachable(children.listMissingBases()).entrySet());
-        if (pack.getEntryCount() < MIN_PARALLEL_ENTRY_COUNT) {
+        if (!isParallel()) {
             new PoolObjects(state.getPool())
                     .prefetch(
                             bases.stream().map(base -> base.getValue().number()).toList());
@@ -61,9 +62,13 @@ final class DeltaResolver {
         }
     }
 
+    private boolean isParallel() {
+        return pack.getRuntime().exceeds(Threshold.INLINE_PUSH_OBJECT_COUNT, pack.getEntryCount());
+    }
+
     private void resolveFromRoots(int rootCount, ObjIntConsumer<IntArrayList> pushRoot) {
-        int batchSize = pack.getEntryCount() < MIN_PARALLEL_ENTRY_COUNT ? MIN_PARALLEL_ENTRY_COUNT : ROOT_BATCH_SIZE;
-        Parallel.forEachIndex(rootCount, batchSize, () -> {
+        int batchSize = isParallel() ? ROOT_BATCH_SIZE : Math.max(1, rootCount);
+        Parallel.forEachIndex(pack.getRuntime(), rootCount, batchSize, () -> {
             ContentReader reader = pack.createDepthFirstReader();
             ObjectRules rules = new ObjectRules();
             IntArrayList pending = new IntArrayList();
@@ -83,7 +88,7 @@ final class DeltaResolver {
             Limits.checkObjectSize(pack.getObjectSize(entry), Limits.MAX_NON_BLOB_BYTES);
         }
         ByteBuffer content = reader.read(entry);
-        ObjectId id = state.getPool().getContext().hasher().computeId(type, content);
+        ObjectId id = state.getPool().getHasher().computeId(type, content);
         rules.checkObject(id, type, content);
         pack.setId(entry, id);
         progress.increment();

@@ -1,5 +1,7 @@
 package dev.packtable.store.ingest;
 
+import static dev.packtable.store.format.DeltaSource.NO_BASE;
+
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.format.ContentReader;
@@ -8,10 +10,10 @@ import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.segment.DataChunkAddress;
 import dev.packtable.store.segment.ObjectLocation;
-import dev.packtable.store.support.Parallel;
-import dev.packtable.store.support.Tasks;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.DataLossException;
 import java.nio.ByteBuffer;
@@ -21,7 +23,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,7 @@ final class DuplicateChecker {
     private final int[] numbers;
 
     /** Whether each chunk that a comparison has used is durable on a write quorum. */
-    private final Map<DataChunkAddress, FutureTask<Boolean>> confirmations =
+    private final Map<DataChunkAddress, CompletableFuture<Boolean>> confirmations =
             Collections.synchronizedMap(new IdentityHashMap<>());
 
     DuplicateChecker(Pool pool, SpooledPack pack, int[] numbers) {
@@ -57,7 +59,7 @@ final class DuplicateChecker {
      */
     int[] findLinkable(int[] entries) {
         boolean[] isLinkable = new boolean[entries.length];
-        Parallel.forEachIndex(entries.length, BATCH_SIZE, () -> {
+        Parallel.forEachIndex(pool.getRuntime(), entries.length, BATCH_SIZE, () -> {
             Comparer comparer = new Comparer();
             return i -> isLinkable[i] = comparer.isLinkable(entries[i]);
         });
@@ -73,8 +75,7 @@ final class DuplicateChecker {
     /** Reads stored entries only from confirmed chunks, so a cached copy of a lost chunk is never trusted. Not thread-safe. */
     private final class Comparer implements DeltaSource {
         private final ContentReader pushedReader = pack.createReader();
-        private final ContentReader storedReader =
-                new ContentReader(this, pool.getContext().scratch());
+        private final ContentReader storedReader = new ContentReader(this, pool.getScratch());
         private final Set<DataChunkAddress> confirmedChunks = Collections.newSetFromMap(new IdentityHashMap<>());
 
         boolean isLinkable(int entry) {
@@ -105,10 +106,7 @@ final class DuplicateChecker {
                 if (storedType == pack.getType(entry) && storedContent.equals(pushedReader.read(entry))) {
                     return true;
                 }
-                if (pool.getContext()
-                        .hasher()
-                        .computeId(storedType, storedContent)
-                        .equals(pack.getId(entry))) {
+                if (pool.getHasher().computeId(storedType, storedContent).equals(pack.getId(entry))) {
                     throw createCollisionError(pack.getId(entry));
                 }
                 return false;
@@ -133,19 +131,24 @@ final class DuplicateChecker {
         }
 
         private void confirmChunk(DataChunkAddress chunk, int number) {
-            FutureTask<Boolean> confirmation = confirmations.computeIfAbsent(
-                    chunk,
-                    _ -> new FutureTask<>(() -> {
-                        List<CellKey> keys = new ArrayList<>(chunk.listKeys());
-                        if (chunk.data() instanceof ChunkAddress.Inline) {
-                            keys.addAll(ChunkAddress.listKeys(ChunkAddress.listParts(
-                                    pool.getSegmentOrThrow(number).record().getHeader())));
-                        }
-                        pool.getContext().chunks().confirmDurable(keys);
-                        return true;
-                    }));
-            confirmation.run();
-            Tasks.getResult(confirmation);
+            CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
+            CompletableFuture<Boolean> running = confirmations.putIfAbsent(chunk, confirmation);
+            if (running != null) {
+                Tasks.getResult(pool.getRuntime(), running);
+                return;
+            }
+            try {
+                List<CellKey> keys = new ArrayList<>(chunk.listKeys());
+                if (chunk.data() instanceof ChunkAddress.Inline) {
+                    keys.addAll(ChunkAddress.listKeys(ChunkAddress.listParts(
+                            pool.getSegmentOrThrow(number).record().getHeader())));
+                }
+                pool.getChunks().confirmDurable(keys);
+                confirmation.complete(true);
+            } catch (RuntimeException | Error e) {
+                confirmation.completeExceptionally(e);
+                throw e;
+            }
         }
     }
 }

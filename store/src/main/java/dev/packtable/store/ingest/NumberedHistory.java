@@ -14,6 +14,7 @@ import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -29,8 +30,6 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Numbers the new objects that the accepted tips of a push reach, and computes their graph data. Not thread-safe. */
 final class NumberedHistory {
-    /** A smaller push is a change to existing history, and its deltas suit the fetches that follow. */
-    private static final int MIN_OBJECT_COUNT_FOR_TIP_TREE = 10_000;
 
     private final RepositoryState state;
     private final SpooledPack pack;
@@ -144,7 +143,7 @@ final class NumberedHistory {
     private RoaringBitmap computeTipTree() {
         PushedNode tip = tips.length == 0 ? null : history.findNode(tips[0]);
         boolean isImport = state.getPool().getManifest().getSegments().isEmpty()
-                || numberedEntries.cardinality() >= MIN_OBJECT_COUNT_FOR_TIP_TREE;
+                || pack.getRuntime().exceeds(Threshold.INCREMENTAL_PUSH_OBJECT_COUNT, numberedEntries.cardinality());
         return isImport && tip != null && tip.type == OBJ_COMMIT
                 ? toBitmap(history.listTreeClosure(tip.root))
                 : new RoaringBitmap();

@@ -40,14 +40,14 @@ final class ObjectReferences {
         synchronized (this) {
             return externalHandles.computeIfAbsent(new Reference(id, expectedType), reference -> {
                 externalReferences.add(reference);
-                snapshot.getPool().getContext().memory().checkLimit(externalReferences.size());
+                packIndex.getPack().checkObjectCount(externalReferences.size());
                 return -externalReferences.size();
             });
         }
     }
 
-    /** Looks up, in one batch, the outside objects that got a handle since the last call. */
-    synchronized void resolvePending() {
+    /** Looks up, in one batch, the outside objects that got a handle since the last call. No other call may overlap it. */
+    void resolvePending() {
         List<ObjectId> ids = externalReferences.stream()
                 .skip(resolvedCount)
                 .map(Reference::id)

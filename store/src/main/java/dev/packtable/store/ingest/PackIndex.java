@@ -3,12 +3,11 @@ package dev.packtable.store.ingest;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.support.Parallel;
+import dev.packtable.store.runtime.Parallel;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import org.eclipse.jgit.lib.ObjectId;
 
@@ -19,12 +18,22 @@ final class PackIndex {
     private final SpooledPack pack;
     private final int[] slots;
     private final BitSet distinctEntries = new BitSet();
-    private final int hashSeed = ThreadLocalRandom.current().nextInt();
+    private final int hashSeed;
 
-    PackIndex(SpooledPack pack) {
+    private PackIndex(SpooledPack pack) {
         this.pack = pack;
+        hashSeed = pack.getRuntime().getRandom().nextInt();
         slots = new int[HashCommon.arraySize(pack.getEntryCount() + 1, 0.5f)];
         Arrays.fill(slots, NOT_FOUND);
+    }
+
+    static PackIndex build(SpooledPack pack) {
+        PackIndex index = new PackIndex(pack);
+        index.addEntries();
+        return index;
+    }
+
+    private void addEntries() {
         ContentReader reader = pack.createReader();
         for (int entry = 0; entry < pack.getEntryCount(); entry++) {
             int slot = findSlot(pack.getId(entry));
@@ -59,7 +68,7 @@ final class PackIndex {
                 .mapToLong(entry -> ((long) pack.getIdPrefix(entry) << Integer.SIZE) | entry)
                 .toArray();
         Arrays.parallelSort(sortKeys);
-        Parallel.forEachBatch(sortKeys.length, ObjectIndex.BATCH_SIZE, (start, end) -> {
+        Parallel.forEachBatch(pack.getRuntime(), sortKeys.length, ObjectIndex.BATCH_SIZE, (start, end) -> {
             int[] batch = Arrays.stream(sortKeys, start, end)
                     .mapToInt(key -> (int) key)
                     .toArray();

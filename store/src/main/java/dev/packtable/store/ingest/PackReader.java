@@ -3,8 +3,9 @@ package dev.packtable.store.ingest;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.support.Parallel;
-import dev.packtable.store.support.Tasks;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Tasks;
+import dev.packtable.store.runtime.Threshold;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import java.io.IOException;
@@ -12,7 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.zip.DataFormatException;
 
@@ -23,23 +24,26 @@ import java.util.zip.DataFormatException;
  * for streams, and the reader inflates only those that they missed.
  */
 final class PackReader implements AutoCloseable {
-    private static final int MIN_READ_AHEAD_OBJECT_COUNT = 10_000;
+
     private static final int READ_AHEAD_BLOCK_BYTES = 500 << 10;
     private static final int BLOCK_BYTES = 16 << 10;
 
     /** Bounds the memory of the blocks. One reader already uses every core. */
     private static final Semaphore READ_AHEAD_PERMITS = new Semaphore(2);
 
+    private final StoreRuntime runtime;
     private final PackReceiver receiver;
     private final boolean isReadingAhead;
     private final ZlibScanner zlib = new ZlibScanner();
-    private final Queue<Future<Block>> nextBlocks = new ArrayDeque<>();
+    private final Queue<CompletableFuture<Block>> nextBlocks = new ArrayDeque<>();
     private Block block = new Block(ByteBuffer.allocate(0), Int2ObjectMaps.emptyMap());
     private long blockOffset;
 
-    PackReader(PackReceiver receiver, long objectCount) {
+    PackReader(StoreRuntime runtime, PackReceiver receiver, long objectCount) {
+        this.runtime = runtime;
         this.receiver = receiver;
-        isReadingAhead = objectCount >= MIN_READ_AHEAD_OBJECT_COUNT && READ_AHEAD_PERMITS.tryAcquire();
+        isReadingAhead =
+                runtime.exceeds(Threshold.SERIAL_SCAN_OBJECT_COUNT, objectCount) && READ_AHEAD_PERMITS.tryAcquire();
     }
 
     /** Returns the offset of the next byte in the spool. */
@@ -98,16 +102,16 @@ final class PackReader implements AutoCloseable {
 
     private Block readNextBlock() {
         try {
-            while (isReadingAhead && nextBlocks.size() <= Parallel.CPU_WORKER_COUNT) {
+            while (isReadingAhead && nextBlocks.size() <= runtime.getWorkerCount()) {
                 ByteBuffer bytes = receiver.readBlock(READ_AHEAD_BLOCK_BYTES, READ_AHEAD_BLOCK_BYTES);
                 if (!bytes.hasRemaining()) {
                     break;
                 }
-                nextBlocks.add(Tasks.start(() -> new Block(bytes, ZlibScanner.findStreams(bytes))));
+                nextBlocks.add(Tasks.start(runtime, () -> new Block(bytes, ZlibScanner.findStreams(bytes))));
             }
             return nextBlocks.isEmpty()
                     ? new Block(receiver.readBlock(1, BLOCK_BYTES), Int2ObjectMaps.emptyMap())
-                    : Tasks.getResult(nextBlocks.remove());
+                    : Tasks.getResult(runtime, nextBlocks.remove());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

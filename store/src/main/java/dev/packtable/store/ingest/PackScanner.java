@@ -36,7 +36,7 @@ final class PackScanner {
     static DeltaChildren scanEntries(PackHeader header, InputStream stream, SpooledPack pack, long maxPackBytes)
             throws IOException {
         PackReceiver receiver = new PackReceiver(header, stream, pack.getSpool()::append, maxPackBytes);
-        try (PackReader input = new PackReader(receiver, header.objectCount())) {
+        try (PackReader input = new PackReader(pack.getRuntime(), receiver, header.objectCount())) {
             PackScanner scanner = new PackScanner(input, pack);
             while (pack.getEntryCount() < header.objectCount()) {
                 scanner.scanEntry(pack.addEntry());

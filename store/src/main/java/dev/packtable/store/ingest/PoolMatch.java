@@ -3,6 +3,7 @@ package dev.packtable.store.ingest;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.Pool;
+import dev.packtable.store.runtime.Threshold;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -16,13 +17,12 @@ import org.roaringbitmap.RoaringBitmap;
  * @param duplicates the numbers of the pool's objects that the client has proved to have
  */
 record PoolMatch(int[] numbers, BitSet newEntries, RoaringBitmap duplicates) {
-    private static final int MAX_OPTIMISTIC_OBJECT_COUNT = 64;
 
     /** Returns whether the pack is small, and none of its objects is known to be in the pool. Reads nothing. */
     static boolean isLikelyAllNew(Pool pool, SpooledPack pack) {
-        return pack.getEntryCount() <= MAX_OPTIMISTIC_OBJECT_COUNT
+        return !pool.getRuntime().exceeds(Threshold.OPTIMISTIC_PUSH_OBJECT_COUNT, pack.getEntryCount())
                 && IntStream.range(0, pack.getEntryCount())
-                        .noneMatch(entry -> pool.getContext().index().isCached(pool.getId(), pack.getId(entry)));
+                        .noneMatch(entry -> pool.getIndex().isCached(pool.getId(), pack.getId(entry)));
     }
 
     static PoolMatch assumeAllNew(PackIndex packIndex) {
@@ -41,7 +41,7 @@ record PoolMatch(int[] numbers, BitSet newEntries, RoaringBitmap duplicates) {
         if (!isScanned && !pool.getManifest().getSegments().isEmpty()) {
             packIndex.forEachIdBatch(
                     newEntries,
-                    (entries, ids) -> pool.getContext().index().readCells(pool.getId(), ids, (cell, i) -> {
+                    (entries, ids) -> pool.getIndex().readCells(pool.getId(), ids, (cell, i) -> {
                         if (pool.isLive(cell.object().number())) {
                             numbers[entries[i]] = cell.object().number();
                         }

@@ -1,10 +1,10 @@
 package dev.packtable.store.ingest;
 
 import dev.packtable.store.chunk.ChunkAddress;
-import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.pool.Pool;
+import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.ObjectInfo;
-import dev.packtable.store.support.Parallel;
 import dev.packtable.table.DataLossException;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
@@ -25,7 +25,7 @@ final class PoolScan {
         long poolObjectCount = pool.getManifest().getSegments().stream()
                 .mapToLong(segment -> segment.record().getObjectCount())
                 .sum();
-        return packObjectCount > ObjectIndex.BATCH_SIZE
+        return pool.getRuntime().exceeds(Threshold.INDEX_LOOKUP_OBJECT_COUNT, packObjectCount)
                 && poolObjectCount <= (long) MAX_POOL_OBJECTS_PER_PACK_OBJECT * packObjectCount;
     }
 
@@ -41,9 +41,10 @@ final class PoolScan {
                     .flatMap(segment -> pool.getSegment(segment).listLocalIndexes().stream())
                     .toList();
             Parallel.forEachBatch(
+                    pool.getRuntime(),
                     localIndexes.size(),
                     CHUNK_BATCH_SIZE,
-                    (start, end) -> pool.getContext().chunks().readOnce(localIndexes.subList(start, end)).stream()
+                    (start, end) -> pool.getChunks().readOnce(localIndexes.subList(start, end)).stream()
                             .flatMap(ObjectInfo::parseAll)
                             .forEach(object -> {
                                 int entry = packIndex.findEntry(object.id());

@@ -5,15 +5,12 @@ import dev.packtable.store.maintenance.IndexRebuild;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.StagedRefs;
+import dev.packtable.store.runtime.RarePath;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to apply a parsed push to one snapshot. Only its {@link Retry} passes anything on to the next. */
 record PushAttempt(
-        PushSnapshot snapshot,
-        PackIndex packIndex,
-        String subject,
-        boolean needsCollisionCheck,
-        ProgressListener listener) {
+        PushSnapshot snapshot, PackIndex packIndex, String subject, SegmentStager stager, ProgressListener listener) {
     sealed interface Result {}
 
     record Finished(PushOutcome outcome) implements Result {}
@@ -43,8 +40,10 @@ record PushAttempt(
         if (earlier != null) {
             commands.rejectNonFastForwards(state, earlier.nonFastForwardRefs());
             if (commands.getPending().equals(earlier.commands()) && earlier.isPublishable(pool)) {
+                pool.getRuntime().recordPath(RarePath.PUSH_REUSES_STAGED_WORK);
                 return commit(commands, earlier, retry.refs());
             }
+            pool.getRuntime().recordPath(RarePath.PUSH_DISCARDS_STAGED_WORK);
         }
         if (!retry.isFirst() && !packIndex.getPack().hasAllBases()) {
             commands.rejectIf(_ -> true, "missing necessary objects");
@@ -62,7 +61,7 @@ record PushAttempt(
         if (validated.commands().isEmpty()) {
             return new Finished(new PushOutcome(commands.getResults(), null, false));
         }
-        StagedPush staged = new SegmentStager(validated, needsCollisionCheck, progress).stage();
+        StagedPush staged = stager.stage(validated, progress);
         return staged.segment().stream().anyMatch(segment -> segment.hasDuplicates(pool))
                 ? Retry.fromStart(commands, /* isFirst= */ false)
                 : commit(commands, staged, null);

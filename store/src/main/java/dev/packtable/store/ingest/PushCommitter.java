@@ -13,6 +13,7 @@ import dev.packtable.store.refs.RefOverlay;
 import dev.packtable.store.refs.RefTargetCheck;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.StagedRefs;
+import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.support.Codecs;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import java.util.Optional;
@@ -27,12 +28,14 @@ record PushCommitter(RepositoryState state, StagedPush push, String subject) {
      */
     @Nullable
     StagedRefs stageRefs(@Nullable StagedRefs earlierRefs) {
-        if (RefOverlay.canHold(push.updates())) {
+        if (RefOverlay.canHold(state.getPool().getRuntime(), push.updates())) {
             return null;
         }
-        return earlierRefs != null && earlierRefs.isApplicableTo(state, push.updates())
-                ? earlierRefs
-                : StagedRefs.write(state, push.updates(), push.getGraph(state.getPool()));
+        if (earlierRefs != null && earlierRefs.isApplicableTo(state, push.updates())) {
+            state.getPool().getRuntime().recordPath(RarePath.PUSH_REUSES_REF_LAYER);
+            return earlierRefs;
+        }
+        return StagedRefs.write(state, push.updates(), push.getGraph(state.getPool()));
     }
 
     /** Returns false after a conflict. {@code refs} is the result of {@link #stageRefs}. */

@@ -4,64 +4,85 @@ import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.pool.NumberAllocator;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.support.Backoff;
-import dev.packtable.store.support.Tasks;
+import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Tasks;
+import dev.packtable.store.runtime.Threshold;
+import dev.packtable.store.support.MemoryBudget;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one push: {@link PackIngester} once, and then one {@link PushAttempt} per snapshot of the pool, until one meets no
- * conflict. An attempt runs {@link PushValidator}, {@link SegmentStager} and {@link PushCommitter}.
+ * Runs pushes: {@link PackIngester} once, and then one {@link PushAttempt} per snapshot of the pool, until one meets no
+ * conflict. An attempt runs {@link PushValidator}, {@link SegmentStager} and {@link PushCommitter}. Thread-safe.
  */
-public record PushProcessor(RepositoryState initialState, PushRequest request, ProgressListener progress) {
-    /** A larger push computes for too long to run on the caller's virtual thread. */
-    private static final int MAX_INLINE_OBJECT_COUNT = 500;
-
+public final class PushProcessor {
     private static final int MAX_CACHED_TIP_COUNT = 32;
 
-    public PushOutcome pushPack(InputStream input) throws IOException {
-        return pushPack(input, /* needsCollisionCheck= */ true);
+    private final StoreRuntime runtime;
+    private final MemoryBudget memory;
+    private final long maxPackBytes;
+    private final SegmentStager stager;
+
+    public PushProcessor(StoreRuntime runtime, MemoryBudget memory, long maxPackBytes) {
+        this(runtime, memory, maxPackBytes, new SegmentStager(new NumberAllocator(), /* needsCollisionCheck= */ true));
     }
 
-    /** Pushes a pack that was read from another pool, so its objects have already passed collision detection. */
-    public PushOutcome pushStoredPack(InputStream input) throws IOException {
-        return pushPack(input, /* needsCollisionCheck= */ false);
+    private PushProcessor(StoreRuntime runtime, MemoryBudget memory, long maxPackBytes, SegmentStager stager) {
+        this.runtime = runtime;
+        this.memory = memory;
+        this.maxPackBytes = maxPackBytes;
+        this.stager = stager;
     }
 
-    /** Updates refs to objects that the repository or {@code source}, a member of the same pool, reaches. */
-    public PushOutcome pushRefs(RepositoryState source) {
-        PushSnapshot snapshot = source.getId().equals(initialState.getId())
-                ? new PushSnapshot(initialState, null)
-                : new PushSnapshot(initialState, source).refresh();
-        try (SpooledPack emptyPack = new SpooledPack(snapshot.getPool(), 0)) {
-            return runAttempts(snapshot, new PackIndex(emptyPack), /* needsCollisionCheck= */ false);
-        }
+    /** Returns a processor of packs that were read from another pool, and so have passed collision detection. */
+    public PushProcessor forStoredPacks() {
+        return new PushProcessor(
+                runtime, memory, maxPackBytes, new SegmentStager(stager.numbers(), /* needsCollisionCheck= */ false));
     }
 
-    private PushOutcome pushPack(InputStream input, boolean needsCollisionCheck) throws IOException {
-        PackHeader header = PackHeader.read(input);
-        return header.objectCount() <= MAX_INLINE_OBJECT_COUNT
-                ? receivePack(header, input, needsCollisionCheck)
-                : Tasks.callOnPlatformThread(() -> receivePack(header, input, needsCollisionCheck));
-    }
-
-    private PushOutcome receivePack(PackHeader header, InputStream input, boolean needsCollisionCheck)
+    /**
+     * Stores {@code input}, a pack, if there is one, and updates the refs of {@code state}.
+     *
+     * @param source a member of the same pool whose objects the push may rely on too, or {@code state} itself
+     */
+    public PushOutcome push(
+            RepositoryState state,
+            RepositoryState source,
+            PushRequest request,
+            @Nullable InputStream input,
+            ProgressListener progress)
             throws IOException {
-        try (SpooledPack pack = new SpooledPack(initialState.getPool(), header.objectCount())) {
-            RepositoryState state = new PackIngester(pack, progress).ingest(initialState, header, input);
-            return runAttempts(new PushSnapshot(state, null), new PackIndex(pack), needsCollisionCheck);
-        }
+        PackHeader header = input == null ? PackHeader.of(0) : PackHeader.read(input);
+        Callable<PushOutcome> task = () -> {
+            try (SpooledPack pack = new SpooledPack(state.getPool(), memory, header.objectCount())) {
+                RepositoryState current = input == null
+                        ? state
+                        : new PackIngester(pack, maxPackBytes, progress).ingest(state, header, input);
+                PushSnapshot snapshot = source.getId().equals(state.getId())
+                        ? new PushSnapshot(current, null)
+                        : new PushSnapshot(current, source).refresh();
+                return runAttempts(snapshot, request, PackIndex.build(pack), progress);
+            }
+        };
+        return Tasks.call(runtime, runtime.exceeds(Threshold.INLINE_PUSH_OBJECT_COUNT, header.objectCount()), task);
     }
 
-    private PushOutcome runAttempts(PushSnapshot firstSnapshot, PackIndex packIndex, boolean needsCollisionCheck) {
-        cacheOldTips(firstSnapshot.state());
+    private PushOutcome runAttempts(
+            PushSnapshot firstSnapshot, PushRequest request, PackIndex packIndex, ProgressListener progress) {
+        cacheOldTips(firstSnapshot.state(), request);
         PushSnapshot snapshot = firstSnapshot;
         var retry = PushAttempt.Retry.fromStart(new CommandSet(request), /* isFirst= */ true);
-        for (Backoff backoff = new Backoff("the push"); ; backoff.awaitRetry(), snapshot = snapshot.refresh()) {
+        for (Backoff backoff = new Backoff(runtime, "the push");
+                ;
+                backoff.awaitRetry(), snapshot = snapshot.refresh()) {
             packIndex.getPack().setPool(snapshot.getPool());
-            switch (new PushAttempt(snapshot, packIndex, request.subject(), needsCollisionCheck, progress).run(retry)) {
+            switch (new PushAttempt(snapshot, packIndex, request.subject(), stager, progress).run(retry)) {
                 case PushAttempt.Finished finished -> {
                     return finished.outcome();
                 }
@@ -71,11 +92,11 @@ public record PushProcessor(RepositoryState initialState, PushRequest request, P
     }
 
     /** An old tip is usually a parent of the pushed commits, and its ref has its number. */
-    private void cacheOldTips(RepositoryState state) {
+    private static void cacheOldTips(RepositoryState state, PushRequest request) {
         Pool pool = state.getPool();
         request.commands().stream()
                 .limit(MAX_CACHED_TIP_COUNT)
                 .flatMap(command -> state.getRefs().find(command.name()).stream())
-                .forEach(ref -> pool.getContext().index().addToCache(pool.getId(), ref.getId(), ref.getTarget()));
+                .forEach(ref -> pool.getIndex().addToCache(pool.getId(), ref.getId(), ref.getTarget()));
     }
 }

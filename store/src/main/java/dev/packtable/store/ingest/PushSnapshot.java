@@ -31,7 +31,7 @@ record PushSnapshot(RepositoryState state, @Nullable RepositoryState source) {
         if (source == null) {
             return state.findReachable(ids);
         }
-        return getPool().getContext().index().find(getPool().getId(), ids, this::isReachable);
+        return getPool().getIndex().find(getPool().getId(), ids, this::isReachable);
     }
 
     PushSnapshot refresh() {
@@ -39,7 +39,7 @@ record PushSnapshot(RepositoryState state, @Nullable RepositoryState source) {
             return new PushSnapshot(state.refresh(), null);
         }
         List<RepositoryState> members = RepositoryState.readAll(
-                getPool().getContext(),
+                getPool().getPools(),
                 getPool().getId(),
                 List.of(state.getId().member(), source.getId().member()));
         RepositoryState currentSource = source.selectCurrent(members);

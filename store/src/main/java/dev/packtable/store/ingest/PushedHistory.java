@@ -14,7 +14,7 @@ import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.support.Parallel;
+import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.support.ProgressCounter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -38,8 +38,7 @@ final class PushedHistory {
     private static final int MIN_BATCH_SIZE = 256;
     private static final int BATCHES_PER_WORKER = 4;
     private static final int MAX_DIFFED_PARENT_COUNT = 8;
-    private static final long BASE_LINK_LIMIT =
-            Math.min(16_000_000, Runtime.getRuntime().maxMemory() / 64);
+
     private static final int LINK_LIMIT_PER_OBJECT = 20;
 
     private final PushSnapshot snapshot;
@@ -174,7 +173,7 @@ final class PushedHistory {
                 .toArray();
         pack.reserveNodes(entries.length, /* nodeBytes= */ 0);
         PushedNode[] parsed = new PushedNode[entries.length];
-        Parallel.forEachIndex(entries.length, MIN_BATCH_SIZE, () -> {
+        Parallel.forEachIndex(pack.getRuntime(), entries.length, MIN_BATCH_SIZE, () -> {
             ContentReader reader = pack.createReader();
             return i -> {
                 byte[] content = reader.readBytes(entries[i]);
@@ -190,8 +189,9 @@ final class PushedHistory {
     private void diffNodes(List<PushedNode> order, ProgressListener listener) {
         ProgressCounter progress = new ProgressCounter(listener, "Checking connectivity", order.size());
         // Consecutive commits read the same delta chains, so a worker takes long runs of them.
-        int batchSize = Math.max(MIN_BATCH_SIZE, order.size() / (Parallel.CPU_WORKER_COUNT * BATCHES_PER_WORKER));
-        Parallel.forEachIndex(order.size(), batchSize, () -> {
+        int batchSize =
+                Math.max(MIN_BATCH_SIZE, order.size() / (pack.getRuntime().getWorkerCount() * BATCHES_PER_WORKER));
+        Parallel.forEachIndex(pack.getRuntime(), order.size(), batchSize, () -> {
             TreeDiffer differ = new TreeDiffer(references, pack.createReader(), remainingTreeBytes);
             return i -> {
                 diffNode(order.get(i), differ);
@@ -203,7 +203,8 @@ final class PushedHistory {
 
     /** Bounds the memory of the nodes, which a small pack of deltas could otherwise exhaust. */
     private void countLinks(int count) {
-        long maxLinkCount = BASE_LINK_LIMIT + (long) LINK_LIMIT_PER_OBJECT * pack.getEntryCount();
+        long maxLinkCount = Math.min(16_000_000, pack.getRuntime().getHeapBytes() / 64)
+                + (long) LINK_LIMIT_PER_OBJECT * pack.getEntryCount();
         if (linkCount.addAndGet(count) > maxLinkCount) {
             throw new InvalidRequestException("the pushed commits exceed the limit of " + maxLinkCount
                     + " parents and changed paths in total; push the history in parts");

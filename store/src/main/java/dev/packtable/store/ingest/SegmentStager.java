@@ -1,25 +1,26 @@
 package dev.packtable.store.ingest;
 
 import dev.packtable.store.ProgressListener;
-import dev.packtable.store.chunk.OwnerId;
+import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.CollisionDetector;
 import dev.packtable.store.index.IndexCell;
 import dev.packtable.store.layout.SegmentBuilder;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.pool.NumberAllocator;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.refs.RefEntry;
-import dev.packtable.store.support.Parallel;
-import dev.packtable.store.support.Tasks;
+import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.Tasks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.CompletableFuture;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Numbers the new objects of a validated push, and stores their chunks and index cells. */
-record SegmentStager(ValidatedPush push, boolean needsCollisionCheck, ProgressListener progress) {
-    StagedPush stage() {
+record SegmentStager(NumberAllocator numbers, boolean needsCollisionCheck) {
+    StagedPush stage(ValidatedPush push, ProgressListener progress) {
         Pool pool = push.snapshot().getPool();
         NumberedHistory history = NumberedHistory.compute(
                 push.snapshot().state(),
@@ -27,7 +28,7 @@ record SegmentStager(ValidatedPush push, boolean needsCollisionCheck, ProgressLi
                 push.match(),
                 push.history(),
                 push.tipIds(),
-                count -> pool.getContext().numbers().allocate(pool.getId(), count));
+                count -> numbers.allocate(pool, count));
         List<RefEntry> updates = push.commands().stream()
                 .map(command -> command.isDelete()
                         ? RefEntry.ofDeletion(command.name())
@@ -39,24 +40,30 @@ record SegmentStager(ValidatedPush push, boolean needsCollisionCheck, ProgressLi
                 updates,
                 history.getNodes(),
                 history.listSuperseded(),
-                history.createSegmentContent().map(content -> writeSegment(pool, history, content)));
+                history.createSegmentContent().map(content -> writeSegment(push, history, content, progress)));
     }
 
-    private StagedSegment writeSegment(Pool pool, NumberedHistory history, SegmentContent content) {
-        OwnerId owner = pool.createOwner();
-        Map<OwnerId, RoaringBitmap> competitors = new HashMap<>();
-        var segmentWrite = new FutureTask<>(() -> SegmentBuilder.writeSegment(pool, owner, content, progress));
-        Runnable indexWrite = () -> writeIndexCells(pool, owner, history, competitors);
+    private StagedSegment writeSegment(
+            ValidatedPush push, NumberedHistory history, SegmentContent content, ProgressListener progress) {
+        Pool pool = push.snapshot().getPool();
+        WriteId writeId = pool.createWriteId();
+        Map<WriteId, RoaringBitmap> competitors = new HashMap<>();
+        var stored = new CompletableFuture<SegmentBuilder.Result>();
+        Runnable segmentWrite = () -> stored.complete(SegmentBuilder.writeSegment(pool, writeId, content, progress));
+        Runnable indexWrite = () -> writeIndexCells(push, writeId, history, competitors);
         Runnable collisionCheck = needsCollisionCheck ? () -> checkForCollisionAttacks(content) : () -> {};
-        if (content.storedEntries().cardinality() <= StagedSegment.MAX_SMALL_OBJECT_COUNT) {
-            Parallel.runAll(segmentWrite, () -> {
+        if (StagedSegment.isSmall(content)) {
+            Parallel.runAll(pool.getRuntime(), segmentWrite, () -> {
                 collisionCheck.run();
                 indexWrite.run();
             });
         } else {
-            Tasks.runBoth(indexWrite, () -> Tasks.runBoth(segmentWrite, collisionCheck));
+            Tasks.runBoth(
+                    pool.getRuntime(),
+                    indexWrite,
+                    () -> Tasks.runBoth(pool.getRuntime(), segmentWrite, collisionCheck));
         }
-        return new StagedSegment(owner, content, Tasks.getResult(segmentWrite), competitors);
+        return new StagedSegment(writeId, content, stored.resultNow(), competitors);
     }
 
     /** Duplicates need no such check, since they are equal to objects that have passed it. */
@@ -67,15 +74,15 @@ record SegmentStager(ValidatedPush push, boolean needsCollisionCheck, ProgressLi
                 (object, entry) -> CollisionDetector.checkObject(pack.getType(entry), object));
     }
 
-    private void writeIndexCells(
-            Pool pool, OwnerId owner, NumberedHistory history, Map<OwnerId, RoaringBitmap> competitors) {
+    private static void writeIndexCells(
+            ValidatedPush push, WriteId writeId, NumberedHistory history, Map<WriteId, RoaringBitmap> competitors) {
         push.packIndex().forEachIdBatch(history.getNumberedEntries(), (entries, ids) -> {
             List<IndexCell> otherCells =
-                    pool.getContext().index().writeCells(owner, ids, i -> history.getObject(entries[i]));
+                    push.snapshot().getPool().getIndex().writeCells(writeId, ids, i -> history.getObject(entries[i]));
             synchronized (competitors) {
                 for (IndexCell cell : otherCells) {
                     competitors
-                            .computeIfAbsent(cell.owner(), _ -> new RoaringBitmap())
+                            .computeIfAbsent(cell.writeId(), _ -> new RoaringBitmap())
                             .add(cell.object().number());
                 }
             }

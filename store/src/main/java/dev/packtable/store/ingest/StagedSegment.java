@@ -1,15 +1,16 @@
 package dev.packtable.store.ingest;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.chunk.OwnerId;
+import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SegmentBuilder;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.runtime.RarePath;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.table.Condition;
-import dev.packtable.table.MetadataTable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Map;
@@ -26,8 +27,18 @@ import org.roaringbitmap.RoaringBitmap;
  * @param competitors the numbers that other writers gave to this segment's objects
  */
 record StagedSegment(
-        OwnerId owner, SegmentContent content, SegmentBuilder.Result stored, Map<OwnerId, RoaringBitmap> competitors) {
-    static final int MAX_SMALL_OBJECT_COUNT = 1024;
+        WriteId writeId,
+        SegmentContent content,
+        SegmentBuilder.Result stored,
+        Map<WriteId, RoaringBitmap> competitors) {
+
+    static boolean isSmall(SegmentContent content) {
+        return !content.pack()
+                .getRuntime()
+                .exceeds(
+                        Threshold.SMALL_SEGMENT_OBJECT_COUNT,
+                        content.storedEntries().cardinality());
+    }
 
     /** Returns the IDs of those of {@code numbers} that this segment holds. */
     Int2ObjectMap<ObjectId> findIds(RoaringBitmap numbers) {
@@ -41,9 +52,11 @@ record StagedSegment(
 
     /** Returns whether the segment can still be published, after a conflict. */
     boolean isPublishable(Pool pool) {
-        MetadataTable metadata = pool.getContext().tables().metadata();
-        return owner.startVersion() >= pool.getManifest().getEpoch().getOwnerFloor()
-                && metadata.readCell(pool.getId().toBytes(), PoolCell.SEGMENT_FENCE.getKey(owner.nonce()))
+
+        return writeId.startVersion() >= pool.getManifest().getEpoch().getWriteFloor()
+                && pool.getMetadata()
+                        .read(pool.getId(), PoolCell.SEGMENT_FENCE.createQuery(writeId.nonce()))
+                        .listAll()
                         .isEmpty()
                 && !RoaringBitmap.intersects(pool.getDead(), stored.externalBases())
                 && !hasDuplicates(pool);
@@ -55,12 +68,11 @@ record StagedSegment(
     }
 
     void addTo(PoolWrite write, Pool pool) {
-        write.require(Condition.requireAbsent(PoolCell.SEGMENT_FENCE.getKey(owner.nonce())))
-                .put(
-                        PoolCell.PUSHED_SEGMENT.getKey(owner.nonce()),
-                        stored.record().toByteString());
+        write.require(Condition.requireAbsent(PoolCell.SEGMENT_FENCE.getKey(writeId.nonce())))
+                .add(PoolCell.PUSHED_SEGMENT.createPut(stored.record(), writeId.nonce()));
         competitors.forEach((competitor, numbers) -> {
             if (!RoaringBitmap.andNot(numbers, pool.getDead()).isEmpty()) {
+                pool.getRuntime().recordPath(RarePath.PUSH_FENCES_COMPETITOR);
                 write.require(Condition.requireAbsent(PoolCell.PUSHED_SEGMENT.getKey(competitor.nonce())))
                         .requireNoneNewer(PoolCell.COMPACTED_SEGMENT.getRange())
                         .put(PoolCell.SEGMENT_FENCE.getKey(competitor.nonce()), ByteString.EMPTY);
@@ -70,12 +82,11 @@ record StagedSegment(
 
     /** Caches the numbers of a published segment, which the next push to the same branch will look up. */
     void onPublished(Pool pool) {
-        pool.getContext().metrics().counter("packtable.pushed.segment.bytes").increment((double)
+        pool.getRuntime().getMetrics().counter("packtable.pushed.segment.bytes").increment((double)
                 stored.record().getStoredBytes());
-        if (content.storedEntries().cardinality() <= MAX_SMALL_OBJECT_COUNT) {
+        if (isSmall(content)) {
             content.storedEntries().stream()
-                    .forEach(entry -> pool.getContext()
-                            .index()
+                    .forEach(entry -> pool.getIndex()
                             .addToCache(
                                     pool.getId(),
                                     content.pack().getId(entry),

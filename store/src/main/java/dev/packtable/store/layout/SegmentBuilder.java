@@ -2,7 +2,7 @@ package dev.packtable.store.layout;
 
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.ChunkWriter;
-import dev.packtable.store.chunk.OwnerId;
+import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
@@ -12,10 +12,10 @@ import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.segment.SegmentWriter;
 import dev.packtable.store.support.Codecs;
-import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.ProgressCounter;
 import dev.packtable.store.support.ScratchSpace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -41,18 +41,18 @@ public final class SegmentBuilder {
     private final ChunkWriter chunks;
     private final SegmentWriter writer;
 
-    private SegmentBuilder(Pool pool, OwnerId owner, SegmentContent content) {
+    private SegmentBuilder(Pool pool, WriteId writeId, SegmentContent content) {
         this.pool = pool;
         this.content = content;
         pack = content.pack();
         deltas = new DeltaPlan(pool, content);
-        chunks = pool.getContext().chunks().createWriter(owner);
+        chunks = pool.getChunks().createWriter(writeId);
         writer = new SegmentWriter(chunks, content.storedEntries().cardinality());
     }
 
     /** Returns once all chunks of the segment are durable. */
-    public static Result writeSegment(Pool pool, OwnerId owner, SegmentContent content, ProgressListener progress) {
-        return new SegmentBuilder(pool, owner, content).write(progress);
+    public static Result writeSegment(Pool pool, WriteId writeId, SegmentContent content, ProgressListener progress) {
+        return new SegmentBuilder(pool, writeId, content).write(progress);
     }
 
     private Result write(ProgressListener listener) {
@@ -107,7 +107,7 @@ public final class SegmentBuilder {
 
     private List<DeltaSource.Entry> reencodeAll(IntList entries) {
         DeltaSource.Entry[] results = new DeltaSource.Entry[entries.size()];
-        Parallel.forEachIndex(entries.size(), REENCODE_BATCH_SIZE, () -> {
+        Parallel.forEachIndex(pool.getRuntime(), entries.size(), REENCODE_BATCH_SIZE, () -> {
             ContentReader reader = pack.createReader();
             return i -> results[i] = reencode(entries.getInt(i), reader);
         });
@@ -115,7 +115,7 @@ public final class SegmentBuilder {
     }
 
     private DeltaSource.Entry reencode(int entry, ContentReader reader) {
-        ScratchSpace scratch = pool.getContext().scratch();
+        ScratchSpace scratch = pool.getScratch();
         ByteBuffer object = reader.read(entry);
         pack.verifyId(entry, object);
         int baseKey = deltas.getBaseKey(entry);

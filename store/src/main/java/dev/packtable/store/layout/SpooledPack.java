@@ -8,8 +8,9 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.MemoryBudget;
-import dev.packtable.store.support.Parallel;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -27,6 +28,7 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
 
     private static final int CONTENT_BATCH_SIZE = 1024;
 
+    private final MemoryBudget memory;
     private final MemoryBudget.Reservation reservation;
     private final Spool spool;
     private PoolObjects poolObjects;
@@ -41,12 +43,13 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     private byte[] ids = {};
 
     /** Reserves memory only as entries are added, since a client can declare entries that it never sends. */
-    public SpooledPack(Pool pool, long maxEntryCount) {
-        pool.getContext().memory().checkLimit(maxEntryCount);
+    public SpooledPack(Pool pool, MemoryBudget memory, long maxEntryCount) {
+        this.memory = memory;
+        memory.checkLimit(maxEntryCount);
         this.maxEntryCount = (int) maxEntryCount;
         poolObjects = new PoolObjects(pool);
-        spool = new Spool(pool.getContext().scratch());
-        reservation = pool.getContext().memory().createReservation();
+        spool = new Spool(pool.getScratch());
+        reservation = memory.createReservation();
     }
 
     /** Converts an object number to a key. Leaves {@link #NO_BASE} unchanged. */
@@ -68,6 +71,15 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     public boolean hasAllBases() {
         return Arrays.stream(baseKeys, 0, entryCount)
                 .allMatch(key -> key >= NO_BASE || poolObjects.pool().isStored(toNumber(key)));
+    }
+
+    public StoreRuntime getRuntime() {
+        return poolObjects.pool().getRuntime();
+    }
+
+    /** Throws if the heap cannot track {@code objectCount} objects. */
+    public void checkObjectCount(long objectCount) {
+        memory.checkLimit(objectCount);
     }
 
     public Spool getSpool() {
@@ -145,19 +157,18 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     }
 
     public void verifyId(int entry, ByteBuffer content) {
-        if (!hasId(entry, poolObjects.pool().getContext().hasher().computeId(types[entry], content))) {
+        if (!hasId(entry, poolObjects.pool().getHasher().computeId(types[entry], content))) {
             throw new IllegalStateException(
                     "stored object " + getId(entry).name() + " does not hash to its ID; run verify");
         }
     }
 
     public ContentReader createReader() {
-        return new ContentReader(this, poolObjects.pool().getContext().scratch());
+        return new ContentReader(this, poolObjects.pool().getScratch());
     }
 
     public ContentReader createDepthFirstReader() {
-        return ContentReader.createDepthFirst(
-                this, poolObjects.pool().getContext().scratch());
+        return ContentReader.createDepthFirst(this, poolObjects.pool().getScratch());
     }
 
     /** Passes the content of each selected entry to {@code visitor}, in parallel and along the delta chains. */
@@ -165,7 +176,7 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
         int[] order = Arrays.stream(DeltaForest.computePreorder(getEntryCount(), this::getBaseKey))
                 .filter(isSelected)
                 .toArray();
-        Parallel.forEachIndex(order.length, CONTENT_BATCH_SIZE, () -> {
+        Parallel.forEachIndex(getRuntime(), order.length, CONTENT_BATCH_SIZE, () -> {
             ContentReader reader = createDepthFirstReader();
             return i -> visitor.accept(reader.read(order[i]), order[i]);
         });

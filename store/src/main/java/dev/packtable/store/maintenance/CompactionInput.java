@@ -5,7 +5,6 @@ import dev.packtable.store.format.Payload;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
@@ -32,19 +31,24 @@ final class CompactionInput {
     private final int[] groups;
     private final int entryCount;
 
-    /** Adds {@code objects} to the empty {@code pack}. */
-    CompactionInput(Pool pool, RoaringBitmap objects, SpooledPack pack) {
+    private CompactionInput(Pool pool, int entryCount, SpooledPack pack) {
         this.pool = pool;
         this.pack = pack;
-        entryCount = objects.getCardinality();
+        this.entryCount = entryCount;
         numbers = new int[entryCount];
         baseHints = new int[entryCount];
         groups = new int[entryCount];
+    }
+
+    /** Adds {@code objects} to the empty {@code pack}. */
+    static CompactionInput read(Pool pool, RoaringBitmap objects, SpooledPack pack) {
+        CompactionInput input = new CompactionInput(pool, objects.getCardinality(), pack);
         pool.selectEntries(objects).stream()
                 .gather(Gatherers.windowFixed(CHUNK_BATCH_SIZE))
-                .forEach(this::spoolChunks);
+                .forEach(input::spoolChunks);
         pack.getSpool().seal();
-        linkBases();
+        input.linkBases();
+        return input;
     }
 
     /** Resolves every delta, and hashes every object again. */
@@ -78,8 +82,8 @@ final class CompactionInput {
     }
 
     private void spoolChunks(List<ChunkSelection> selections) {
-        StoreContext context = pool.getContext();
-        Iterator<byte[]> chunks = context.chunks()
+
+        Iterator<byte[]> chunks = pool.getChunks()
                 .readOnce(selections.stream()
                         .flatMap(selection -> Stream.of(
                                 selection.chunk().data(), selection.chunk().index()))
@@ -92,7 +96,7 @@ final class CompactionInput {
                     .forEach(entry -> spoolEntry(
                             ObjectInfo.parse(localIndex, entry),
                             data.getBaseNumber(entry),
-                            selection.chunk().readPayload(data, entry, context.chunks(), context.scratch())));
+                            selection.chunk().readPayload(data, entry, pool.getChunks(), pool.getScratch())));
         }
     }
 

@@ -2,6 +2,8 @@ package dev.packtable.store.maintenance;
 
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.MemoryBudget;
 import java.util.List;
 
@@ -14,23 +16,23 @@ final class CompactionPolicy {
     static final int MAX_INPUT_COUNT = 4096;
 
     private static final int SIZE_RATIO = 5;
-    private static final int MIN_SMALL_INPUT_COUNT = 32;
+
     private static final long MIN_LARGE_SEGMENT_BYTES = 1 << 20;
-    private static final long MAX_MINOR_BYTES = 32 << 20;
+
     private static final long MAX_OUTPUT_BYTES = 4L << 30;
 
     private CompactionPolicy() {}
 
     /** Returns the consecutive {@code segments}, sorted by rank, that are due for a merge. */
-    static List<SegmentEntry> selectDue(List<SegmentEntry> segments, int maxObjectCount) {
+    static List<SegmentEntry> selectDue(StoreRuntime runtime, List<SegmentEntry> segments, int maxObjectCount) {
         List<SegmentEntry> mergeable = selectLargestMergeable(segments, maxObjectCount);
         int start = mergeable.size();
         long newerBytes = 0;
         for (int i = mergeable.size() - 1; i >= 0; i--) {
             long bytes = mergeable.get(i).record().getStoredBytes();
-            boolean isWorthMerging = mergeable.size() - i >= MIN_SMALL_INPUT_COUNT
+            boolean hasEnoughInputs = mergeable.size() - i >= runtime.getThreshold(Threshold.COMPACTION_INPUT_COUNT)
                     || (bytes >= MIN_LARGE_SEGMENT_BYTES && mergeable.size() - i > SIZE_RATIO);
-            if (SIZE_RATIO * bytes <= newerBytes && isWorthMerging) {
+            if (SIZE_RATIO * bytes <= newerBytes && hasEnoughInputs) {
                 start = i;
             }
             newerBytes += bytes;
@@ -55,8 +57,8 @@ final class CompactionPolicy {
         return segments.subList(start, segments.size());
     }
 
-    static boolean isMajor(List<SegmentEntry> inputs) {
-        return getStoredBytes(inputs) > MAX_MINOR_BYTES;
+    static boolean isMajor(StoreRuntime runtime, List<SegmentEntry> inputs) {
+        return runtime.exceeds(Threshold.MINOR_COMPACTION_BYTES, getStoredBytes(inputs));
     }
 
     static long getStoredBytes(List<SegmentEntry> segments) {

@@ -1,7 +1,7 @@
 package dev.packtable.store.maintenance;
 
 import dev.packtable.store.ProgressListener;
-import dev.packtable.store.chunk.OwnerId;
+import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.graph.TreeWalker;
 import dev.packtable.store.layout.SegmentBuilder;
@@ -14,7 +14,9 @@ import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.support.Backoff;
+import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.runtime.RarePath;
+import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -25,28 +27,28 @@ import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Rewrites consecutive segments as one, without their dead objects. Thread-safe. */
-record Compactor(DeletionQueue deletions) {
+record Compactor(MemoryBudget memory, DeletionQueue deletions) {
     /** A compaction of at least this fraction of a pool hashes every object again, and lays out upstream's tip tree. */
     private static final int LARGE_FRACTION_DIVISOR = 32;
 
     /** Returns false, and changes nothing, if another writer replaced one of {@code inputs} meanwhile. */
     boolean compact(Pool pool, List<SegmentEntry> inputs, ProgressListener progress) {
         pool.loadSegments(inputs);
-        OwnerId owner = pool.createOwner();
+        WriteId writeId = pool.createWriteId();
         RoaringBitmap kept = findKeptObjects(pool, inputs);
         SegmentBuilder.Result output;
-        try (SpooledPack pack = new SpooledPack(pool, kept.getCardinality())) {
+        try (SpooledPack pack = new SpooledPack(pool, memory, kept.getCardinality())) {
             reserveKeptNodes(pack, inputs, pool.filterGraphObjects(kept).getCardinality());
-            CompactionInput input = new CompactionInput(pool, kept, pack);
+            CompactionInput input = CompactionInput.read(pool, kept, pack);
             if (isLarge(pool, inputs)) {
                 input.verifyIds(progress);
             }
-            output = SegmentBuilder.writeSegment(pool, owner, planContent(pool, inputs, kept, input), progress);
+            output = SegmentBuilder.writeSegment(pool, writeId, planContent(pool, inputs, kept, input), progress);
         }
-        MeterRegistry metrics = pool.getContext().metrics();
+        MeterRegistry metrics = pool.getRuntime().getMetrics();
         metrics.counter("packtable.maintenance.compaction.written.bytes")
                 .increment((double) output.record().getStoredBytes());
-        if (!publish(pool, inputs, owner, output)) {
+        if (!publish(pool, inputs, writeId, output)) {
             metrics.counter("packtable.maintenance.compaction.wasted.bytes")
                     .increment((double) output.record().getStoredBytes());
             return false;
@@ -96,9 +98,8 @@ record Compactor(DeletionQueue deletions) {
                         .anyMatch(segment -> segment.record().getIsSuperseding())
                 ? RoaringBitmap.and(kept, pool.listNumbers(segments.subList(0, segments.indexOf(inputs.getFirst()))))
                 : new RoaringBitmap();
-        Optional<RepositoryState> upstream = isLarge(pool, inputs)
-                ? new PoolMembers(pool.getContext(), pool.getId()).findOldest()
-                : Optional.empty();
+        Optional<RepositoryState> upstream =
+                isLarge(pool, inputs) ? new PoolMembers(pool.getPools(), pool.getId()).findOldest() : Optional.empty();
         return input.toContent(
                 upstream.map(RepositoryState::getReachable).orElseGet(RoaringBitmap::new),
                 upstream.map(state -> state.getId().getLayoutGroup()).orElse(0),
@@ -121,23 +122,24 @@ record Compactor(DeletionQueue deletions) {
                                 .getRoot()));
     }
 
-    private static boolean publish(Pool pool, List<SegmentEntry> inputs, OwnerId owner, SegmentBuilder.Result output) {
+    private static boolean publish(
+            Pool pool, List<SegmentEntry> inputs, WriteId writeId, SegmentBuilder.Result output) {
         SegmentRecord record = output.record().toBuilder()
                 .setMinRank(inputs.getFirst().getMinRank())
                 .setMaxRank(inputs.getLast().getMaxRank())
                 .build();
         Pool current = pool;
-        for (Backoff backoff = new Backoff("the compaction"); ; backoff.awaitRetry()) {
-            PoolWrite write =
-                    new PoolWrite(current).put(PoolCell.COMPACTED_SEGMENT.getKey(owner.nonce()), record.toByteString());
+        for (Backoff backoff = new Backoff(pool.getRuntime(), "the compaction"); ; backoff.awaitRetry()) {
+            PoolWrite write = new PoolWrite(current).add(PoolCell.COMPACTED_SEGMENT.createPut(record, writeId.nonce()));
             inputs.forEach(input -> write.require(new Condition.VersionEquals(input.key(), input.version()))
                     .add(Mutation.deleteKey(input.key())));
             if (write.tryCommit()) {
                 return true;
             }
+            pool.getRuntime().recordPath(RarePath.COMPACTION_CONFLICT);
             current = current.refresh();
             if (!Set.copyOf(current.getManifest().getSegments()).containsAll(inputs)
-                    || owner.startVersion() < current.getManifest().getEpoch().getOwnerFloor()
+                    || writeId.startVersion() < current.getManifest().getEpoch().getWriteFloor()
                     || RoaringBitmap.intersects(current.getDead(), output.externalBases())) {
                 return false;
             }

@@ -24,7 +24,7 @@ final class ConsistencyCheck {
         try {
             pool.checkLive(RoaringBitmap.andNot(member.getReachable(), initialObjects));
         } catch (DanglingReferenceException e) {
-            pool.getContext().metrics().counter(FAILURE_METRIC).increment();
+            pool.getRuntime().getMetrics().counter(FAILURE_METRIC).increment();
             throw new DanglingReferenceException(
                     "repository " + member.getRecord().getName()
                             + " is inconsistent, so nothing is deleted from its pool until verify has repaired it: "

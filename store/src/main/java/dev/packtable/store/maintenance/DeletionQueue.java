@@ -1,7 +1,8 @@
 package dev.packtable.store.maintenance;
 
-import dev.packtable.store.pool.StoreContext;
 import dev.packtable.table.CellKey;
+import dev.packtable.table.ContentTable;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 
@@ -10,23 +11,23 @@ import java.util.concurrent.Semaphore;
  * deletes whatever a crash, a failure or a full queue leaves.
  */
 final class DeletionQueue {
-    private static final int MAX_KEY_COUNT =
-            (int) Math.min(1_000_000, Runtime.getRuntime().maxMemory() / 8192);
-
-    private final StoreContext context;
+    private final ContentTable chunks;
+    private final Duration gracePeriod;
     private final BackgroundTasks tasks;
-    private final Semaphore capacity = new Semaphore(MAX_KEY_COUNT);
+    private final Semaphore capacity;
 
-    DeletionQueue(StoreContext context, BackgroundTasks tasks) {
-        this.context = context;
+    DeletionQueue(ContentTable chunks, Duration gracePeriod, BackgroundTasks tasks, long heapBytes) {
+        this.chunks = chunks;
+        this.gracePeriod = gracePeriod;
+        capacity = new Semaphore((int) Math.min(1_000_000, heapBytes / 8192));
         this.tasks = tasks;
     }
 
     void add(List<CellKey> keys) {
         if (!keys.isEmpty() && capacity.tryAcquire(keys.size())) {
-            tasks.schedule("delete chunks", keys.getFirst(), context.options().gracePeriod(), () -> {
+            tasks.schedule("delete chunks", keys.getFirst(), gracePeriod, () -> {
                 capacity.release(keys.size());
-                context.tables().chunks().delete(keys);
+                chunks.delete(keys);
             });
         }
     }

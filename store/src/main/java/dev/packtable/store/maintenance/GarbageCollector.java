@@ -10,10 +10,11 @@ import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.EpochRecord;
 import dev.packtable.store.proto.StoredValue;
-import dev.packtable.store.support.Backoff;
+import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
@@ -37,14 +38,14 @@ import org.roaringbitmap.RoaringBitmap;
  * </ol>
  */
 final class GarbageCollector {
-    private final StoreContext context;
+    private final Pools pools;
     private final Pool initialPool;
     private final ConsistencyCheck consistency;
     private final RoaringBitmap marked = new RoaringBitmap();
     private final Set<RepositoryVersion> markedVersions = new HashSet<>();
 
     GarbageCollector(Pool pool) {
-        context = pool.getContext();
+        pools = pool.getPools();
         initialPool = pool;
         consistency = new ConsistencyCheck(pool);
     }
@@ -65,13 +66,17 @@ final class GarbageCollector {
         }
         Mutation clearFlag = new Mutation.Delete(
                 PoolCell.GARBAGE.getRange(), initialPool.getManifest().getVersion());
-        context.writeMetadata(initialPool.getId(), List.of(), List.of(clearFlag));
-        context.metrics().counter("packtable.maintenance.removed.objects").increment(garbage.getCardinality());
+        pools.getMetadata().write(initialPool.getId(), List.of(), List.of(clearFlag));
+        initialPool
+                .getRuntime()
+                .getMetrics()
+                .counter("packtable.maintenance.removed.objects")
+                .increment(garbage.getCardinality());
         return garbage.getCardinality();
     }
 
     private void markMembers() {
-        new PoolMembers(context, initialPool.getId()).forEach(member -> {
+        new PoolMembers(pools, initialPool.getId()).forEach(member -> {
             if (markedVersions.add(member.getVersion())) {
                 consistency.checkMember(member);
                 marked.or(member.getReachable());
@@ -103,14 +108,14 @@ final class GarbageCollector {
     /** Removes the rescued objects from {@code garbage}, and declares the rest dead. */
     private void declareDead(StoredValue firstCondemned, RoaringBitmap garbage) {
         StoredValue condemned = firstCondemned;
-        for (Backoff backoff = new Backoff("GC"); ; backoff.awaitRetry()) {
-            PoolRead read = PoolRead.executeOrThrow(context, initialPool.getId(), PoolCell.RESCUE.createQuery());
+        for (Backoff backoff = new Backoff(initialPool.getRuntime(), "GC"); ; backoff.awaitRetry()) {
+            PoolRead read = pools.readOrThrow(initialPool.getId(), PoolCell.RESCUE.createQuery());
             Pool pool = read.pool();
             EpochRecord epoch = pool.getManifest().getEpoch();
             if (!epoch.getCondemned().equals(condemned)) {
                 throw createPreemptedError(pool.getId());
             }
-            read.cells().getFirst().forEach(rescue -> garbage.andNot(Codecs.decodeBitmap(rescue.value())));
+            read.cells().list(PoolCell.RESCUE).forEach(rescue -> garbage.andNot(PoolCell.RESCUE.decode(rescue)));
             StoredValue dead = pool.writeValue(Codecs.encodeBitmap(RoaringBitmap.or(pool.getDead(), garbage)));
             if (new PoolWrite(pool)
                     .requireNoneNewer(PoolCell.RESCUE.getRange())
@@ -119,6 +124,7 @@ final class GarbageCollector {
                     .tryCommit()) {
                 return;
             }
+            pool.getRuntime().recordPath(RarePath.GC_CONFLICT);
             // Narrow the condemned set, or every further push to a rescued branch would conflict again.
             condemned = condemn(pool, garbage, List.of());
         }

@@ -10,11 +10,11 @@ import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.proto.EpochRecord;
+import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectInfo;
-import dev.packtable.store.support.Backoff;
-import dev.packtable.store.support.Parallel;
 import dev.packtable.table.MetadataTable;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -36,12 +36,13 @@ public final class IndexRebuild {
 
     /** Returns when this or another process has rebuilt the index. Fences the writers that were running before. */
     public static void rebuildIndex(Pool stalePool) {
-        try (var _ = Lease.acquire(stalePool.getContext(), stalePool.getId(), Lease.Kind.INDEX_REBUILD)) {
+        try (var _ = Lease.acquire(
+                stalePool.getMetadata(), stalePool.getRuntime(), stalePool.getId(), Lease.Kind.INDEX_REBUILD)) {
             Pool pool = stalePool.refresh();
             if (isDue(pool)) {
                 long generation = getGeneration(pool);
                 // A running push may have lost its cells too, and is in no segment yet.
-                updateEpoch(pool, manifest -> manifest.getEpoch().toBuilder().setOwnerFloor(manifest.getVersion() + 1));
+                updateEpoch(pool, manifest -> manifest.getEpoch().toBuilder().setWriteFloor(manifest.getVersion() + 1));
                 writeMissingCells(pool.refresh());
                 updateEpoch(pool, manifest -> manifest.getEpoch().toBuilder().setIndexGeneration(generation));
             }
@@ -49,10 +50,9 @@ public final class IndexRebuild {
     }
 
     static void writeCells(Pool pool, List<ObjectInfo> objects) {
-        pool.getContext()
-                .index()
+        pool.getIndex()
                 .writeCells(
-                        pool.createOwner(),
+                        pool.createWriteId(),
                         objects.stream().map(ObjectInfo::id).toList(),
                         i -> new NumberedObject(
                                 objects.get(i).number(), objects.get(i).type()));
@@ -60,12 +60,12 @@ public final class IndexRebuild {
 
     /** A recovery of the metadata counts too: it can undo a GC whose index cells the sweep has deleted. */
     private static long getGeneration(Pool pool) {
-        return pool.getContext().tables().objectIndex().getGeneration()
+        return pool.getIndex().getGeneration()
                 + MetadataTable.getGeneration(pool.getManifest().getVersion());
     }
 
     private static void updateEpoch(Pool stalePool, Function<Manifest, EpochRecord.Builder> update) {
-        for (Backoff backoff = new Backoff("the index rebuild"); ; backoff.awaitRetry()) {
+        for (Backoff backoff = new Backoff(stalePool.getRuntime(), "the index rebuild"); ; backoff.awaitRetry()) {
             Pool pool = stalePool.refresh();
             if (new PoolWrite(pool).putEpoch(update.apply(pool.getManifest())).tryCommit()) {
                 return;
@@ -74,7 +74,7 @@ public final class IndexRebuild {
     }
 
     private static void writeMissingCells(Pool pool) {
-        RoaringBitmap skipped = RoaringBitmap.or(pool.getContext().index().scanNumbers(pool.getId()), pool.getDead());
+        RoaringBitmap skipped = RoaringBitmap.or(pool.getIndex().scanNumbers(pool.getId()), pool.getDead());
         List<ChunkSelection> selections = pool.getManifest().getSegments().stream()
                 .flatMap(entry -> tryRead(() -> pool.getSegment(entry)).stream())
                 .filter(segment -> !skipped.contains(segment.getNumbers()))
@@ -82,7 +82,7 @@ public final class IndexRebuild {
                 .flatMap(segment -> segment.selectEntries(segment.getNumbers()).stream())
                 .toList();
         PoolObjects stored = new PoolObjects(pool);
-        Parallel.forEachIndex(selections.size(), 1, () -> i -> {
+        Parallel.forEachIndex(pool.getRuntime(), selections.size(), 1, () -> i -> {
             ChunkSelection selection = selections.get(i);
             List<ObjectInfo> objects =
                     tryRead(() -> stored.readInfos(selection)).orElseGet(() -> hashObjects(pool, selection));
@@ -97,8 +97,8 @@ public final class IndexRebuild {
     /** Identifies the readable objects of a chunk whose local index is lost. A clone can still send them. */
     private static List<ObjectInfo> hashObjects(Pool pool, ChunkSelection selection) {
         ContentReader reader = new PoolObjects(pool).createReader();
-        return tryRead(() -> new DataChunk(
-                        pool.getContext().chunks().read(selection.chunk().data())))
+        return tryRead(() ->
+                        new DataChunk(pool.getChunks().read(selection.chunk().data())))
                 .stream()
                 .flatMap(chunk -> selection.entries().stream().mapToObj(chunk::getNumber))
                 .flatMap(number -> tryRead(() -> hashObject(pool, number, reader)).stream())
@@ -108,7 +108,7 @@ public final class IndexRebuild {
     private static ObjectInfo hashObject(Pool pool, int number, ContentReader reader) {
         int type = pool.locate(number).type();
         ByteBuffer content = reader.read(number);
-        ObjectId id = pool.getContext().hasher().computeId(type, content);
+        ObjectId id = pool.getHasher().computeId(type, content);
         return new ObjectInfo(
                 id, number, content.remaining(), DeltaSource.NO_BASE, /* group= */ 0, /* deltaDepth= */ 0, type);
     }

@@ -52,7 +52,7 @@ final class IntactHistory {
      * first that has one.
      */
     Optional<NumberedObject> findReplacement(Pool pool, List<ObjectId> values) {
-        Map<ObjectId, NumberedObject> objects = pool.getContext().index().find(pool.getId(), values, pool::isLive);
+        Map<ObjectId, NumberedObject> objects = pool.getIndex().find(pool.getId(), values, pool::isLive);
         List<NumberedObject> candidates =
                 values.stream().map(objects::get).filter(Objects::nonNull).toList();
         return candidates.stream()

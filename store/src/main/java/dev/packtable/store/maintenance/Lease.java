@@ -4,16 +4,16 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.PoolReferences;
+import dev.packtable.store.pool.PoolCells;
+import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.pool.SegmentEntry;
-import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.LeaseRecord;
-import dev.packtable.store.support.Codecs;
-import dev.packtable.store.support.Tasks;
+import dev.packtable.store.runtime.Mutex;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Tasks;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
-import dev.packtable.table.ReadResult;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
@@ -21,8 +21,7 @@ import dev.packtable.table.WriteResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,54 +49,65 @@ final class Lease implements AutoCloseable {
         ByteString getKey() {
             return PoolCell.LEASE.getKey(keySuffix);
         }
+
+        List<VersionedCell> selectCells(PoolCells cells) {
+            return cells.list(PoolCell.LEASE, keySuffix);
+        }
     }
 
-    private final StoreContext context;
+    private final PoolMetadata metadata;
+    private final StoreRuntime runtime;
     private final PoolId pool;
     private final Kind kind;
     private final long maxRank;
-    private final CountDownLatch closed = new CountDownLatch(1);
+    private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
+    private final Mutex mutex;
     private long cellVersion;
 
-    private Lease(StoreContext context, PoolId pool, Kind kind, ReadResult read) {
-        this.context = context;
+    private Lease(PoolMetadata metadata, StoreRuntime runtime, PoolId pool, Kind kind, PoolCells read) {
+        this.metadata = metadata;
+        this.runtime = runtime;
+        mutex = new Mutex(runtime);
         this.pool = pool;
         this.kind = kind;
-        maxRank = read.version();
-        cellVersion = read.findFirst(0).map(VersionedCell::version).orElse(0L);
+        maxRank = read.getVersion();
+        cellVersion = kind.selectCells(read).stream()
+                .findFirst()
+                .map(VersionedCell::version)
+                .orElse(0L);
     }
 
     /** All maintenance takes a lease first, so this also refuses a pool that a later release has written to. */
-    static Optional<Lease> tryAcquire(StoreContext context, PoolId pool, Kind kind) {
-        new PoolReferences(context.tables().metadata()).checkSchema(pool);
-        ReadResult read = context.readMetadata(pool, RangeQuery.ofKey(kind.getKey()));
-        Lease lease = new Lease(context, pool, kind, read);
-        if (findActive(read.cells().getFirst()).isPresent() || !lease.tryExtend()) {
+    static Optional<Lease> tryAcquire(PoolMetadata metadata, StoreRuntime runtime, PoolId pool, Kind kind) {
+        metadata.checkSchema(pool);
+        PoolCells read = metadata.read(pool, RangeQuery.ofKey(kind.getKey()));
+        Lease lease = new Lease(metadata, runtime, pool, kind, read);
+        if (findActive(runtime, kind.selectCells(read)).isPresent() || !lease.tryExtend()) {
             return Optional.empty();
         }
-        Thread.startVirtualThread(lease::renewUntilClosed);
+        runtime.startIoTask(lease::renewUntilClosed);
         return Optional.of(lease);
     }
 
-    static Lease acquire(StoreContext context, PoolId pool, Kind kind) {
+    static Lease acquire(PoolMetadata metadata, StoreRuntime runtime, PoolId pool, Kind kind) {
         while (true) {
-            Optional<Lease> lease = tryAcquire(context, pool, kind);
+            Optional<Lease> lease = tryAcquire(metadata, runtime, pool, kind);
             if (lease.isPresent()) {
                 return lease.get();
             }
-            Tasks.sleep(POLL_INTERVAL);
+            Tasks.sleep(runtime, POLL_INTERVAL);
         }
     }
 
-    static Optional<LeaseRecord> findActive(List<VersionedCell> cells) {
-        return findActive(cells, DURATION);
+    static Optional<LeaseRecord> findActive(StoreRuntime runtime, List<VersionedCell> cells) {
+        return findActive(runtime, cells, DURATION);
     }
 
     /** An expiry that is over twice {@code duration} away came from a wrong clock, and counts as past. */
-    static Optional<LeaseRecord> findActive(List<VersionedCell> cells, Duration duration) {
-        long nowMillis = System.currentTimeMillis();
+    static Optional<LeaseRecord> findActive(StoreRuntime runtime, List<VersionedCell> cells, Duration duration) {
+        long nowMillis = runtime.getEpochMillis();
         return cells.stream()
-                .map(cell -> Codecs.parseRecord(LeaseRecord.parser(), cell.value()))
+                .map(PoolCell.LEASE::decode)
                 .filter(record -> record.getExpiryEpochMillis() > nowMillis
                         && record.getExpiryEpochMillis() <= nowMillis + 2 * duration.toMillis())
                 .findFirst();
@@ -111,33 +121,29 @@ final class Lease implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
-        closed.countDown();
-        tryWrite(Mutation.deleteKey(kind.getKey()));
+    public void close() {
+        closed.complete(true);
+        mutex.callLocked(() -> tryWrite(Mutation.deleteKey(kind.getKey())));
     }
 
     private void renewUntilClosed() {
-        try {
-            while (!closed.await(DURATION.toMillis() / 3, TimeUnit.MILLISECONDS)) {
-                tryExtend();
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
+        while (!Tasks.awaitCompletion(runtime, closed, DURATION.dividedBy(3))) {
+            mutex.callLocked(this::tryExtend);
         }
     }
 
-    private synchronized boolean tryExtend() {
+    private boolean tryExtend() {
         LeaseRecord record = LeaseRecord.newBuilder()
-                .setExpiryEpochMillis(System.currentTimeMillis() + DURATION.toMillis())
+                .setExpiryEpochMillis(runtime.getEpochMillis() + DURATION.toMillis())
                 .setMaxRank(maxRank)
                 .build();
-        return closed.getCount() > 0 && tryWrite(new Mutation.Put(kind.getKey(), record.toByteString()));
+        return !closed.isDone() && tryWrite(new Mutation.Put(kind.getKey(), record.toByteString()));
     }
 
     private boolean tryWrite(Mutation mutation) {
         try {
             List<Condition> conditions = List.of(new Condition.VersionEquals(kind.getKey(), cellVersion));
-            if (context.writeMetadata(pool, conditions, List.of(mutation)) instanceof WriteResult.Applied applied) {
+            if (metadata.write(pool, conditions, List.of(mutation)) instanceof WriteResult.Applied applied) {
                 cellVersion = applied.version();
                 return true;
             }

@@ -26,6 +26,6 @@ final class LostData {
     }
 
     static boolean isLost(Pool pool, StoredValue value) {
-        return tryRead(() -> pool.getContext().chunks().readValue(value)).isEmpty();
+        return tryRead(() -> pool.getChunks().readValue(value)).isEmpty();
     }
 }

@@ -5,39 +5,46 @@ import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.SalvageListener;
+import dev.packtable.store.StoreOptions;
+import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.graph.Graph;
+import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.RepositoryId;
-import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.pool.PoolCells;
+import dev.packtable.store.pool.Pools;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.StagedRefs;
-import dev.packtable.store.support.Tasks;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Tasks;
+import dev.packtable.store.runtime.Threshold;
+import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.table.RangeQuery;
-import dev.packtable.table.ReadResult;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Decides when maintenance runs, and runs it. Thread-safe. Pushes and deletes trigger it, and the sweep catches up. */
-public final class Maintenance implements AutoCloseable {
+public final class Maintenance {
 
     private static final int SWEEP_CHECKS_PER_INTERVAL = 10;
     private static final int MEAN_PUSHES_PER_LOG_PAGE = 16;
-    private static final int THROTTLED_SEGMENT_COUNT = 4096;
+
     private static final int MAX_SEGMENT_COUNT = 8192;
     private static final Duration LOG_ARCHIVE_DELAY = Duration.ofSeconds(5);
 
     /** Limits how often a front end asks for a lease that another one holds. */
     private static final Duration COMPACTION_DELAY = Duration.ofMillis(250);
 
-    private final StoreContext context;
+    private final Tables tables;
+    private final Pools pools;
+    private final StoreRuntime runtime;
+    private final StoreOptions options;
     private final Consumer<PoolId> interruptedWorkResolver;
     private final BiConsumer<RepositoryName, ProgressListener> detacher;
     private final BackgroundTasks tasks;
@@ -46,55 +53,66 @@ public final class Maintenance implements AutoCloseable {
 
     /** The sweep passes each pool to {@code interruptedWorkResolver}, for the work that other packages do on it. */
     public Maintenance(
-            StoreContext context,
+            Tables tables,
+            Pools pools,
+            StoreRuntime runtime,
+            StoreOptions options,
+            MemoryBudget memory,
             Consumer<PoolId> interruptedWorkResolver,
             BiConsumer<RepositoryName, ProgressListener> detacher) {
-        this.context = context;
-        this.interruptedWorkResolver = interruptedWorkResolver;
         this.detacher = detacher;
-        tasks = new BackgroundTasks(context.metrics());
-        context.metrics().counter(ConsistencyCheck.FAILURE_METRIC);
-        compactor = new Compactor(new DeletionQueue(context, tasks));
-        if (context.options().isMaintenanceAutomatic()) {
+        this.tables = tables;
+        this.runtime = runtime;
+        this.options = options;
+        this.pools = pools;
+        this.interruptedWorkResolver = interruptedWorkResolver;
+        tasks = new BackgroundTasks(runtime);
+        runtime.getMetrics().counter(ConsistencyCheck.FAILURE_METRIC);
+        compactor = new Compactor(
+                memory, new DeletionQueue(tables.chunks(), options.gracePeriod(), tasks, runtime.getHeapBytes()));
+        if (options.isMaintenanceAutomatic()) {
             tasks.scheduleRecurring(
-                    "sweep", context.options().sweepInterval().dividedBy(SWEEP_CHECKS_PER_INTERVAL), this::sweepIfDue);
+                    "sweep", options.sweepInterval().dividedBy(SWEEP_CHECKS_PER_INTERVAL), this::sweepIfDue);
         }
     }
 
     /** Delays or refuses a push into a pool whose compaction is far behind. */
     public void throttlePush(Pool pool) {
-        int excessCount = pool.getManifest().getSegments().size() - THROTTLED_SEGMENT_COUNT;
-        if (excessCount > 0) {
+        int segmentCount = pool.getManifest().getSegments().size();
+        if (runtime.exceeds(Threshold.UNTHROTTLED_SEGMENT_COUNT, segmentCount)) {
             scheduleCompaction(pool);
-            if (excessCount > MAX_SEGMENT_COUNT - THROTTLED_SEGMENT_COUNT) {
+            if (segmentCount > MAX_SEGMENT_COUNT) {
                 throw new UnavailableException(
                         "the pool has over " + MAX_SEGMENT_COUNT + " segments that wait for compaction");
             }
-            Tasks.sleep(Duration.ofMillis(excessCount / 4));
+            Tasks.sleep(
+                    runtime,
+                    Duration.ofMillis((segmentCount - runtime.getThreshold(Threshold.UNTHROTTLED_SEGMENT_COUNT)) / 4));
         }
     }
 
     /** {@code state} is the one that the push was applied to. */
     public void onPush(RepositoryState state, boolean hasDroppedHistory) {
         scheduleCompaction(state.getPool());
-        RepositoryId id = state.getId();
-        if (state.getOverlaySize() >= StagedRefs.MAX_OVERLAY_SIZE || (hasDroppedHistory && state.hasSnapshots())) {
+        MemberId id = state.getId();
+        if (runtime.exceeds(Threshold.OVERLAY_REF_COUNT, state.getOverlaySize() + 1L)
+                || (hasDroppedHistory && state.hasSnapshots())) {
             scheduleAutomatic(
-                    "fold refs",
+                    "merge ref overlay",
                     id,
                     Duration.ZERO,
-                    () -> RepositoryState.read(context, id)
+                    () -> RepositoryState.read(pools, id)
                             .filter(current -> current.getRecordVersion() == state.getRecordVersion())
                             .ifPresent(current -> StagedRefs.write(current, List.of(), new Graph(current.getPool()))
                                     .addTo(current.startWrite())
                                     .tryCommit()));
         }
-        if (ThreadLocalRandom.current().nextInt(MEAN_PUSHES_PER_LOG_PAGE) == 0) {
+        if (runtime.getRandom().nextInt(MEAN_PUSHES_PER_LOG_PAGE) == 0) {
             scheduleAutomatic(
                     "archive ref log",
                     id,
                     LOG_ARCHIVE_DELAY,
-                    () -> RepositoryState.read(context, id)
+                    () -> RepositoryState.read(pools, id)
                             .ifPresent(current -> RefLog.read(current).archiveCells()));
         }
         if (hasDroppedHistory) {
@@ -107,7 +125,7 @@ public final class Maintenance implements AutoCloseable {
         scheduleAutomatic(
                 "gc",
                 pool,
-                context.options().gracePeriod(),
+                options.gracePeriod(),
                 () -> createPoolMaintenance(pool).collectIfDue());
     }
 
@@ -130,24 +148,19 @@ public final class Maintenance implements AutoCloseable {
 
     /** Runs {@code task} under the lease for major work on {@code pool}. */
     public void runWithLease(PoolId pool, Runnable task) {
-        try (var _ = Lease.acquire(context, pool, Lease.Kind.MAJOR)) {
+        try (var _ = Lease.acquire(pools.getMetadata(), runtime, pool, Lease.Kind.MAJOR)) {
             task.run();
         }
     }
 
     /** Returns whether a live process is doing major work on {@code pool}. */
     public boolean isLeased(PoolId pool) {
-        ReadResult read = context.readMetadata(pool, RangeQuery.ofKey(Lease.Kind.MAJOR.getKey()));
-        return Lease.findActive(read.cells().getFirst()).isPresent();
-    }
-
-    @Override
-    public void close() {
-        tasks.close();
+        PoolCells read = pools.getMetadata().read(pool, RangeQuery.ofKey(Lease.Kind.MAJOR.getKey()));
+        return Lease.findActive(runtime, read.listAll()).isPresent();
     }
 
     private PoolMaintenance createPoolMaintenance(PoolId pool) {
-        return new PoolMaintenance(context, pool, compactor);
+        return new PoolMaintenance(pools, runtime, pool, compactor);
     }
 
     private void scheduleCompaction(Pool pool) {
@@ -170,16 +183,16 @@ public final class Maintenance implements AutoCloseable {
     }
 
     private void scheduleAutomatic(String kind, Object subject, Duration delay, Runnable task) {
-        if (context.options().isMaintenanceAutomatic()) {
+        if (options.isMaintenanceAutomatic()) {
             tasks.schedule(kind, subject, delay, task);
         }
     }
 
     private void sweepIfDue() {
-        Sweeper sweeper = new Sweeper(context);
-        if (sweeper.tryClaimPass()) {
+        Sweeper sweeper = new Sweeper(tables, pools, runtime);
+        if (sweeper.tryClaimPass(options.sweepInterval())) {
             Set<PoolId> pools = sweeper.findGarbage();
-            tasks.schedule("sweep", sweeper, context.options().gracePeriod(), sweeper::deleteGarbage);
+            tasks.schedule("sweep", sweeper, options.gracePeriod(), sweeper::deleteGarbage);
             // Repeats what a crashed front end had scheduled.
             pools.forEach(pool -> tasks.runNow("catch up", pool, () -> {
                 interruptedWorkResolver.accept(pool);

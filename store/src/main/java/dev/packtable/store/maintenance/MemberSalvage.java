@@ -11,8 +11,8 @@ import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolCells;
 import dev.packtable.store.pool.PoolObjects;
-import dev.packtable.store.pool.PoolReferences;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.proto.RefLogArchive;
 import dev.packtable.store.proto.RefRecord;
@@ -24,9 +24,7 @@ import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RefSet;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.StagedRefs;
-import dev.packtable.store.support.Codecs;
 import dev.packtable.table.Mutation;
-import dev.packtable.table.ReadResult;
 import dev.packtable.table.VersionedCell;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,23 +71,23 @@ final class MemberSalvage {
 
     private Optional<Repair> planRefLogRepair() {
         long member = state.getId().member();
-        ReadResult read = pool.getContext()
-                .readMetadata(
+        PoolCells read = pool.getMetadata()
+                .read(
                         pool.getId(),
                         PoolCell.REF_LOG_ARCHIVE.createQuery(member),
                         PoolCell.LARGE_REF_LOG.createQuery(member));
         List<Mutation> mutations = new ArrayList<>();
-        for (VersionedCell cell : read.cells().get(0)) {
-            List<RefLogArchive.Page> pages = new ArrayList<>(
-                    Codecs.parseRecord(RefLogArchive.parser(), cell.value()).getPagesList());
+        for (VersionedCell cell : read.list(PoolCell.REF_LOG_ARCHIVE, member)) {
+            List<RefLogArchive.Page> pages =
+                    new ArrayList<>(PoolCell.REF_LOG_ARCHIVE.decode(cell).getPagesList());
             if (pages.removeIf(page -> isLost(pool, page.getRecords()))) {
                 RefLogArchive archive =
                         RefLogArchive.newBuilder().addAllPages(pages).build();
                 mutations.add(new Mutation.Put(cell.key(), archive.toByteString()));
             }
         }
-        for (VersionedCell cell : read.cells().get(1)) {
-            if (isLost(pool, Codecs.parseRecord(StoredValue.parser(), cell.value()))) {
+        for (VersionedCell cell : read.list(PoolCell.LARGE_REF_LOG, member)) {
+            if (isLost(pool, PoolCell.LARGE_REF_LOG.decode(cell))) {
                 mutations.add(Mutation.deleteKey(cell.key()));
             }
         }
@@ -102,7 +100,7 @@ final class MemberSalvage {
     }
 
     private Optional<Repair> planRefRepair() {
-        if (PoolReferences.listSnapshotValues(state.getRecord()).anyMatch(isSnapshotValueLost)) {
+        if (PoolCell.REPOSITORY.listReferences(state.getRecord()).anyMatch(isSnapshotValueLost)) {
             return planSnapshotRebuild();
         }
         Set<RefEntry> danglingRefs = Set.copyOf(refRepair.listDanglingRefs(state));

@@ -5,12 +5,12 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolRead;
-import dev.packtable.store.pool.PoolReferences;
+import dev.packtable.store.pool.Pools;
 import dev.packtable.store.pool.SegmentEntry;
-import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.LeaseRecord;
+import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.segment.Segment;
-import dev.packtable.store.support.Backoff;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
@@ -23,12 +23,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs compaction and GC on one pool, under its leases. Thread-safe. */
-record PoolMaintenance(StoreContext context, PoolId poolId, Compactor compactor) {
+record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compactor compactor) {
     private static final Logger LOG = LoggerFactory.getLogger(PoolMaintenance.class);
     private static final double AUTOMATIC_GARBAGE_FRACTION = 0.1;
 
     boolean isCompactionDue(Pool pool) {
-        return !CompactionPolicy.selectDue(pool.getManifest().getSegments(), getMaxObjectCount())
+        return !CompactionPolicy.selectDue(runtime, pool.getManifest().getSegments(), getMaxObjectCount())
                 .isEmpty();
     }
 
@@ -37,14 +37,14 @@ record PoolMaintenance(StoreContext context, PoolId poolId, Compactor compactor)
         if (selectUnclaimedInputs(readWithMajorLease()).isEmpty()) {
             return;
         }
-        Lease.tryAcquire(context, poolId, Lease.Kind.MINOR).ifPresent(lease -> {
+        Lease.tryAcquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MINOR).ifPresent(lease -> {
             try (lease) {
                 PoolRead read;
                 List<SegmentEntry> inputs;
                 do {
                     read = readWithMajorLease();
                     inputs = selectUnclaimedInputs(read);
-                } while ((CompactionPolicy.isMajor(inputs) && tryStartMajor(majorExecutor))
+                } while ((CompactionPolicy.isMajor(runtime, inputs) && tryStartMajor(majorExecutor))
                         || compactReadable(read.pool(), inputs));
             }
         });
@@ -53,20 +53,20 @@ record PoolMaintenance(StoreContext context, PoolId poolId, Compactor compactor)
     /** Runs GC if refs have lost history or a GC was interrupted. Deletes a pool that has no members. */
     void collectIfDue() {
         RangeQuery anyMember = new RangeQuery(PoolCell.REPOSITORY.getRange(), 0, 1);
-        PoolRead.execute(context, poolId, anyMember, PoolCell.GARBAGE.createQuery())
-                .ifPresent(read -> {
-                    if (read.cells().get(0).isEmpty()) {
-                        deletePool(read.pool());
-                    } else if (!read.cells().get(1).isEmpty()
-                            || read.pool().getManifest().getEpoch().hasCondemned()) {
-                        Lease.tryAcquire(context, poolId, Lease.Kind.MAJOR).ifPresent(lease -> {
+        pools.read(poolId, anyMember, PoolCell.GARBAGE.createQuery()).ifPresent(read -> {
+            if (read.cells().list(PoolCell.REPOSITORY).isEmpty()) {
+                deletePool(read.pool());
+            } else if (!read.cells().list(PoolCell.GARBAGE).isEmpty()
+                    || read.pool().getManifest().getEpoch().hasCondemned()) {
+                Lease.tryAcquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MAJOR)
+                        .ifPresent(lease -> {
                             try (lease) {
                                 new GarbageCollector(readPool()).collect();
                                 dropDeadObjects(lease, AUTOMATIC_GARBAGE_FRACTION, ProgressListener.NONE);
                             }
                         });
-                    }
-                });
+            }
+        });
     }
 
     /** Returns the number of objects that GC removed. */
@@ -74,16 +74,16 @@ record PoolMaintenance(StoreContext context, PoolId poolId, Compactor compactor)
         if (!shouldCollect && !shouldCompact) {
             return 0;
         }
-        try (Lease lease = Lease.acquire(context, poolId, Lease.Kind.MAJOR)) {
+        try (Lease lease = Lease.acquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MAJOR)) {
             int removedCount = shouldCollect ? new GarbageCollector(readPool()).collect() : 0;
             if (shouldCompact) {
-                Backoff backoff = new Backoff("the compaction");
+                Backoff backoff = new Backoff(runtime, "the compaction");
                 while (!compactClaimed(lease, progress)) {
                     backoff.awaitRetry();
                 }
             }
             if (shouldCollect) {
-                Backoff backoff = new Backoff("GC");
+                Backoff backoff = new Backoff(runtime, "GC");
                 while (!dropDeadObjects(lease, 0, progress)) {
                     backoff.awaitRetry();
                 }
@@ -93,10 +93,11 @@ record PoolMaintenance(StoreContext context, PoolId poolId, Compactor compactor)
     }
 
     private List<SegmentEntry> selectUnclaimedInputs(PoolRead read) {
-        long claimedRank = Lease.findActive(read.cells().getFirst())
+        long claimedRank = Lease.findActive(runtime, Lease.Kind.MAJOR.selectCells(read.cells()))
                 .map(LeaseRecord::getMaxRank)
                 .orElse(0L);
         return CompactionPolicy.selectDue(
+                runtime,
                 read.pool().getManifest().getSegments().stream()
                         .filter(segment -> segment.getMinRank() > claimedRank)
                         .toList(),
@@ -105,11 +106,13 @@ record PoolMaintenance(StoreContext context, PoolId poolId, Compactor compactor)
 
     /** Called under the minor lease, so that no running minor compaction replaces an input and wastes the work. */
     private boolean tryStartMajor(Executor majorExecutor) {
-        Optional<Lease> majorLease = Lease.tryAcquire(context, poolId, Lease.Kind.MAJOR);
+        Optional<Lease> majorLease = Lease.tryAcquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MAJOR);
         majorLease.ifPresent(lease -> majorExecutor.execute(() -> {
             try (lease) {
                 Pool pool = readPool();
-                compactReadable(pool, CompactionPolicy.selectDue(lease.listClaimedSegments(pool), getMaxObjectCount()));
+                compactReadable(
+                        pool,
+                        CompactionPolicy.selectDue(runtime, lease.listClaimedSegments(pool), getMaxObjectCount()));
             }
         }));
         return majorLease.isPresent();
@@ -154,8 +157,8 @@ record PoolMaintenance(StoreContext context, PoolId poolId, Compactor compactor)
 
     /** A pool without members cannot gain one, since a fork needs a parent. The sweep deletes its index cells. */
     private void deletePool(Pool pool) {
-        new PoolReferences(context.tables().metadata()).checkSchema(poolId);
-        context.writeMetadata(pool.getId(), List.of(), List.of(Mutation.deleteRange(KeyRange.ALL)));
+        pools.getMetadata().checkSchema(poolId);
+        pools.getMetadata().write(pool.getId(), List.of(), List.of(Mutation.deleteRange(KeyRange.ALL)));
     }
 
     private Pool readPool() {
@@ -163,11 +166,11 @@ record PoolMaintenance(StoreContext context, PoolId poolId, Compactor compactor)
     }
 
     private PoolRead readWithMajorLease() {
-        return PoolRead.executeOrThrow(context, poolId, RangeQuery.ofKey(Lease.Kind.MAJOR.getKey()));
+        return pools.readOrThrow(poolId, RangeQuery.ofKey(Lease.Kind.MAJOR.getKey()));
     }
 
     /** Leaves some of the memory budget to pushes. */
     private int getMaxObjectCount() {
-        return context.memory().getMaxObjectCount() / 10 * 9;
+        return compactor.memory().getMaxObjectCount() / 10 * 9;
     }
 }

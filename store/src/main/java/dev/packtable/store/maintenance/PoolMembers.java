@@ -2,8 +2,9 @@ package dev.packtable.store.maintenance;
 
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.pool.Pools;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.VersionedCell;
@@ -13,8 +14,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Reads the repositories of a pool in pages. Each repository is read at one instant, but not all at the same one. */
-record PoolMembers(StoreContext context, PoolId pool) {
-    private static final int PAGE_SIZE = 128;
+record PoolMembers(Pools pools, PoolId pool) {
 
     /** Returns the oldest member, which is upstream unless that was deleted. */
     Optional<RepositoryState> findOldest() {
@@ -22,7 +22,7 @@ record PoolMembers(StoreContext context, PoolId pool) {
     }
 
     void forEach(Consumer<RepositoryState> visitor) {
-        readAll(PAGE_SIZE).forEach(visitor);
+        readAll(pools.getRuntime().getThreshold(Threshold.MEMBER_PAGE_SIZE)).forEach(visitor);
     }
 
     /** Omits the pointers that detaches have left. */
@@ -37,14 +37,12 @@ record PoolMembers(StoreContext context, PoolId pool) {
     }
 
     private List<VersionedCell> readCells(KeyRange range, int limit) {
-        return context.readMetadata(pool, new RangeQuery(range, 0, limit))
-                .cells()
-                .getFirst();
+        return pools.getMetadata().read(pool, new RangeQuery(range, 0, limit)).listAll();
     }
 
     private List<RepositoryState> readStates(List<VersionedCell> cells) {
         return RepositoryState.readAll(
-                context,
+                pools,
                 pool,
                 cells.stream().map(cell -> PoolCell.parseMember(cell.key())).toList());
     }

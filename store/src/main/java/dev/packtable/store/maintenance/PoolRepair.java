@@ -37,9 +37,9 @@ final class PoolRepair {
         this.detacher = detacher;
         this.progress = progress;
         // A cached copy would hide a lost chunk.
-        var context = maintenance.context().withEmptyCaches();
-        members = new PoolMembers(context, maintenance.poolId());
-        verifier = new Verifier(context, maintenance.poolId(), progress);
+        var pools = maintenance.pools().withEmptyCaches();
+        members = new PoolMembers(pools, maintenance.poolId());
+        verifier = new Verifier(pools, maintenance.poolId(), progress);
     }
 
     /** Runs GC and compaction first, if requested. It skips them in a pool that stays inconsistent. */

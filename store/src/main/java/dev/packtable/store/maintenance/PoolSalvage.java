@@ -8,16 +8,14 @@ import dev.packtable.store.SalvageListener;
 import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.Pools;
 import dev.packtable.store.pool.SegmentEntry;
-import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.EpochRecord;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.support.Backoff;
-import dev.packtable.store.support.Nonces;
+import dev.packtable.store.runtime.Backoff;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
 import java.io.IOException;
@@ -44,7 +42,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class PoolSalvage {
     private final PoolMaintenance maintenance;
-    private final StoreContext context;
+    private final Pools pools;
     private final Verifier verifier;
     private final RefRepair refRepair;
     private final SalvageListener listener;
@@ -54,8 +52,8 @@ final class PoolSalvage {
     PoolSalvage(PoolMaintenance maintenance, ProgressListener progress, SalvageListener listener) {
         this.maintenance = maintenance;
         this.listener = listener;
-        context = maintenance.context().withEmptyCaches();
-        verifier = new Verifier(context, maintenance.poolId(), progress);
+        pools = maintenance.pools().withEmptyCaches();
+        verifier = new Verifier(pools, maintenance.poolId(), progress);
         refRepair = new RefRepair(name -> listener.onChange(
                 new SalvagedRepository(name, Set.of(SalvagedRepository.Loss.OBJECT_NUMBERS), List.of())));
     }
@@ -65,13 +63,13 @@ final class PoolSalvage {
         do {
             previousRepairCount = repairCount;
             // The lease keeps an automatic GC from removing objects before they are saved.
-            try (var _ = Lease.acquire(context, maintenance.poolId(), Lease.Kind.MAJOR)) {
+            try (var _ =
+                    Lease.acquire(pools.getMetadata(), maintenance.runtime(), maintenance.poolId(), Lease.Kind.MAJOR)) {
                 repairManifest();
-                new PoolMembers(context, maintenance.poolId()).forEach(refRepair::repairMember);
+                new PoolMembers(pools, maintenance.poolId()).forEach(refRepair::repairMember);
                 IntactHistory history = new IntactHistory(verifier.getVerified());
-                new PoolMembers(context, maintenance.poolId()).forEach(member -> repairMember(member, history));
-                Pool pool =
-                        PoolRead.executeOrThrow(context, maintenance.poolId()).pool();
+                new PoolMembers(pools, maintenance.poolId()).forEach(member -> repairMember(member, history));
+                Pool pool = pools.readOrThrow(maintenance.poolId()).pool();
                 if (repairCount == previousRepairCount && (repairCount > 0 || !hasLostData(pool))) {
                     return;
                 }
@@ -90,10 +88,10 @@ final class PoolSalvage {
 
     /** Also fences the running pushes, which may rely on lost data. They check their objects again. */
     private void repairManifest() {
-        for (Backoff backoff = new Backoff("the salvage"); ; backoff.awaitRetry()) {
-            Pool pool = PoolRead.executeOrThrow(context, maintenance.poolId()).pool();
+        for (Backoff backoff = new Backoff(maintenance.runtime(), "the salvage"); ; backoff.awaitRetry()) {
+            Pool pool = pools.readOrThrow(maintenance.poolId()).pool();
             EpochRecord.Builder epoch = pool.getManifest().getEpoch().toBuilder()
-                    .setOwnerFloor(pool.getManifest().getVersion() + 1);
+                    .setWriteFloor(pool.getManifest().getVersion() + 1);
             PoolWrite write = new PoolWrite(pool);
             if (isLost(pool, epoch.getCondemned())) {
                 epoch.clearCondemned();
@@ -123,13 +121,17 @@ final class PoolSalvage {
     /** Front ends learn that a segment is gone only from the one that replaces its ranks. */
     private static void replaceWithEmptySegment(Pool pool, SegmentEntry segment, PoolWrite write) {
         SegmentRecord empty = SegmentRecord.newBuilder()
-                .setHeader(StoredValue.newBuilder().setOwner(pool.createOwner().toBytes()))
+                .setHeader(
+                        StoredValue.newBuilder().setWriteId(pool.createWriteId().toBytes()))
                 .setMinRank(segment.getMinRank())
                 .setMaxRank(segment.getMaxRank())
                 .build();
         write.require(new Condition.VersionEquals(segment.key(), segment.version()))
                 .add(Mutation.deleteKey(segment.key()))
-                .put(PoolCell.COMPACTED_SEGMENT.getKey(Nonces.createNonce()), empty.toByteString());
+                .put(
+                        PoolCell.COMPACTED_SEGMENT.getKey(
+                                pool.getRuntime().getRandom().nextLong()),
+                        empty.toByteString());
     }
 
     private void saveObjects(Pool pool, RoaringBitmap unreferenced) {
@@ -144,10 +146,9 @@ final class PoolSalvage {
     }
 
     private void repairMember(RepositoryState member, IntactHistory history) {
-        Backoff backoff = new Backoff("the salvage of " + member.getSettings().name());
-        for (var state = Optional.of(member);
-                state.isPresent();
-                state = RepositoryState.read(context, member.getId())) {
+        Backoff backoff = new Backoff(
+                maintenance.runtime(), "the salvage of " + member.getSettings().name());
+        for (var state = Optional.of(member); state.isPresent(); state = RepositoryState.read(pools, member.getId())) {
             Pool pool = state.get().getPool();
             verifier.verifyNewObjects(pool);
             Optional<MemberSalvage.Repair> repair = new MemberSalvage(

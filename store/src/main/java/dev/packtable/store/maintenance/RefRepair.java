@@ -13,7 +13,7 @@ import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefRenumbering;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.support.Backoff;
+import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.KeyRange;
 import java.util.ArrayList;
@@ -44,7 +44,9 @@ final class RefRepair {
     RepositoryState repairMember(RepositoryState member) {
         RepositoryName name = member.getSettings().name();
         RepositoryState state = member;
-        for (Backoff backoff = new Backoff("the repair of " + name); ; backoff.awaitRetry(), state = state.refresh()) {
+        for (Backoff backoff = new Backoff(member.getPool().getRuntime(), "the repair of " + name);
+                ;
+                backoff.awaitRetry(), state = state.refresh()) {
             RepositoryState base = state;
             Optional<PoolWrite> write = tryRead(() -> planWrite(base)).orElse(Optional.empty());
             if (write.isEmpty()) {
@@ -123,7 +125,7 @@ final class RefRepair {
                 graph.computeReachable(List.of(target)));
     }
 
-    /** The owner floor fences the compactions that would drop {@code dead}, and the pushes that would number it again. */
+    /** The write floor fences the compactions that would drop {@code dead}, and the pushes that would number it again. */
     private static void restoreObjects(Pool pool, RoaringBitmap dead, PoolWrite write) {
         // A sweep may have deleted the old index cells, or be about to.
         pool.selectEntries(dead)
@@ -134,7 +136,7 @@ final class RefRepair {
         write.requireNoneNewer(KeyRange.ALL)
                 .putEpoch(manifest.getEpoch().toBuilder()
                         .setDead(pool.writeValue(Codecs.encodeBitmap(RoaringBitmap.andNot(pool.getDead(), dead))))
-                        .setOwnerFloor(manifest.getVersion() + 1));
+                        .setWriteFloor(manifest.getVersion() + 1));
     }
 
     /** A new value for a dangling ref, and the objects that it reaches. */

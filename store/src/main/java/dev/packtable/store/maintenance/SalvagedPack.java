@@ -36,10 +36,8 @@ final class SalvagedPack {
                     new BufferedOutputStream(Channels.newOutputStream(channel)), Codecs.createDigest("SHA-1"));
             output.write(PackHeader.of(numbers.getCardinality()).encode());
             for (ChunkSelection selection : objects.pool().selectEntries(numbers)) {
-                byte[] localIndex = objects.pool()
-                        .getContext()
-                        .chunks()
-                        .read(selection.chunk().index());
+                byte[] localIndex =
+                        objects.pool().getChunks().read(selection.chunk().index());
                 for (int entry : selection.entries().stream().toArray()) {
                     writeEntry(ObjectInfo.parse(localIndex, entry), output);
                 }
@@ -56,8 +54,7 @@ final class SalvagedPack {
         Payload payload = isDelta || stored.baseKey() == DeltaSource.NO_BASE
                 ? stored.payload()
                 : Payload.deflate(
-                        objects.readContent(object.number()),
-                        objects.pool().getContext().scratch());
+                        objects.readContent(object.number()), objects.pool().getScratch());
         EntryHeader header = isDelta
                 ? EntryHeader.ofRefDelta(
                         payload.inflatedSize(),

@@ -1,17 +1,20 @@
 package dev.packtable.store.maintenance;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.chunk.OwnerId;
+import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.index.IndexCell;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.pool.PoolRead;
-import dev.packtable.store.pool.PoolReferences;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.EpochRecord;
 import dev.packtable.store.proto.LeaseRecord;
+import dev.packtable.store.runtime.RarePath;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.KeyScan;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.Condition;
@@ -21,6 +24,7 @@ import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.VersionedCell;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,35 +40,37 @@ import org.slf4j.LoggerFactory;
  * Finds the cells that no metadata refers to: those of failed pushes, dropped segments, replaced snapshots and deleted
  * pools. Not thread-safe. One instance makes one pass.
  *
- * <p>An unreferenced owner may still be writing. One pass records the pool's version; the next makes that the owner
- * floor, after which such an owner can never be published, and only then are its cells garbage.
+ * <p>An unreferenced write may still be writing. One pass records the pool's version; the next makes that the write
+ * floor, after which such a write can never be published, and only then are its cells garbage.
  */
 final class Sweeper {
     private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
     private static final ByteString SWEEP_KEY = ByteString.copyFromUtf8("sweep");
 
-    private final StoreContext context;
-    private final Set<OwnerId> garbageOwners = new HashSet<>();
+    private final Tables tables;
+    private final Pools pools;
+    private final StoreRuntime runtime;
+    private final Set<WriteId> garbageWrites = new HashSet<>();
 
-    /** Decided together with the owners, so that index cells get the grace period too. */
+    /** Decided together with the writes, so that index cells get the grace period too. */
     private final Map<PoolId, Predicate<IndexCell>> garbageIndexCells = new HashMap<>();
 
-    Sweeper(StoreContext context) {
-        this.context = context;
+    Sweeper(Tables tables, Pools pools, StoreRuntime runtime) {
+        this.tables = tables;
+        this.runtime = runtime;
+        this.pools = pools;
     }
 
     /** Returns whether this pass should run: no other front end has started one within the sweep interval. */
-    boolean tryClaimPass() {
-        MetadataTable metadata = context.tables().metadata();
+    boolean tryClaimPass(Duration interval) {
+        MetadataTable metadata = tables.metadata();
         Optional<VersionedCell> cell = metadata.readCell(SWEEP_KEY, SWEEP_KEY);
         LeaseRecord claim = LeaseRecord.newBuilder()
-                .setExpiryEpochMillis(System.currentTimeMillis()
-                        + context.options().sweepInterval().toMillis())
+                .setExpiryEpochMillis(runtime.getEpochMillis() + interval.toMillis())
                 .build();
         Condition unclaimed = new Condition.VersionEquals(
                 SWEEP_KEY, cell.map(VersionedCell::version).orElse(0L));
-        return Lease.findActive(cell.stream().toList(), context.options().sweepInterval())
-                        .isEmpty()
+        return Lease.findActive(runtime, cell.stream().toList(), interval).isEmpty()
                 && metadata.write(
                                 SWEEP_KEY,
                                 List.of(unclaimed),
@@ -74,73 +80,71 @@ final class Sweeper {
 
     /** Decides what is garbage, and returns every pool that has chunks. */
     Set<PoolId> findGarbage() {
-        Map<PoolId, Set<OwnerId>> ownersByPool = new HashMap<>();
-        KeyScan.readPages(context.tables().chunks(), KeyRange.ALL)
+        Map<PoolId, Set<WriteId>> writesByPool = new HashMap<>();
+        KeyScan.readPages(tables.chunks(), KeyRange.ALL)
                 .flatMap(List::stream)
-                .map(key -> OwnerId.parse(key.column()))
-                .forEach(owner -> ownersByPool
-                        .computeIfAbsent(owner.pool(), _ -> new HashSet<>())
-                        .add(owner));
-        ownersByPool.forEach((pool, owners) -> {
+                .map(key -> WriteId.parse(key.column()))
+                .forEach(writeId -> writesByPool
+                        .computeIfAbsent(writeId.pool(), _ -> new HashSet<>())
+                        .add(writeId));
+        writesByPool.forEach((pool, writes) -> {
             try {
-                findGarbageOwners(pool, owners);
+                findGarbageWrites(pool, writes);
             } catch (DataLossException | IllegalStateException e) {
-                context.metrics().counter("packtable.maintenance.failures").increment();
+                runtime.getMetrics().counter("packtable.maintenance.failures").increment();
                 LOG.error("cannot sweep pool {}: {}", pool, e.getMessage());
             }
         });
-        return ownersByPool.keySet();
+        return writesByPool.keySet();
     }
 
     /** Deletes the garbage. The caller first waits for the grace period, since readers may still use it. */
     void deleteGarbage() {
-        if (!garbageOwners.isEmpty()) {
+        if (!garbageWrites.isEmpty()) {
             // Index cells go first: a pool is found only through its chunks.
             garbageIndexCells.forEach((pool, isGarbage) -> deleteCells(
-                    context.tables().objectIndex(),
+                    tables.objectIndex(),
                     KeyRange.ofPrefix(pool.toBytes()),
                     key -> isGarbage.test(IndexCell.parse(pool, key))));
-            deleteCells(
-                    context.tables().chunks(),
-                    KeyRange.ALL,
-                    key -> garbageOwners.contains(OwnerId.parse(key.column())));
+            deleteCells(tables.chunks(), KeyRange.ALL, key -> garbageWrites.contains(WriteId.parse(key.column())));
         }
     }
 
-    private void findGarbageOwners(PoolId poolId, Set<OwnerId> owners) {
-        PoolReferences references = new PoolReferences(context.tables().metadata());
-        owners.removeAll(references.readOwners(poolId));
-        if (owners.isEmpty()) {
+    private void findGarbageWrites(PoolId poolId, Set<WriteId> writes) {
+        PoolMetadata metadata = pools.getMetadata();
+        writes.removeAll(metadata.readReferencedWrites(poolId));
+        if (writes.isEmpty()) {
             return;
         }
-        references.checkSchema(poolId);
-        // A detach stores a chunk before it creates its pool, so an absent pool can still gain later owners.
+        metadata.checkSchema(poolId);
+        // A detach stores a chunk before it creates its pool, so an absent pool can still gain later writes.
         long absentPoolFloor =
-                context.readMetadata(poolId, PoolCell.EPOCH.createQuery()).version() + 1;
-        PoolRead.execute(context, poolId, PoolCell.SWEEP.createQuery()).ifPresent(Sweeper::raiseOwnerFloor);
-        Optional<Pool> pool = PoolRead.execute(context, poolId).map(PoolRead::pool);
-        long floor = pool.map(found -> found.getManifest().getEpoch().getOwnerFloor())
+                metadata.read(poolId, PoolCell.EPOCH.createQuery()).getVersion() + 1;
+        pools.read(poolId, PoolCell.SWEEP.createQuery()).ifPresent(Sweeper::raiseWriteFloor);
+        Optional<Pool> pool = pools.read(poolId).map(PoolRead::pool);
+        long floor = pool.map(found -> found.getManifest().getEpoch().getWriteFloor())
                 .orElse(absentPoolFloor);
-        // Read after the floor: an owner below it that is unreferenced now stays so.
-        owners.removeAll(references.readOwners(poolId));
-        owners.removeIf(owner -> owner.startVersion() >= floor);
-        if (!owners.isEmpty()) {
-            pool.ifPresent(found -> new PoolMembers(context, poolId).forEach(new ConsistencyCheck(found)::checkMember));
+        // Read after the floor: a write below it that is unreferenced now stays so.
+        writes.removeAll(metadata.readReferencedWrites(poolId));
+        writes.removeIf(writeId -> writeId.startVersion() >= floor);
+        if (!writes.isEmpty()) {
+            pool.ifPresent(found -> new PoolMembers(pools, poolId).forEach(new ConsistencyCheck(found)::checkMember));
             RoaringBitmap live = pool.map(Pool::listLiveNumbers).orElseGet(RoaringBitmap::new);
             garbageIndexCells.put(
                     poolId,
-                    cell -> cell.owner().startVersion() < floor
+                    cell -> cell.writeId().startVersion() < floor
                             && !live.contains(cell.object().number()));
-            garbageOwners.addAll(owners);
+            garbageWrites.addAll(writes);
+            runtime.recordPath(pool.isPresent() ? RarePath.SWEEP_OF_LIVE_POOL : RarePath.SWEEP_OF_ABSENT_POOL);
         }
     }
 
-    private static void raiseOwnerFloor(PoolRead read) {
+    private static void raiseWriteFloor(PoolRead read) {
         EpochRecord epoch = read.pool().getManifest().getEpoch();
         PoolWrite write = new PoolWrite(read.pool()).put(PoolCell.SWEEP.getKey(), ByteString.EMPTY);
-        for (VersionedCell previousSweep : read.cells().getFirst()) {
-            long floor = Math.max(epoch.getOwnerFloor(), previousSweep.version());
-            write.putEpoch(epoch.toBuilder().setOwnerFloor(floor))
+        for (VersionedCell previousSweep : read.cells().list(PoolCell.SWEEP)) {
+            long floor = Math.max(epoch.getWriteFloor(), previousSweep.version());
+            write.putEpoch(epoch.toBuilder().setWriteFloor(floor))
                     .add(new Mutation.Delete(PoolCell.SEGMENT_FENCE.getRange(), floor));
         }
         write.tryCommit();
@@ -150,7 +154,7 @@ final class Sweeper {
         KeyScan.readPages(table, rows).forEach(keys -> {
             List<CellKey> garbage = keys.stream().filter(isGarbage).toList();
             table.delete(garbage);
-            context.metrics().counter("packtable.maintenance.swept.cells").increment(garbage.size());
+            runtime.getMetrics().counter("packtable.maintenance.swept.cells").increment(garbage.size());
         });
     }
 }

@@ -12,20 +12,19 @@ import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.IndexCell;
 import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolObjects;
-import dev.packtable.store.pool.PoolRead;
-import dev.packtable.store.pool.PoolReferences;
+import dev.packtable.store.pool.Pools;
 import dev.packtable.store.pool.SegmentEntry;
-import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.segment.Segment;
 import dev.packtable.store.support.Codecs;
-import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.ProgressCounter;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.RepairReport;
@@ -50,7 +49,7 @@ final class Verifier {
     private static final int REPAIR_BATCH_SIZE = 16;
     private static final int MAX_REPORTED_ID_COUNT = 1000;
 
-    private final StoreContext context;
+    private final Pools pools;
     private final PoolId poolId;
     private final ProgressListener listener;
     private final LongAdder repairedCopyCount = new LongAdder();
@@ -64,16 +63,16 @@ final class Verifier {
     private final DuplicateNumbers duplicates = new DuplicateNumbers();
     private volatile boolean hasLostChunks;
 
-    /** {@code context} must start with empty caches, since a cached copy would hide a lost chunk. */
-    Verifier(StoreContext context, PoolId poolId, ProgressListener listener) {
-        this.context = context;
+    /** {@code pools} must start with empty caches, since a cached copy would hide a lost chunk. */
+    Verifier(Pools pools, PoolId poolId, ProgressListener listener) {
+        this.pools = pools;
         this.poolId = poolId;
         this.listener = listener;
     }
 
     /** Verifies what the members share: the segments and the bitmap of dead objects. */
     void verifyPool() {
-        Pool pool = PoolRead.executeOrThrow(context, poolId).pool();
+        Pool pool = pools.readOrThrow(poolId).pool();
         repairValue(pool.getManifest().getEpoch().getDead());
         verifyNewObjects(pool);
     }
@@ -82,7 +81,8 @@ final class Verifier {
     boolean verifyMember(RepositoryState member, List<RefEntry> danglingRefs) {
         Pool pool = member.getPool();
         verifyNewObjects(pool);
-        PoolReferences.listSnapshotValues(member.getRecord())
+        PoolCell.REPOSITORY
+                .listReferences(member.getRecord())
                 .filter(repairedSnapshots::add)
                 .forEach(this::repairValue);
         Optional<RoaringBitmap> missing = tryRead(() -> {
@@ -156,7 +156,7 @@ final class Verifier {
     private void verifyObjects(Pool pool, Segment segment, RoaringBitmap objects) {
         ProgressCounter progress = new ProgressCounter(listener, "Verifying objects", objects.getCardinality());
         List<ChunkSelection> selections = selectLocatable(segment, objects);
-        Parallel.forEachIndex(selections.size(), 1, () -> {
+        Parallel.forEachIndex(pool.getRuntime(), selections.size(), 1, () -> {
             ContentReader reader = new PoolObjects(pool).createReader();
             return i -> verifyChunk(pool, selections.get(i), reader, progress);
         });
@@ -216,8 +216,8 @@ final class Verifier {
     }
 
     private void repairChunks(List<CellKey> keys) {
-        Parallel.forEachBatch(keys.size(), REPAIR_BATCH_SIZE, (start, end) -> {
-            RepairReport report = context.chunks().repair(keys.subList(start, end));
+        Parallel.forEachBatch(pools.getRuntime(), keys.size(), REPAIR_BATCH_SIZE, (start, end) -> {
+            RepairReport report = pools.getChunks().repair(keys.subList(start, end));
             repairedCopyCount.add(report.repairedCopyCount());
             if (!report.lostKeys().isEmpty()) {
                 hasLostChunks = true;
@@ -238,13 +238,12 @@ final class Verifier {
             // Another worker may have written the cell of a second number since the first read.
             readIndexCells(pool, List.copyOf(unindexed), (_, _) -> {});
         }
-        repairedCopyCount.add(
-                unindexed.size() + context.tables().objectIndex().repair(keys).repairedCopyCount());
+        repairedCopyCount.add(unindexed.size() + pool.getIndex().repair(keys).repairedCopyCount());
     }
 
     /** Passes the cells that have an object's own number to {@code visitor}, and records its other live numbers. */
     private void readIndexCells(Pool pool, List<ObjectInfo> objects, BiConsumer<ObjectInfo, IndexCell> visitor) {
-        context.index().readCells(poolId, objects.stream().map(ObjectInfo::id).toList(), (cell, i) -> {
+        pool.getIndex().readCells(poolId, objects.stream().map(ObjectInfo::id).toList(), (cell, i) -> {
             ObjectInfo object = objects.get(i);
             int number = cell.object().number();
             if (number == object.number()) {

@@ -221,8 +221,7 @@ final class ChunkSlicer {
 
     private ObjectInfo readInfo(int entry) {
         if (localIndex == null) {
-            localIndex =
-                    plan.getPool().getContext().chunks().read(selection.chunk().index());
+            localIndex = plan.getPool().getChunks().read(selection.chunk().index());
         }
         return ObjectInfo.parse(localIndex, entry);
     }

@@ -6,6 +6,7 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.graph.PathMatcher;
 import dev.packtable.store.pool.Pool;
+import dev.packtable.store.runtime.Mutex;
 import dev.packtable.store.support.Codecs;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -19,6 +20,7 @@ final class ClientBases {
     private static final int MAX_MATCHED_OBJECT_COUNT = 100_000;
 
     private final Pool pool;
+    private final Mutex mutex;
     private final RoaringBitmap selected;
     private final RoaringBitmap numbers;
     private final int closestCommit;
@@ -27,6 +29,7 @@ final class ClientBases {
     /** {@code closestCommit} is the client's commit to compare paths with, or {@link DeltaSource#NO_BASE}. */
     ClientBases(Pool pool, RoaringBitmap selected, RoaringBitmap numbers, int closestCommit) {
         this.pool = pool;
+        mutex = new Mutex(pool.getRuntime());
         this.selected = selected;
         this.numbers = numbers;
         this.closestCommit = closestCommit;
@@ -68,7 +71,11 @@ final class ClientBases {
         return contains(match) ? match : DeltaSource.NO_BASE;
     }
 
-    private synchronized Int2IntMap getIntroducingCommits() {
+    private Int2IntMap getIntroducingCommits() {
+        return mutex.callLocked(this::loadIntroducingCommits);
+    }
+
+    private Int2IntMap loadIntroducingCommits() {
         if (introducingCommits == null) {
             Int2IntMap commits = new Int2IntOpenHashMap();
             new Graph(pool)

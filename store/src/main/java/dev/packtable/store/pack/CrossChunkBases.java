@@ -4,11 +4,11 @@ import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.Segment;
 import dev.packtable.store.support.BitmapCacheKey;
-import dev.packtable.store.support.Parallel;
 import dev.packtable.table.DataLossException;
 import java.util.Collection;
 import java.util.List;
@@ -42,7 +42,7 @@ record CrossChunkBases(Pool pool) {
             } else if (selected.getCardinality() <= MAX_UNSCANNED_COUNT) {
                 return selected;
             } else {
-                bases.or(pool.getContext().derivedCache().get(new ScanKey(entry), () -> scanSegment(segment)));
+                bases.or(pool.getCaches().derived().get(new ScanKey(entry), () -> scanSegment(segment)));
             }
         }
         bases.and(selected);
@@ -53,7 +53,7 @@ record CrossChunkBases(Pool pool) {
     RoaringBitmap scanSegment(Segment segment) {
         List<ChunkSelection> chunks = segment.selectEntries(segment.getNumbers());
         RoaringBitmap bases = new RoaringBitmap();
-        Parallel.forEachBatch(chunks.size(), SCAN_BATCH_SIZE, (start, end) -> {
+        Parallel.forEachBatch(pool.getRuntime(), chunks.size(), SCAN_BATCH_SIZE, (start, end) -> {
             for (ChunkSelection selection : chunks.subList(start, end)) {
                 int[] numbers = scanChunk(selection.chunk().data());
                 synchronized (bases) {
@@ -66,8 +66,8 @@ record CrossChunkBases(Pool pool) {
 
     private int[] scanChunk(ChunkAddress address) {
         try {
-            DataChunk chunk = new DataChunk(
-                    pool.getContext().chunks().readOnce(List.of(address)).getFirst());
+            DataChunk chunk =
+                    new DataChunk(pool.getChunks().readOnce(List.of(address)).getFirst());
             return IntStream.range(0, chunk.getEntryCount())
                     .filter(entry -> chunk.getLocalBase(entry) < 0)
                     .map(chunk::getBaseNumber)

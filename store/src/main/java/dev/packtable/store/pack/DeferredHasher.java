@@ -1,6 +1,7 @@
 package dev.packtable.store.pack;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -15,6 +16,7 @@ import java.util.zip.CRC32C;
  * the response was planned with, so a slow response starts hashing before maintenance can have deleted them.
  */
 final class DeferredHasher extends OutputStream {
+    private final StoreRuntime runtime;
     private final OutputStream output;
     private final CRC32C checksum;
     private final MessageDigest digest;
@@ -25,16 +27,18 @@ final class DeferredHasher extends OutputStream {
 
     /** {@code output} must update {@code checksum}. Hashing starts at the first write after {@code replayTimeout}. */
     DeferredHasher(
+            StoreRuntime runtime,
             OutputStream output,
             CRC32C checksum,
             MessageDigest digest,
             TrailerCache.Section section,
             Duration replayTimeout) {
+        this.runtime = runtime;
         this.output = output;
         this.checksum = checksum;
         this.digest = digest;
         this.section = section;
-        deadlineNanos = System.nanoTime() + replayTimeout.toNanos();
+        deadlineNanos = runtime.getMonotonicNanos() + replayTimeout.toNanos();
     }
 
     @Override
@@ -60,7 +64,8 @@ final class DeferredHasher extends OutputStream {
 
     /** Reads the clock only once per 4 KiB, because a write can be a header of a few bytes. */
     private boolean hasTimedOut(int length) {
-        return (unhashedBytes >>> 12) != ((unhashedBytes + length) >>> 12) && System.nanoTime() - deadlineNanos >= 0;
+        return (unhashedBytes >>> 12) != ((unhashedBytes + length) >>> 12)
+                && runtime.getMonotonicNanos() - deadlineNanos >= 0;
     }
 
     private void startHashing() throws IOException {

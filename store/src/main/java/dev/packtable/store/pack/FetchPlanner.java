@@ -59,7 +59,7 @@ public final class FetchPlanner {
                 listCommitIds(getUnshallowed()));
     }
 
-    public PackResponse planPack() {
+    public PackResponse planPack(TrailerCache trailers) {
         List<NumberedObject> tips = new ArrayList<>(wants);
         List<NumberedObject> haves = new ArrayList<>(objects.findAll(request.haves()));
         for (GraphNode commit : graph.getNodes(IntList.of(getUnshallowed().toArray()))) {
@@ -87,7 +87,7 @@ public final class FetchPlanner {
                 ? new ClientBases(pool, selected, RoaringBitmap.andNot(common, selected), findClosestHave(reachable))
                 : new ClientBases(pool, selected, new RoaringBitmap(), DeltaSource.NO_BASE);
         return new PackStreamer(
-                new PackPlan(pool, selected, clientBases, request.useOffsetDeltas()), getShallowUpdate());
+                new PackPlan(pool, selected, clientBases, request.useOffsetDeltas()), getShallowUpdate(), trailers);
     }
 
     /** Returns the newest have that the wants reach, or else the newest one. */

@@ -118,7 +118,9 @@ final class PackPlan {
         digest.update((byte) (useOffsetDeltas ? 1 : 0));
         digest.update(Codecs.encodeBitmap(selected).asReadOnlyByteBuffer());
         clientBases.addToFingerprint(digest);
-        selections.keySet().forEach(segment -> digest.update(segment.getOwner().asReadOnlyByteBuffer()));
+        selections
+                .keySet()
+                .forEach(segment -> digest.update(segment.getWriteId().asReadOnlyByteBuffer()));
         return ByteString.copyFrom(digest.digest());
     }
 

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.ShallowUpdate;
 import dev.packtable.store.format.PackHeader;
-import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.support.Codecs;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -15,13 +14,13 @@ final class PackStreamer implements PackResponse {
     private static final int MIN_OBJECT_COUNT_TO_CACHE_TRAILER = 1000;
 
     private final PackPlan plan;
-    private final StoreContext context;
+    private final TrailerCache trailers;
     private final ShallowUpdate shallowUpdate;
 
-    PackStreamer(PackPlan plan, ShallowUpdate shallowUpdate) {
+    PackStreamer(PackPlan plan, ShallowUpdate shallowUpdate, TrailerCache trailers) {
         this.plan = plan;
         this.shallowUpdate = shallowUpdate;
-        context = plan.getPool().getContext();
+        this.trailers = trailers;
     }
 
     @Override
@@ -47,8 +46,7 @@ final class PackStreamer implements PackResponse {
         SectionWriter entries = new SectionWriter(plan);
         ByteString trailer = getObjectCount() < MIN_OBJECT_COUNT_TO_CACHE_TRAILER
                 ? TrailerCache.writeAndHash(digest, entries, output)
-                : new TrailerCache(context)
-                        .writeLastSection(plan.computeFingerprint(), getEstimatedBytes(), digest, entries, output);
+                : trailers.writeLastSection(plan.computeFingerprint(), getEstimatedBytes(), digest, entries, output);
         output.write(trailer.toByteArray());
     }
 }

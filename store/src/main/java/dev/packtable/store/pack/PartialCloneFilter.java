@@ -9,9 +9,9 @@ import dev.packtable.store.graph.Graph;
 import dev.packtable.store.graph.TreeWalker;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.ObjectInfo;
-import dev.packtable.store.support.Parallel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntLists;
@@ -67,10 +67,10 @@ record PartialCloneFilter(Pool pool, ObjectFilter filter, RoaringBitmap common, 
     }
 
     private RoaringBitmap findSmallBlobs(RoaringBitmap blobs) {
-        ChunkStore chunks = pool.getContext().chunks();
+        ChunkStore chunks = pool.getChunks();
         List<ChunkSelection> selections = pool.selectEntries(blobs);
         IntList numbers = IntLists.synchronize(new IntArrayList());
-        Parallel.forEachBatch(selections.size(), INDEX_BATCH_SIZE, (start, end) -> {
+        Parallel.forEachBatch(pool.getRuntime(), selections.size(), INDEX_BATCH_SIZE, (start, end) -> {
             for (ChunkSelection selection : selections.subList(start, end)) {
                 byte[] localIndex = chunks.read(selection.chunk().index());
                 numbers.addAll(IntArrayList.toList(selection.entries().stream()

@@ -36,7 +36,7 @@ final class Relocation {
         for (int index = 0; index < source.chunks().size(); ) {
             byte[] bytes;
             try {
-                bytes = pool.getContext().chunks().read(source.chunks().get(index));
+                bytes = pool.getChunks().read(source.chunks().get(index));
             } catch (UnavailableException e) {
                 source = source.findIdenticalCopy(number, e);
                 continue;
@@ -53,7 +53,7 @@ final class Relocation {
                 .containsAll(pool.getManifest().getSegments())) {
             throw failure;
         }
-        current.getContext().metrics().counter("packtable.fetch.relocations").increment();
+        current.getRuntime().getMetrics().counter("packtable.fetch.relocations").increment();
         try {
             return locator.apply(current);
         } catch (DanglingReferenceException e) {

@@ -2,10 +2,10 @@ package dev.packtable.store.pack;
 
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
-import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
-import dev.packtable.store.support.Tasks;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,15 +13,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Streams the entries of a pack with a bounded parallel prefetch. Thread-safe. Reads O(chunks) cells. */
 record SectionWriter(PackPlan plan) implements TrailerCache.Section {
     private static final int MIN_BATCH_BYTES = 512 << 10;
-    private static final int MAX_BATCH_BYTES =
-            Math.clamp(Runtime.getRuntime().maxMemory() / 2048, MIN_BATCH_BYTES, 3 * MIN_BATCH_BYTES);
+
     private static final int MAX_PREFETCHED_BATCH_COUNT = 6;
 
     /** What a pack that far exceeds the cache leaves of it to other requests. */
@@ -84,18 +82,19 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
      * evict pages and re-encoded entries, which cost far more per byte to restore.
      */
     private long computeCacheableBytes() {
-        long cacheBytes = getContext().options().cacheBytes();
+        long cacheBytes = plan.getPool().getCaches().totalBytes();
         return plan.getEstimatedBytes() <= 2 * cacheBytes ? Long.MAX_VALUE : cacheBytes - PROTECTED_CACHE_BYTES;
     }
 
     /** Starts with small batches for an early first byte, and continues with larger ones, which wake fewer threads. */
-    private static List<List<ChunkSelection>> splitIntoBatches(List<ChunkSelection> selections) {
+    private List<List<ChunkSelection>> splitIntoBatches(List<ChunkSelection> selections) {
+        int maxBatchBytes = Math.clamp(getRuntime().getHeapBytes() / 2048, MIN_BATCH_BYTES, 3 * MIN_BATCH_BYTES);
         List<List<ChunkSelection>> batches = new ArrayList<>();
         int start = 0;
         int batchBytes = 0;
         for (int i = 0; i < selections.size(); i++) {
             batchBytes += selections.get(i).chunk().data().size();
-            int targetBytes = batches.size() < MAX_PREFETCHED_BATCH_COUNT ? MIN_BATCH_BYTES : MAX_BATCH_BYTES;
+            int targetBytes = batches.size() < MAX_PREFETCHED_BATCH_COUNT ? MIN_BATCH_BYTES : maxBatchBytes;
             if (batchBytes >= targetBytes || i == selections.size() - 1) {
                 batches.add(selections.subList(start, i + 1));
                 start = i + 1;
@@ -109,11 +108,13 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
     private boolean needsPrefetch(List<ChunkSelection> batch) {
         return batch.stream()
                 .anyMatch(selection -> (!plan.isThin() && selection.isSparse())
-                        || !getContext().chunks().isCached(selection.chunk().data()));
+                        || !plan.getPool()
+                                .getChunks()
+                                .isCached(selection.chunk().data()));
     }
 
     private List<ChunkSlicer> loadChunks(List<ChunkSelection> batch, boolean isCacheable, PackOutput output) {
-        ChunkStore store = getContext().chunks();
+        ChunkStore store = plan.getPool().getChunks();
         List<ChunkAddress> addresses = new ArrayList<>();
         batch.forEach(selection -> addresses.add(selection.chunk().data()));
         if (plan.isThin() && isCacheable) {
@@ -128,17 +129,17 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
                 .toList();
     }
 
-    private StoreContext getContext() {
-        return plan.getPool().getContext();
+    private StoreRuntime getRuntime() {
+        return plan.getPool().getRuntime();
     }
 
-    private static Supplier<List<ChunkSlicer>> startPrefetch(Supplier<List<ChunkSlicer>> loader) {
-        Future<List<ChunkSlicer>> result = Tasks.start(() -> {
+    private Supplier<List<ChunkSlicer>> startPrefetch(Supplier<List<ChunkSlicer>> loader) {
+        var result = Tasks.start(getRuntime(), () -> {
             List<ChunkSlicer> slicers = loader.get();
             slicers.forEach(ChunkSlicer::preencodeEntries);
             return slicers;
         });
-        return () -> Tasks.getResult(result);
+        return () -> Tasks.getResult(getRuntime(), result);
     }
 
     private static void writeChunks(List<ChunkSlicer> slicers, List<ChunkSelection> deferred) throws IOException {

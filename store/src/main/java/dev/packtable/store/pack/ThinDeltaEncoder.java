@@ -10,10 +10,10 @@ import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
-import dev.packtable.store.support.Tasks;
 import java.nio.ByteBuffer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -48,8 +48,9 @@ record ThinDeltaEncoder(PackPlan plan) {
             return null;
         }
         // A small pack is streamed on a virtual thread, which must not compute for long.
-        Supplier<byte[]> loader = () -> Tasks.getResult(Tasks.start(() -> createEntry(object.number(), base)));
-        byte[] bytes = pool.getContext().bulkCache().get(new DeltaKey(pool.getId(), object.number(), base), loader);
+        Supplier<byte[]> loader = () -> Tasks.getResult(
+                pool.getRuntime(), Tasks.start(pool.getRuntime(), () -> createEntry(object.number(), base)));
+        byte[] bytes = pool.getCaches().bulk().get(new DeltaKey(pool.getId(), object.number(), base), loader);
         return bytes.length == 0 ? null : new Delta(base, ByteBuffer.wrap(bytes));
     }
 
@@ -59,7 +60,7 @@ record ThinDeltaEncoder(PackPlan plan) {
         if (base.size() > Deltas.MAX_ENCODABLE_BYTES) {
             return NO_DELTA;
         }
-        ScratchSpace scratch = plan.getPool().getContext().scratch();
+        ScratchSpace scratch = plan.getPool().getScratch();
         ContentReader reader = objects.createReader();
         ByteBuffer delta = Deltas.create(reader.read(baseNumber), reader.read(number), scratch);
         if (delta == null) {

@@ -1,10 +1,12 @@
 package dev.packtable.store.pack;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.proto.TrailerRecord;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,9 +14,6 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * number of metadata cells. Another release or zlib can encode the same plan differently, so a trailer is used only if the
  * pack's CRC-32C matches too.
  */
-record TrailerCache(StoreContext context) {
+public record TrailerCache(MetadataTable metadata, SharedCache cache, StoreRuntime runtime, Duration gracePeriod) {
     private static final long MIN_SHARED_PACK_BYTES = 8 << 20;
     private static final int PARTITION_COUNT = 16;
     private static final int REPLAY_TIMEOUTS_PER_GRACE_PERIOD = 4;
@@ -49,7 +48,7 @@ record TrailerCache(StoreContext context) {
             throws IOException {
         boolean isShared = estimatedBytes >= MIN_SHARED_PACK_BYTES;
         Key key = new Key(fingerprint);
-        TrailerRecord known = context.derivedCache().getIfPresent(key);
+        TrailerRecord known = cache.getIfPresent(key);
         if (known == null && isShared) {
             known = readShared(key);
         }
@@ -59,8 +58,9 @@ record TrailerCache(StoreContext context) {
         if (known == null) {
             trailer = writeAndHash(digest, section, checkedOutput);
         } else {
-            Duration replayTimeout = context.options().gracePeriod().dividedBy(REPLAY_TIMEOUTS_PER_GRACE_PERIOD);
-            DeferredHasher hasher = new DeferredHasher(checkedOutput, checksum, digest, section, replayTimeout);
+            Duration replayTimeout = gracePeriod.dividedBy(REPLAY_TIMEOUTS_PER_GRACE_PERIOD);
+            DeferredHasher hasher =
+                    new DeferredHasher(runtime, checkedOutput, checksum, digest, section, replayTimeout);
             section.writeTo(hasher);
             trailer = known.getCrc32C() == (int) checksum.getValue() ? known.getTrailer() : hasher.computeTrailer();
         }
@@ -69,11 +69,11 @@ record TrailerCache(StoreContext context) {
                 .setCrc32C((int) checksum.getValue())
                 .setTrailer(trailer)
                 .build();
-        context.derivedCache().put(key, record);
+        cache.put(key, record);
         if (known == null && isShared) {
             writeShared(key, record);
         }
-        context.metrics()
+        runtime.getMetrics()
                 .counter("packtable.trailer.lookups", "result", Objects.equals(record, known) ? "hit" : "miss")
                 .increment();
         return trailer;
@@ -81,12 +81,11 @@ record TrailerCache(StoreContext context) {
 
     /** A failed or slow read is a miss, so that a running clone needs no metadata quorum. */
     private @Nullable TrailerRecord readShared(Key key) {
-        return CompletableFuture.supplyAsync(
-                        () -> context.tables().metadata().readCell(key.getPartition(), key.getSlot()),
-                        Thread::startVirtualThread)
-                .exceptionally(_ -> Optional.empty())
-                .completeOnTimeout(Optional.empty(), SHARED_READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .join()
+        var read = Tasks.startIo(runtime, () -> metadata.readCell(key.getPartition(), key.getSlot()));
+        if (!Tasks.awaitCompletion(runtime, read, SHARED_READ_TIMEOUT) || read.isCompletedExceptionally()) {
+            return null;
+        }
+        return read.resultNow()
                 .map(cell -> Codecs.parseRecord(TrailerRecord.parser(), cell.value()))
                 .filter(record -> record.getFingerprint().equals(key.fingerprint()))
                 .orElse(null);
@@ -95,9 +94,7 @@ record TrailerCache(StoreContext context) {
     @SuppressWarnings("FutureReturnValueIgnored") // a lost write only causes a later miss
     private void writeShared(Key key, TrailerRecord record) {
         List<Mutation> put = List.of(new Mutation.Put(key.getSlot(), record.toByteString()));
-        CompletableFuture.runAsync(
-                () -> context.tables().metadata().write(key.getPartition(), List.of(), put),
-                Thread::startVirtualThread);
+        Tasks.startIo(runtime, () -> metadata.write(key.getPartition(), List.of(), put));
     }
 
     private record Key(ByteString fingerprint) implements SharedCache.Key<TrailerRecord> {

@@ -1,5 +1,7 @@
 package dev.packtable.store.pack;
 
+import static dev.packtable.store.format.DeltaSource.NO_BASE;
+
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
@@ -7,7 +9,6 @@ import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
-import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.DataChunkAddress;
 import dev.packtable.store.segment.ObjectLocation;
@@ -35,21 +36,24 @@ final class WholeObjectEncoder {
     /** Returns the parts of the entry, which the caller must not modify. They do not depend on what is cached. */
     List<ByteBuffer> encode(DataChunkAddress address, DataChunk chunk, int chunkEntry) {
         int number = chunk.getNumber(chunkEntry);
-        StoreContext context = pool.getContext();
+
         CachedEntry entry = findCachedEntry(number);
         if (entry == null || entry.level() != selectLevel(entry.inflatedSize())) {
-            context.metrics().counter("packtable.reencoded.objects").increment();
+            pool.getRuntime()
+                    .getMetrics()
+                    .counter("packtable.reencoded.objects")
+                    .increment();
             DeltaChain chain = new DeltaChain(address, chunk, chunkEntry);
-            ByteBuffer content = new ContentReader(chain, context.scratch()).read(number);
+            ByteBuffer content = new ContentReader(chain, pool.getScratch()).read(number);
             int level = selectLevel(content.remaining());
-            Payload payload = Payload.deflate(content, level, context.scratch());
+            Payload payload = Payload.deflate(content, level, pool.getScratch());
             ByteBuffer header = EntryHeader.ofWholeObject(chain.objectType, payload.inflatedSize())
                     .encode();
             if (payload.deflated().remaining() > ScratchSpace.MAX_HEAP_BUFFER_BYTES) {
                 return List.of(header, payload.deflated());
             }
             entry = CachedEntry.concatenate(header, payload, level);
-            context.bulkCache().put(new EntryKey(pool.getId(), number), entry);
+            pool.getCaches().bulk().put(new EntryKey(pool.getId(), number), entry);
         }
         return List.of(ByteBuffer.wrap(entry.bytes()));
     }
@@ -59,7 +63,7 @@ final class WholeObjectEncoder {
     }
 
     private @Nullable CachedEntry findCachedEntry(int number) {
-        return pool.getContext().bulkCache().getIfPresent(new EntryKey(pool.getId(), number));
+        return pool.getCaches().bulk().getIfPresent(new EntryKey(pool.getId(), number));
     }
 
     /**
@@ -95,9 +99,9 @@ final class WholeObjectEncoder {
             if (chunk.getBaseNumber(entry) == NO_BASE) {
                 objectType = chunk.getTypeCode(entry);
             }
-            StoreContext context = pool.getContext();
+
             return new Entry(
-                    chunk.getBaseNumber(entry), address.readPayload(chunk, entry, context.chunks(), context.scratch()));
+                    chunk.getBaseNumber(entry), address.readPayload(chunk, entry, pool.getChunks(), pool.getScratch()));
         }
 
         @Override
@@ -113,7 +117,7 @@ final class WholeObjectEncoder {
         private int seekObject(int number) {
             ObjectLocation location = pool.locate(number);
             address = location.chunk();
-            chunk = new DataChunk(pool.getContext().chunks().read(address.data()));
+            chunk = new DataChunk(pool.getChunks().read(address.data()));
             return location.entry();
         }
     }

@@ -1,7 +1,6 @@
 package dev.packtable.store.pool;
 
 import dev.packtable.store.proto.EpochRecord;
-import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.Search;
 import dev.packtable.table.VersionedCell;
 import java.util.ArrayList;
@@ -29,9 +28,7 @@ public final class Manifest {
 
     /** Returns the manifest at {@code newVersion}, given the segment cells that were put since this one. */
     Manifest advance(long newVersion, VersionedCell epochCell, List<VersionedCell> newSegmentCells) {
-        EpochRecord newEpoch = epochCell.version() == epochVersion
-                ? epoch
-                : Codecs.parseRecord(EpochRecord.parser(), epochCell.value());
+        EpochRecord newEpoch = epochCell.version() == epochVersion ? epoch : PoolCell.EPOCH.decode(epochCell);
         if (newEpoch.getFormatVersion() != FORMAT_VERSION) {
             throw new IllegalStateException("the pool has format version " + newEpoch.getFormatVersion()
                     + ", and this release reads version " + FORMAT_VERSION);

@@ -2,17 +2,15 @@ package dev.packtable.store.pool;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.chunk.PoolId;
-import dev.packtable.store.index.ObjectIndex;
-import dev.packtable.store.support.Backoff;
-import dev.packtable.store.support.Codecs;
+import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.runtime.Mutex;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
-import dev.packtable.table.RangeQuery;
-import dev.packtable.table.ReadResult;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
@@ -27,7 +25,6 @@ public final class NumberAllocator {
     /** No allocated number is this high. */
     public static final int MAX_NUMBER = 2_000_000_000;
 
-    private static final int MIN_BLOCK_SIZE = 256;
     private static final int MAX_BLOCK_SIZE = 16_384;
 
     private static final int MAX_POOL_COUNT = 20_000;
@@ -35,22 +32,15 @@ public final class NumberAllocator {
     /** Covers the numbers that are reserved but have no index cell: unused blocks, and those of running pushes. */
     private static final int RECOVERY_GAP = 1 << 25;
 
-    private final MetadataTable metadata;
-    private final ObjectIndex index;
     private final Cache<PoolId, Block> blocks = Caffeine.newBuilder()
             .maximumSize(MAX_POOL_COUNT)
             .executor(Runnable::run)
             .build();
 
-    NumberAllocator(MetadataTable metadata, ObjectIndex index) {
-        this.metadata = metadata;
-        this.index = index;
-    }
-
     /** Returns the first of {@code count} consecutive numbers. */
-    public int allocate(PoolId pool, int count) {
-        Block block = blocks.get(pool, _ -> new Block());
-        synchronized (block) {
+    public int allocate(Pool pool, int count) {
+        Block block = blocks.get(pool.getId(), _ -> new Block(pool.getRuntime()));
+        return block.mutex.callLocked(() -> {
             if (block.end - block.next < count) {
                 int size = count + block.nextSize;
                 block.next = reserveBlock(pool, size);
@@ -59,27 +49,27 @@ public final class NumberAllocator {
             }
             block.next += count;
             return block.next - count;
-        }
+        });
     }
 
-    private int reserveBlock(PoolId pool, int size) {
-        ByteString key = PoolCell.NEXT_NUMBER.getKey();
-        for (Backoff backoff = new Backoff("allocating object numbers"); ; backoff.awaitRetry()) {
-            ReadResult read = metadata.read(pool.toBytes(), List.of(RangeQuery.ofKey(key)));
-            VersionedCell cell =
-                    read.findFirst(0).orElseThrow(() -> new UnavailableException("pool " + pool + " was deleted"));
-            long start = cell.value().asReadOnlyByteBuffer().getLong();
-            if (MetadataTable.getGeneration(cell.version()) != MetadataTable.getGeneration(read.version())) {
+    private static int reserveBlock(Pool pool, int size) {
+        for (Backoff backoff = new Backoff(pool.getRuntime(), "allocating object numbers"); ; backoff.awaitRetry()) {
+            PoolCells read = pool.getMetadata().read(pool.getId(), PoolCell.NEXT_NUMBER.createQuery());
+            VersionedCell cell = read.find(PoolCell.NEXT_NUMBER)
+                    .orElseThrow(() -> new UnavailableException("pool " + pool.getId() + " was deleted"));
+            long start = PoolCell.NEXT_NUMBER.decode(cell);
+            if (MetadataTable.getGeneration(cell.version()) != MetadataTable.getGeneration(read.getVersion())) {
                 // The table may have lost reservations whose numbers are still in index cells and caches.
                 start = Math.max(start, findMaxIndexedNumber(pool)) + RECOVERY_GAP;
             }
             if (start + size > MAX_NUMBER) {
-                throw new InvalidRequestException(
-                        "pool " + pool + " has used its " + MAX_NUMBER + " object numbers; detach the repository");
+                throw new InvalidRequestException("pool " + pool.getId() + " has used its " + MAX_NUMBER
+                        + " object numbers; detach the repository");
             }
-            Mutation update = new Mutation.Put(key, Codecs.encodeLongs(start + size));
+            Mutation update = PoolCell.NEXT_NUMBER.createPut(start + size);
             try {
-                if (metadata.write(pool.toBytes(), List.of(Condition.requireUnchanged(cell)), List.of(update))
+                if (pool.getMetadata()
+                        .write(pool.getId(), List.of(Condition.requireUnchanged(cell)), List.of(update))
                         .isApplied()) {
                     return (int) start;
                 }
@@ -90,14 +80,20 @@ public final class NumberAllocator {
         }
     }
 
-    private int findMaxIndexedNumber(PoolId pool) {
-        RoaringBitmap numbers = index.scanNumbers(pool);
+    private static int findMaxIndexedNumber(Pool pool) {
+        RoaringBitmap numbers = pool.getIndex().scanNumbers(pool.getId());
         return numbers.isEmpty() ? 0 : numbers.last();
     }
 
     private static final class Block {
+        final Mutex mutex;
         int next;
         int end;
-        int nextSize = MIN_BLOCK_SIZE;
+        int nextSize;
+
+        Block(StoreRuntime runtime) {
+            mutex = new Mutex(runtime);
+            nextSize = runtime.getThreshold(Threshold.FIRST_NUMBER_BLOCK_SIZE);
+        }
     }
 }

@@ -6,18 +6,24 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.ChunkWriter;
-import dev.packtable.store.chunk.OwnerId;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.chunk.WriteId;
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.proto.EpochRecord;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.ObjectLocation;
 import dev.packtable.store.segment.Segment;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.Search;
+import dev.packtable.store.support.StoreCaches;
 import dev.packtable.table.Mutation;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -38,14 +44,14 @@ import org.roaringbitmap.RoaringBitmap;
  * decides what a repository may see.
  */
 public final class Pool {
-    private final StoreContext context;
+    private final Pools pools;
     private final PoolId id;
     private final Manifest manifest;
     private final Map<SegmentEntry, Segment> loadedSegments = new ConcurrentHashMap<>();
     private volatile @Nullable RoaringBitmap dead;
 
-    Pool(StoreContext context, PoolId id, Manifest manifest) {
-        this.context = context;
+    Pool(Pools pools, PoolId id, Manifest manifest) {
+        this.pools = pools;
         this.id = id;
         this.manifest = manifest;
     }
@@ -55,13 +61,39 @@ public final class Pool {
         EpochRecord epoch = EpochRecord.newBuilder()
                 .setFormatVersion(Manifest.FORMAT_VERSION)
                 .build();
-        return List.of(
-                new Mutation.Put(PoolCell.EPOCH.getKey(), epoch.toByteString()),
-                new Mutation.Put(PoolCell.NEXT_NUMBER.getKey(), Codecs.encodeLongs(0)));
+        return List.of(PoolCell.EPOCH.createPut(epoch), PoolCell.NEXT_NUMBER.createPut(0L));
     }
 
-    public StoreContext getContext() {
-        return context;
+    public Pools getPools() {
+        return pools;
+    }
+
+    public StoreRuntime getRuntime() {
+        return pools.runtime;
+    }
+
+    public PoolMetadata getMetadata() {
+        return pools.metadata;
+    }
+
+    public ChunkStore getChunks() {
+        return pools.chunks;
+    }
+
+    public ObjectIndex getIndex() {
+        return pools.index;
+    }
+
+    public StoreCaches getCaches() {
+        return pools.caches;
+    }
+
+    public ScratchSpace getScratch() {
+        return pools.scratch;
+    }
+
+    public ObjectHasher getHasher() {
+        return pools.hasher;
     }
 
     public PoolId getId() {
@@ -74,19 +106,19 @@ public final class Pool {
 
     /** Reads the current state of this pool. */
     public Pool refresh() {
-        return PoolRead.executeOrThrow(context, id).pool();
+        return pools.readOrThrow(id).pool();
     }
 
-    /** Returns a new owner, whose cells can be published until the owner floor passes this manifest's version. */
-    public OwnerId createOwner() {
-        return OwnerId.createRandom(id, manifest.getVersion());
+    /** Returns a new write, whose cells can be published until the write floor passes this manifest's version. */
+    public WriteId createWriteId() {
+        return new WriteId(id, manifest.getVersion(), getRuntime().getRandom().nextLong());
     }
 
     public ChunkWriter createChunkWriter() {
-        return context.chunks().createWriter(createOwner());
+        return getChunks().createWriter(createWriteId());
     }
 
-    /** Stores {@code content} durably under a new owner. */
+    /** Stores {@code content} durably under a new write. */
     public StoredValue writeValue(ByteString content) {
         ChunkWriter writer = createChunkWriter();
         StoredValue value = writer.writeValue(content);
@@ -126,10 +158,11 @@ public final class Pool {
     public RoaringBitmap readBitmap(StoredValue value) {
         return value.getPartsCount() == 0
                 ? new RoaringBitmap()
-                : context.derivedCache()
+                : getCaches()
+                        .derived()
                         .get(
                                 new BitmapKey(value),
-                                () -> Codecs.decodeBitmap(context.chunks().readValue(value)));
+                                () -> Codecs.decodeBitmap(getChunks().readValue(value)));
     }
 
     public ObjectLocation locate(int number) {
@@ -148,7 +181,7 @@ public final class Pool {
         Map<SegmentEntry, RoaringBitmap> parts = partitionAndLoad(numbers);
         List<ChunkAddress> locatorPages = new ArrayList<>();
         parts.forEach((entry, part) -> locatorPages.addAll(getSegment(entry).listPrefetchableLocatorPages(part)));
-        context.chunks().readAll(locatorPages);
+        getChunks().readAll(locatorPages);
         parts.forEach((entry, part) -> selections.put(entry, getSegment(entry).selectEntries(part)));
         return selections;
     }
@@ -215,7 +248,7 @@ public final class Pool {
         if (missing.isEmpty()) {
             return;
         }
-        List<Segment> segments = context.derivedCache().getAll(missing, this::readSegments);
+        List<Segment> segments = getCaches().derived().getAll(missing, this::readSegments);
         for (int i = 0; i < missing.size(); i++) {
             loadedSegments.putIfAbsent(missing.get(i), segments.get(i));
         }
@@ -256,10 +289,10 @@ public final class Pool {
     private List<Segment> readSegments(List<SegmentEntry> entries) {
         List<StoredValue> pointers =
                 entries.stream().map(entry -> entry.record().getHeader()).toList();
-        List<ByteString> headers = context.chunks().readValues(pointers);
+        List<ByteString> headers = getChunks().readValues(pointers);
         return IntStream.range(0, entries.size())
                 .mapToObj(i -> new Segment(
-                        context.chunks(), pointers.get(i), Codecs.parseRecord(SegmentHeader.parser(), headers.get(i))))
+                        getChunks(), pointers.get(i), Codecs.parseRecord(SegmentHeader.parser(), headers.get(i))))
                 .toList();
     }
 

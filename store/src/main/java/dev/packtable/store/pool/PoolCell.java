@@ -1,57 +1,145 @@
 package dev.packtable.store.pool;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import dev.packtable.store.proto.EpochRecord;
+import dev.packtable.store.proto.LeaseRecord;
+import dev.packtable.store.proto.RefLogArchive;
+import dev.packtable.store.proto.RefLogRecord;
+import dev.packtable.store.proto.RefRecord;
+import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.KeyRange;
+import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
+import dev.packtable.table.VersionedCell;
+import java.util.Collection;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
-/** The kinds of cell in a pool's metadata partition. A key is the kind's byte, followed by the suffix named here. */
-public enum PoolCell {
-    /** An {@code EpochRecord}. Every write that publishes content or adds a reference is conditional on it. */
-    EPOCH('e'),
+/**
+ * A kind of cell in a pool's metadata partition, with its codec and the chunks that it refers to. A key is the kind's
+ * byte, followed by the suffix named here.
+ */
+public final class PoolCell<T> {
+    private static final SortedMap<Byte, PoolCell<?>> KINDS_BY_PREFIX = new TreeMap<>();
+
+    /** Every write that publishes content or adds a reference is conditional on this cell. */
+    public static final PoolCell<EpochRecord> EPOCH =
+            defineRecord('e', EpochRecord.parser(), epoch -> Stream.of(epoch.getDead(), epoch.getCondemned()));
+
     /** The next unallocated object number. */
-    NEXT_NUMBER('n'),
-    /** By owner nonce: the {@code SegmentRecord} of a push. */
-    PUSHED_SEGMENT('s'),
-    /** By owner nonce: the {@code SegmentRecord} of a compaction. */
-    COMPACTED_SEGMENT('t'),
-    /** By owner nonce: that segment must not be published, because another one has numbered some of its objects. */
-    SEGMENT_FENCE('f'),
+    public static final PoolCell<Long> NEXT_NUMBER =
+            define('n', bytes -> bytes.asReadOnlyByteBuffer().getLong(), Codecs::encodeLongs, null);
+
+    /** By write nonce: the segment of a push. */
+    public static final PoolCell<SegmentRecord> PUSHED_SEGMENT =
+            defineRecord('s', SegmentRecord.parser(), segment -> Stream.of(segment.getHeader()));
+
+    /** By write nonce: the segment of a compaction. */
+    public static final PoolCell<SegmentRecord> COMPACTED_SEGMENT =
+            defineRecord('t', SegmentRecord.parser(), segment -> Stream.of(segment.getHeader()));
+
+    /** By write nonce: that segment must not be published, because another has numbered some of its objects. */
+    public static final PoolCell<ByteString> SEGMENT_FENCE = define('f', bytes -> bytes, bytes -> bytes, null);
+
     /** By reservation nonce: that name reservation is void. */
-    NAME_FENCE('v'),
-    /** By member: a {@code RepositoryRecord}. */
-    REPOSITORY('r'),
-    /** By member and ref name: a {@code RefRecord} that overrides the repository's snapshots. */
-    REF('o'),
-    /** By member and nonce: a {@code RefLogRecord}. */
-    REF_LOG('l'),
-    /** By member and nonce: a {@code StoredValue} that holds a large {@code RefLogRecord}. */
-    LARGE_REF_LOG('m'),
-    /** By member: a {@code RefLogArchive}. */
-    REF_LOG_ARCHIVE('a'),
-    /** By nonce: a bitmap of condemned objects that a push or fork needs. */
-    RESCUE('u'),
+    public static final PoolCell<ByteString> NAME_FENCE = define('v', bytes -> bytes, bytes -> bytes, null);
+
+    /** By member: its settings and ref snapshots. */
+    public static final PoolCell<RepositoryRecord> REPOSITORY = defineRecord(
+            'r',
+            RepositoryRecord.parser(),
+            record -> Stream.of(record.getSharedRefs(), record.getPrivateRefs())
+                    .flatMap(snapshot ->
+                            Stream.concat(snapshot.getLayersList().stream(), Stream.of(snapshot.getReachable()))));
+
+    /** By member and ref name: a value that overrides the repository's snapshots. */
+    public static final PoolCell<RefRecord> REF = defineRecord('o', RefRecord.parser(), null);
+
+    /** By member and nonce: the ref updates of one push. */
+    public static final PoolCell<RefLogRecord> REF_LOG = defineRecord('l', RefLogRecord.parser(), null);
+
+    /** By member and nonce: a large {@code RefLogRecord}. */
+    public static final PoolCell<StoredValue> LARGE_REF_LOG = defineRecord('m', StoredValue.parser(), Stream::of);
+
+    /** By member: the pages of its older ref log records. */
+    public static final PoolCell<RefLogArchive> REF_LOG_ARCHIVE = defineRecord(
+            'a',
+            RefLogArchive.parser(),
+            archive -> archive.getPagesList().stream().map(RefLogArchive.Page::getRecords));
+
+    /** By nonce: condemned objects that a push or fork needs. */
+    public static final PoolCell<RoaringBitmap> RESCUE = define('u', Codecs::decodeBitmap, Codecs::encodeBitmap, null);
+
     /** Present if a ref has lost history since the last GC. */
-    GARBAGE('g'),
-    /** By lease kind: a {@code LeaseRecord}. */
-    LEASE('w'),
-    /** In the new pool of an unresolved detach: the {@link RepositoryId}s of the source and of the copy. */
-    DETACH_SOURCE('d'),
-    /** Written by a sweep. The next sweep makes its version the owner floor. */
-    SWEEP('x');
+    public static final PoolCell<ByteString> GARBAGE = define('g', bytes -> bytes, bytes -> bytes, null);
 
-    private final byte prefix;
+    /** By lease kind. */
+    public static final PoolCell<LeaseRecord> LEASE = defineRecord('w', LeaseRecord.parser(), null);
 
-    PoolCell(char prefix) {
-        this.prefix = (byte) prefix;
+    /** In the new pool of an unresolved detach: the {@link MemberId}s of the source and of the copy. */
+    public static final PoolCell<ByteString> DETACH_SOURCE = define('d', bytes -> bytes, bytes -> bytes, null);
+
+    /** Written by a sweep. The next sweep makes its version the write floor. */
+    public static final PoolCell<ByteString> SWEEP = define('x', bytes -> bytes, bytes -> bytes, null);
+
+    /** The kinds whose suffix starts with a member. */
+    public static final List<PoolCell<?>> MEMBER_KINDS =
+            List.of(REPOSITORY, REF, REF_LOG, LARGE_REF_LOG, REF_LOG_ARCHIVE);
+
+    private final ByteString prefix;
+    private final Function<ByteString, T> decoder;
+    private final Function<T, ByteString> encoder;
+    private final @Nullable Function<T, Stream<StoredValue>> references;
+
+    private PoolCell(
+            char prefix,
+            Function<ByteString, T> decoder,
+            Function<T, ByteString> encoder,
+            @Nullable Function<T, Stream<StoredValue>> references) {
+        this.prefix = ByteString.copyFrom(new byte[] {(byte) prefix});
+        this.decoder = decoder;
+        this.encoder = encoder;
+        this.references = references;
+    }
+
+    /** {@code references} lists the stored values in a cell, and is null for a kind that has none. */
+    private static <T> PoolCell<T> define(
+            char prefix,
+            Function<ByteString, T> decoder,
+            Function<T, ByteString> encoder,
+            @Nullable Function<T, Stream<StoredValue>> references) {
+        PoolCell<T> kind = new PoolCell<>(prefix, decoder, encoder, references);
+        KINDS_BY_PREFIX.put((byte) prefix, kind);
+        return kind;
+    }
+
+    private static <T extends Message> PoolCell<T> defineRecord(
+            char prefix, Parser<T> parser, @Nullable Function<T, Stream<StoredValue>> references) {
+        return define(prefix, bytes -> Codecs.parseRecord(parser, bytes), Message::toByteString, references);
+    }
+
+    /** Returns all kinds in key order. */
+    static Collection<PoolCell<?>> listKinds() {
+        return KINDS_BY_PREFIX.values();
+    }
+
+    /** Returns the member that the suffix of {@code key} starts with. */
+    public static long parseMember(ByteString key) {
+        return key.substring(1).asReadOnlyByteBuffer().getLong();
     }
 
     public ByteString getKey(long... suffix) {
-        return ByteString.copyFrom(new byte[] {prefix}).concat(Codecs.encodeLongs(suffix));
+        return prefix.concat(Codecs.encodeLongs(suffix));
     }
 
     public KeyRange getRange(long... suffixPrefix) {
@@ -63,24 +151,20 @@ public enum PoolCell {
         return RangeQuery.ofRange(getRange(suffixPrefix));
     }
 
-    /** Returns the member that the suffix of {@code key} starts with. */
-    public static long parseMember(ByteString key) {
-        return key.substring(1).asReadOnlyByteBuffer().getLong();
+    public Mutation createPut(T value, long... suffix) {
+        return new Mutation.Put(getKey(suffix), encoder.apply(value));
     }
 
-    /** Returns the key ranges between the known kinds. */
-    static List<KeyRange> listUnknownRanges() {
-        List<KeyRange> ranges = new ArrayList<>();
-        ByteString start = KeyRange.ALL.start();
-        for (PoolCell kind : Arrays.stream(values())
-                .sorted(Comparator.comparingInt(kind -> kind.prefix))
-                .toList()) {
-            if (!start.equals(kind.getKey())) {
-                ranges.add(new KeyRange(start, kind.getKey()));
-            }
-            start = kind.getRange().end();
-        }
-        ranges.add(new KeyRange(start, KeyRange.ALL.end()));
-        return ranges;
+    public T decode(VersionedCell cell) {
+        return decoder.apply(cell.value());
+    }
+
+    /** Returns the values in chunks that {@code value} refers to. An unset one has no parts. */
+    public Stream<StoredValue> listReferences(T value) {
+        return references == null ? Stream.empty() : references.apply(value);
+    }
+
+    boolean hasReferences() {
+        return references != null;
     }
 }

@@ -1,5 +1,6 @@
 package dev.packtable.store.pool;
 
+import static dev.packtable.store.format.DeltaSource.NO_BASE;
 import static java.util.Objects.requireNonNull;
 
 import dev.packtable.store.chunk.ChunkAddress;
@@ -37,11 +38,11 @@ public record PoolObjects(Pool pool) implements DeltaSource {
 
     public ObjectInfo readInfo(int number) {
         ObjectLocation location = pool.locate(number);
-        return ObjectInfo.parse(pool.getContext().chunks().read(location.chunk().index()), location.entry());
+        return ObjectInfo.parse(pool.getChunks().read(location.chunk().index()), location.entry());
     }
 
     public List<ObjectInfo> readInfos(ChunkSelection selection) {
-        byte[] localIndex = pool.getContext().chunks().read(selection.chunk().index());
+        byte[] localIndex = pool.getChunks().read(selection.chunk().index());
         return selection.entries().stream()
                 .mapToObj(entry -> ObjectInfo.parse(localIndex, entry))
                 .toList();
@@ -61,7 +62,7 @@ public record PoolObjects(Pool pool) implements DeltaSource {
         entriesByIndex.keySet().stream()
                 .gather(Gatherers.windowFixed(MAX_PREFETCH_COUNT))
                 .forEach(addresses -> {
-                    List<byte[]> localIndexes = pool.getContext().chunks().readAll(addresses);
+                    List<byte[]> localIndexes = pool.getChunks().readAll(addresses);
                     for (int i = 0; i < addresses.size(); i++) {
                         for (int entry : requireNonNull(entriesByIndex.get(addresses.get(i)))) {
                             ObjectInfo info = ObjectInfo.parse(localIndexes.get(i), entry);
@@ -78,7 +79,7 @@ public record PoolObjects(Pool pool) implements DeltaSource {
         if (content == null) {
             content = createReader().read(number);
             if (content.remaining() <= MAX_CACHED_CONTENT_BYTES) {
-                pool.getContext().contentCache().put(new ContentKey(pool.getId(), number), content);
+                pool.getCaches().content().put(new ContentKey(pool.getId(), number), content);
             }
         }
         return content;
@@ -111,7 +112,7 @@ public record PoolObjects(Pool pool) implements DeltaSource {
             if (round == 0 && includesLocalIndexes) {
                 locations.forEach(location -> addresses.add(location.chunk().index()));
             }
-            List<byte[]> chunks = pool.getContext().chunks().readAll(addresses);
+            List<byte[]> chunks = pool.getChunks().readAll(addresses);
             candidates = IntStream.range(0, locations.size())
                     .map(i -> new DataChunk(chunks.get(i))
                             .findExternalBase(locations.get(i).entry()))
@@ -121,7 +122,7 @@ public record PoolObjects(Pool pool) implements DeltaSource {
     }
 
     public ContentReader createReader() {
-        return new ContentReader(this, pool.getContext().scratch());
+        return new ContentReader(this, pool.getScratch());
     }
 
     @Override
@@ -130,16 +131,16 @@ public record PoolObjects(Pool pool) implements DeltaSource {
     }
 
     public Entry readEntry(ObjectLocation location) {
-        StoreContext context = pool.getContext();
-        DataChunk chunk = new DataChunk(context.chunks().read(location.chunk().data()));
+
+        DataChunk chunk = new DataChunk(pool.getChunks().read(location.chunk().data()));
         return new Entry(
                 chunk.getBaseNumber(location.entry()),
-                location.chunk().readPayload(chunk, location.entry(), context.chunks(), context.scratch()));
+                location.chunk().readPayload(chunk, location.entry(), pool.getChunks(), pool.getScratch()));
     }
 
     @Override
     public @Nullable ByteBuffer findContent(int number) {
-        return pool.getContext().contentCache().getIfPresent(new ContentKey(pool.getId(), number));
+        return pool.getCaches().content().getIfPresent(new ContentKey(pool.getId(), number));
     }
 
     private List<ObjectLocation> locateAll(List<Integer> numbers) {
@@ -150,7 +151,7 @@ public record PoolObjects(Pool pool) implements DeltaSource {
                 .mapToObj(i -> pool.getSegment(segments.get(i)).getLocatorPage(numbers.get(i)))
                 .distinct()
                 .toList();
-        pool.getContext().chunks().readAll(locatorPages);
+        pool.getChunks().readAll(locatorPages);
         return numbers.stream().map(pool::locate).toList();
     }
 

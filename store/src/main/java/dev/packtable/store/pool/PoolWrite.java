@@ -2,8 +2,7 @@ package dev.packtable.store.pool;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.proto.EpochRecord;
-import dev.packtable.store.support.Codecs;
-import dev.packtable.store.support.Nonces;
+import dev.packtable.store.runtime.RarePath;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
@@ -40,7 +39,7 @@ public final class PoolWrite {
     }
 
     public PoolWrite putEpoch(EpochRecord.Builder epoch) {
-        return put(PoolCell.EPOCH.getKey(), epoch.build().toByteString());
+        return add(PoolCell.EPOCH.createPut(epoch.build()));
     }
 
     public PoolWrite add(Mutation mutation) {
@@ -55,7 +54,9 @@ public final class PoolWrite {
                     reachable.get(),
                     pool.readBitmap(pool.getManifest().getEpoch().getCondemned()));
             if (!rescued.isEmpty()) {
-                put(PoolCell.RESCUE.getKey(Nonces.createNonce()), Codecs.encodeBitmap(rescued));
+                pool.getRuntime().recordPath(RarePath.RESCUE_FROM_GC);
+                add(PoolCell.RESCUE.createPut(
+                        rescued, pool.getRuntime().getRandom().nextLong()));
             }
         }
         return this;
@@ -63,16 +64,7 @@ public final class PoolWrite {
 
     /** Returns whether the write was applied. */
     public boolean tryCommit() {
-        if (mutations.stream()
-                        .filter(mutation -> mutation instanceof Mutation.Put put
-                                && put.key().startsWith(PoolCell.PUSHED_SEGMENT.getKey()))
-                        .count()
-                > 1) {
-            throw new IllegalArgumentException(
-                    "one write can publish only one pushed segment, since its version is that segment's rank");
-        }
-        return pool.getContext()
-                .writeMetadata(pool.getId(), conditions, mutations)
-                .isApplied();
+
+        return pool.getMetadata().write(pool.getId(), conditions, mutations).isApplied();
     }
 }

@@ -3,7 +3,6 @@ package dev.packtable.store.pool;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.segment.Segment;
-import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.VersionedCell;
 import java.util.Comparator;
@@ -20,7 +19,7 @@ public record SegmentEntry(ByteString key, long version, SegmentRecord record) i
     public static final Comparator<SegmentEntry> OLDEST_FIRST = Comparator.comparingLong(SegmentEntry::getMinRank);
 
     static SegmentEntry parse(VersionedCell cell) {
-        return new SegmentEntry(cell.key(), cell.version(), Codecs.parseRecord(SegmentRecord.parser(), cell.value()));
+        return new SegmentEntry(cell.key(), cell.version(), PoolCell.PUSHED_SEGMENT.decode(cell));
     }
 
     public long getMinRank() {
@@ -31,8 +30,8 @@ public record SegmentEntry(ByteString key, long version, SegmentRecord record) i
         return record.getMaxRank() == 0 ? version : record.getMaxRank();
     }
 
-    public ByteString getOwner() {
-        return record.getHeader().getOwner();
+    public ByteString getWriteId() {
+        return record.getHeader().getWriteId();
     }
 
     /** Returns whether the segment holds exactly its range of numbers, so that membership needs no header. */
@@ -57,11 +56,11 @@ public record SegmentEntry(ByteString key, long version, SegmentRecord record) i
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof SegmentEntry entry && getOwner().equals(entry.getOwner());
+        return other instanceof SegmentEntry entry && getWriteId().equals(entry.getWriteId());
     }
 
     @Override
     public int hashCode() {
-        return getOwner().hashCode();
+        return getWriteId().hashCode();
     }
 }

@@ -6,6 +6,7 @@ import static org.eclipse.jgit.lib.Constants.R_TAGS;
 import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.proto.RefSnapshot;
+import dev.packtable.store.runtime.Threshold;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -25,7 +26,9 @@ public record InheritedRefs(RefSnapshot snapshot, List<RefEntry> overlay) {
                         .filter(ref -> !ref.isDeletion())
                         .mapToInt(ref -> ref.record().getNumber())
                         .toArray()));
-        if (hiddenRefs.isEmpty() && shared.changes().size() <= 2 * StagedRefs.MAX_OVERLAY_SIZE) {
+        if (hiddenRefs.isEmpty()
+                && shared.changes().size()
+                        <= 2 * parent.getPool().getRuntime().getThreshold(Threshold.OVERLAY_REF_COUNT)) {
             return new InheritedRefs(shared.snapshot(), shared.changes());
         }
         ChunkWriter writer = parent.getPool().createChunkWriter();

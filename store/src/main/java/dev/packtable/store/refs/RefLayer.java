@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
-import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Codecs;
@@ -49,11 +49,12 @@ final class RefLayer {
         return new RefLayer(builder.build());
     }
 
-    static RefLayer read(StoreContext context, StoredValue value) {
-        return context.derivedCache()
+    static RefLayer read(Pool pool, StoredValue value) {
+        return pool.getCaches()
+                .derived()
                 .get(
                         new Key(value),
-                        () -> new RefLayer(context.chunks().readValue(value).toByteArray()));
+                        () -> new RefLayer(pool.getChunks().readValue(value).toByteArray()));
     }
 
     byte[] getBytes() {

@@ -8,16 +8,17 @@ import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolCells;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.proto.RefLogArchive;
 import dev.packtable.store.proto.RefLogPage;
 import dev.packtable.store.proto.RefLogRecord;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
-import dev.packtable.store.support.Nonces;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
-import dev.packtable.table.ReadResult;
 import dev.packtable.table.VersionedCell;
 import java.time.Instant;
 import java.util.AbstractList;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +37,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A push appends a metadata cell, whose version orders it. Maintenance moves these cells into pages in chunks.
  */
 public final class RefLog {
-    private static final int MAX_CELL_BYTES = 4 << 10;
-    private static final int FULL_PAGE_BYTES = 128 << 10;
 
     /** A listing ends with the entry that takes it past this many updates. */
     private static final int MAX_LISTED_UPDATE_COUNT = 10_000;
@@ -51,17 +51,18 @@ public final class RefLog {
     /** A record that is in no page yet. {@code largeValue} is null if the cell itself holds it. */
     private record RecentCell(VersionedCell cell, @Nullable StoredValue largeValue) {}
 
-    private RefLog(RepositoryState state, ReadResult read) {
+    private RefLog(RepositoryState state, PoolCells read) {
+        long member = state.getId().member();
         this.state = state;
-        chunks = state.getPool().getContext().chunks();
-        readVersion = read.version();
-        archiveVersion = read.findFirst(0).map(VersionedCell::version).orElse(0L);
-        archive = Codecs.parseRecord(
-                RefLogArchive.parser(),
-                read.findFirst(0).map(VersionedCell::value).orElse(ByteString.EMPTY));
-        Stream<RecentCell> inlineCells = read.cells().get(1).stream().map(cell -> new RecentCell(cell, null));
-        Stream<RecentCell> largeCells = read.cells().get(2).stream()
-                .map(cell -> new RecentCell(cell, Codecs.parseRecord(StoredValue.parser(), cell.value())));
+        chunks = state.getPool().getChunks();
+        readVersion = read.getVersion();
+        Optional<VersionedCell> archiveCell = read.find(PoolCell.REF_LOG_ARCHIVE, member);
+        archiveVersion = archiveCell.map(VersionedCell::version).orElse(0L);
+        archive = archiveCell.map(PoolCell.REF_LOG_ARCHIVE::decode).orElse(RefLogArchive.getDefaultInstance());
+        Stream<RecentCell> inlineCells =
+                read.list(PoolCell.REF_LOG, member).stream().map(cell -> new RecentCell(cell, null));
+        Stream<RecentCell> largeCells = read.list(PoolCell.LARGE_REF_LOG, member).stream()
+                .map(cell -> new RecentCell(cell, PoolCell.LARGE_REF_LOG.decode(cell)));
         recentCells = Stream.concat(inlineCells, largeCells)
                 .sorted(Comparator.comparingLong(recent -> recent.cell().version()))
                 .toList();
@@ -72,8 +73,8 @@ public final class RefLog {
         return new RefLog(
                 state,
                 state.getPool()
-                        .getContext()
-                        .readMetadata(
+                        .getMetadata()
+                        .read(
                                 state.getId().pool(),
                                 PoolCell.REF_LOG_ARCHIVE.createQuery(member),
                                 PoolCell.REF_LOG.createQuery(member),
@@ -82,8 +83,9 @@ public final class RefLog {
 
     /** Adds a record of {@code commands} to {@code write}. */
     public static void append(PoolWrite write, RepositoryState state, List<RefCommand> commands, String subject) {
+        StoreRuntime runtime = state.getPool().getRuntime();
         RefLogRecord.Builder record = RefLogRecord.newBuilder()
-                .setEpochMillis(System.currentTimeMillis())
+                .setEpochMillis(runtime.getEpochMillis())
                 .setSubject(subject);
         for (RefCommand command : commands) {
             record.addUpdates(RefLogRecord.Update.newBuilder()
@@ -93,13 +95,12 @@ public final class RefLog {
                     .build()
                     .toByteString());
         }
-        ByteString value = record.build().toByteString();
-        PoolCell kind = PoolCell.REF_LOG;
-        if (value.size() > MAX_CELL_BYTES) {
-            kind = PoolCell.LARGE_REF_LOG;
-            value = state.getPool().writeValue(value).toByteString();
-        }
-        write.put(kind.getKey(state.getId().member(), Nonces.createNonce()), value);
+        RefLogRecord value = record.build();
+        long[] suffix = {state.getId().member(), runtime.getRandom().nextLong()};
+        write.add(
+                runtime.exceeds(Threshold.REF_LOG_CELL_BYTES, value.getSerializedSize())
+                        ? PoolCell.LARGE_REF_LOG.createPut(state.getPool().writeValue(value.toByteString()), suffix)
+                        : PoolCell.REF_LOG.createPut(value, suffix));
     }
 
     /** Returns false after a conflict. Rewriting the record fences a concurrent {@link #archiveCells} or detach. */
@@ -186,7 +187,7 @@ public final class RefLog {
             RefLogRecord record = readRecord(remaining.next(), _ -> {});
             content = content.concat(
                     RefLogPage.newBuilder().addRecords(record).build().toByteString());
-            if (content.size() > FULL_PAGE_BYTES || !remaining.hasNext()) {
+            if (target.getRuntime().exceeds(Threshold.REF_LOG_PAGE_BYTES, content.size()) || !remaining.hasNext()) {
                 StoredValue records = target.writeValue(mergeSmallPages(pages, content));
                 pages.add(RefLogArchive.Page.newBuilder()
                         .setLastSequence(record.getSequence())
@@ -203,7 +204,9 @@ public final class RefLog {
         ByteString content = newContent;
         while (!pages.isEmpty()
                 && ChunkAddress.getSizeBytes(pages.getLast().getRecords())
-                        <= Math.min(FULL_PAGE_BYTES, 2 * content.size())) {
+                        <= Math.min(
+                                state.getPool().getRuntime().getThreshold(Threshold.REF_LOG_PAGE_BYTES),
+                                2 * content.size())) {
             content = chunks.readValue(pages.removeLast().getRecords()).concat(content);
         }
         return content;

@@ -20,7 +20,7 @@ record RefNamespace(Pool pool, RefSnapshot snapshot, List<RefEntry> changes) {
 
     List<RefLayer> readSnapshotLayers() {
         return snapshot.getLayersList().stream()
-                .map(layer -> RefLayer.read(pool.getContext(), layer))
+                .map(layer -> RefLayer.read(pool, layer))
                 .toList();
     }
 

@@ -2,18 +2,20 @@ package dev.packtable.store.refs;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.table.KeyRange;
 import java.util.List;
 
 /** Writes a few refs as metadata cells, which override a repository's snapshots. */
 public final class RefOverlay {
-    private static final int MAX_UPDATE_COUNT = 32;
+
     private static final int MAX_NAME_BYTES = 255;
 
     private RefOverlay() {}
 
-    public static boolean canHold(List<RefEntry> updates) {
-        return updates.size() <= MAX_UPDATE_COUNT
+    public static boolean canHold(StoreRuntime runtime, List<RefEntry> updates) {
+        return !runtime.exceeds(Threshold.OVERLAY_REF_COUNT, updates.size())
                 && updates.stream().allMatch(update -> update.name().length() <= MAX_NAME_BYTES);
     }
 

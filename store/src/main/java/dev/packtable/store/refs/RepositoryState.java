@@ -8,13 +8,11 @@ import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.RepositoryId;
-import dev.packtable.store.pool.StoreContext;
-import dev.packtable.store.proto.RefRecord;
+import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
@@ -38,7 +36,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** A repository's record and refs, and its pool, as one read returned them. Immutable and thread-safe. */
 public final class RepositoryState {
     private final Pool pool;
-    private final RepositoryId id;
+    private final MemberId id;
     private final VersionedCell cell;
     private final RepositoryRecord record;
     private final List<VersionedCell> overlayCells;
@@ -49,41 +47,41 @@ public final class RepositoryState {
         this.pool = pool;
         this.cell = cell;
         this.overlayCells = overlayCells;
-        id = new RepositoryId(pool.getId(), PoolCell.parseMember(cell.key()));
-        record = Codecs.parseRecord(RepositoryRecord.parser(), cell.value());
+        id = new MemberId(pool.getId(), PoolCell.parseMember(cell.key()));
+        record = PoolCell.REPOSITORY.decode(cell);
     }
 
     /** Reads a repository with one linearizable read. */
-    public static Optional<RepositoryState> read(StoreContext context, RepositoryId id) {
-        return readAll(context, id.pool(), List.of(id.member())).stream().findFirst();
+    public static Optional<RepositoryState> read(Pools pools, MemberId id) {
+        return readAll(pools, id.pool(), List.of(id.member())).stream().findFirst();
     }
 
     /** Reads those of {@code members} that exist, at one instant. */
-    public static List<RepositoryState> readAll(StoreContext context, PoolId poolId, List<Long> members) {
+    public static List<RepositoryState> readAll(Pools pools, PoolId poolId, List<Long> members) {
         RangeQuery[] queries = new RangeQuery[2 * members.size()];
         for (int i = 0; i < members.size(); i++) {
             queries[2 * i] = RangeQuery.ofKey(PoolCell.REPOSITORY.getKey(members.get(i)));
             queries[2 * i + 1] = PoolCell.REF.createQuery(members.get(i));
         }
         List<RepositoryState> states = new ArrayList<>();
-        PoolRead.execute(context, poolId, queries).ifPresent(read -> {
-            for (int i = 0; i < queries.length; i += 2) {
-                for (VersionedCell repositoryCell : read.cells().get(i)) {
+        pools.read(poolId, queries).ifPresent(read -> {
+            for (long member : members) {
+                for (VersionedCell repositoryCell : read.cells().list(PoolCell.REPOSITORY, member)) {
                     states.add(new RepositoryState(
-                            read.pool(), repositoryCell, read.cells().get(i + 1)));
+                            read.pool(), repositoryCell, read.cells().list(PoolCell.REF, member)));
                 }
             }
         });
         return states;
     }
 
-    public static ByteString getRefKey(RepositoryId id, String refName) {
+    public static ByteString getRefKey(MemberId id, String refName) {
         return PoolCell.REF.getKey(id.member()).concat(Codecs.encodeRefName(refName));
     }
 
     /** Reads the current state of this repository, which must still have its name: access is granted by name. */
     public RepositoryState refresh() {
-        return selectCurrent(readAll(pool.getContext(), id.pool(), List.of(id.member())));
+        return selectCurrent(readAll(pool.getPools(), id.pool(), List.of(id.member())));
     }
 
     /** Like {@link #refresh}, but takes the state from {@code members}, which the caller has just read. */
@@ -101,7 +99,7 @@ public final class RepositoryState {
         return pool;
     }
 
-    public RepositoryId getId() {
+    public MemberId getId() {
         return id;
     }
 
@@ -148,7 +146,7 @@ public final class RepositoryState {
                 .filter(overlayCell -> overlayCell.version() > version)
                 .map(overlayCell -> new RefEntry(
                         Codecs.decodeRefName(overlayCell.key().substring(prefixLength)),
-                        Codecs.parseRecord(RefRecord.parser(), overlayCell.value())))
+                        PoolCell.REF.decode(overlayCell)))
                 .toList();
     }
 
@@ -183,7 +181,7 @@ public final class RepositoryState {
     public RoaringBitmap getReachable() {
         RoaringBitmap result = reachable;
         if (result == null) {
-            result = pool.getContext().derivedCache().get(new ReachableKey(getVersion()), this::computeReachable);
+            result = pool.getCaches().derived().get(new ReachableKey(getVersion()), this::computeReachable);
             reachable = result;
         }
         return result;
@@ -191,7 +189,7 @@ public final class RepositoryState {
 
     /** Returns the objects among {@code ids} that the refs reach. */
     public Map<ObjectId, NumberedObject> findReachable(Collection<ObjectId> ids) {
-        return ids.isEmpty() ? Map.of() : pool.getContext().index().find(id.pool(), ids, getReachable()::contains);
+        return ids.isEmpty() ? Map.of() : pool.getIndex().find(id.pool(), ids, getReachable()::contains);
     }
 
     /** Starts a write that applies only if the epoch and this repository's record are unchanged. */
@@ -202,12 +200,7 @@ public final class RepositoryState {
     /** Starts a write that deletes all cells of this repository. */
     public PoolWrite startRemoval() {
         PoolWrite write = startWrite().put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY);
-        for (PoolCell kind : List.of(
-                PoolCell.REPOSITORY,
-                PoolCell.REF,
-                PoolCell.REF_LOG,
-                PoolCell.LARGE_REF_LOG,
-                PoolCell.REF_LOG_ARCHIVE)) {
+        for (PoolCell<?> kind : PoolCell.MEMBER_KINDS) {
             write.add(Mutation.deleteRange(kind.getRange(id.member())));
         }
         return write;
@@ -215,7 +208,7 @@ public final class RepositoryState {
 
     /** Returns the mutation that replaces this repository's record. */
     public Mutation replaceRecord(RepositoryRecord newRecord) {
-        return new Mutation.Put(cell.key(), newRecord.toByteString());
+        return PoolCell.REPOSITORY.createPut(newRecord, id.member());
     }
 
     /** Returns the branches and tags as they would be after {@code updates}. */

@@ -15,8 +15,6 @@ import org.roaringbitmap.RoaringBitmap;
  * New ref snapshots that are stored but not yet published. They hold the refs of {@code base} after {@code updates}.
  */
 public record StagedRefs(RepositoryState base, RepositoryRecord record, List<RefEntry> updates) {
-    /** The overlay size beyond which maintenance merges it into a layer. */
-    public static final int MAX_OVERLAY_SIZE = 32;
 
     /** {@code graph} must hold the targets of {@code updates}. */
     public static StagedRefs write(RepositoryState base, List<RefEntry> updates, Graph graph) {

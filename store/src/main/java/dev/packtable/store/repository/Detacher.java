@@ -9,23 +9,24 @@ import dev.packtable.store.PushPolicy;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefResult;
-import dev.packtable.store.chunk.ChunkWriter;
-import dev.packtable.store.chunk.OwnerId;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.ingest.PushOutcome;
 import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.pack.FetchPlanner;
+import dev.packtable.store.pack.TrailerCache;
+import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.PoolReferences;
-import dev.packtable.store.pool.RepositoryId;
-import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.support.Backoff;
+import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.runtime.RarePath;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
@@ -54,24 +55,29 @@ import org.slf4j.LoggerFactory;
  * <p>Until the outcome is resolved, the new pool has a marker that names the source. If the front end dies, the sweep
  * finds the marker, and either completes the move or deletes the copy.
  */
-record Detacher(StoreContext context, NameRegistry names, Maintenance maintenance) {
+record Detacher(
+        Pools pools,
+        StoreRuntime runtime,
+        MemoryBudget memory,
+        PushProcessor pushes,
+        TrailerCache trailers,
+        NameRegistry names,
+        Maintenance maintenance) {
     private static final Logger LOG = LoggerFactory.getLogger(Detacher.class);
     /** Copying a ref takes the memory of this many objects. */
     private static final int OBJECTS_PER_REF = 4;
 
-    static Optional<VersionedCell> readMarker(StoreContext context, PoolId pool) {
-        return context.tables().metadata().readCell(pool.toBytes(), PoolCell.DETACH_SOURCE.getKey());
+    static Optional<VersionedCell> readMarker(Pools pools, PoolId pool) {
+        return pools.getMetadata()
+                .read(pool, PoolCell.DETACH_SOURCE.createQuery())
+                .find(PoolCell.DETACH_SOURCE);
     }
 
     /** Returns the new pool. */
     PoolId detach(NameRegistry.ResolvedName resolved, ProgressListener progress) {
-        new PoolReferences(context.tables().metadata())
-                .checkSchema(resolved.state().getId().pool());
-        RepositoryId copyId = RepositoryId.createRandom(PoolId.createRandom());
-        // The sweep finds a pool only through its chunks.
-        ChunkWriter writer = context.chunks().createWriter(OwnerId.createRandom(copyId.pool(), 0));
-        writer.writeValue(copyId.toBytes());
-        writer.flush();
+        pools.getMetadata().checkSchema(resolved.state().getId().pool());
+        MemberId copyId = MemberId.createFirst(runtime);
+        pools.announceToSweep(copyId.pool());
         maintenance.runWithLease(copyId.pool(), () -> {
             try {
                 moveRepository(resolved.state(), copyId, progress);
@@ -84,21 +90,20 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
 
     /** Finishes the detaches into and out of {@code pool} whose front ends have died. */
     void resolveIfInterrupted(PoolId pool) {
-        if (readMarker(context, pool).isPresent() && !maintenance.isLeased(pool)) {
+        if (readMarker(pools, pool).isPresent() && !maintenance.isLeased(pool)) {
             tryResolveOutcome(pool);
         }
         // While the copy has its marker, the pointer is the only proof that the move took effect.
         names.listMembers(pool, record -> !record.getMovedTo().isEmpty()).stream()
-                .flatMap(id -> RepositoryState.read(context, id).stream())
+                .flatMap(id -> RepositoryState.read(pools, id).stream())
                 .filter(pointer -> readMarker(
-                                context,
-                                RepositoryId.parse(pointer.getRecord().getMovedTo())
-                                        .pool())
+                                pools,
+                                MemberId.parse(pointer.getRecord().getMovedTo()).pool())
                         .isEmpty())
                 .forEach(this::removePointer);
     }
 
-    private void moveRepository(RepositoryState initialSource, RepositoryId copyId, ProgressListener progress) {
+    private void moveRepository(RepositoryState initialSource, MemberId copyId, ProgressListener progress) {
         RepositoryState source = initialSource;
         RepositoryRecord unrestricted = RepositoryRecord.newBuilder()
                 .setName(source.getRecord().getName())
@@ -106,21 +111,21 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
                 .setAllowForcePush(true)
                 .build();
         List<Mutation> cells = new ArrayList<>(Pool.listInitialCells());
-        cells.add(new Mutation.Put(PoolCell.REPOSITORY.getKey(copyId.member()), unrestricted.toByteString()));
+        cells.add(PoolCell.REPOSITORY.createPut(unrestricted, copyId.member()));
         cells.add(new Mutation.Put(
                 PoolCell.DETACH_SOURCE.getKey(), source.getId().toBytes().concat(copyId.toBytes())));
-        var creation = (WriteResult.Applied) context.writeMetadata(copyId.pool(), List.of(), cells);
+        var creation = (WriteResult.Applied) pools.getMetadata().write(copyId.pool(), List.of(), cells);
         Condition unfenced = new Condition.VersionEquals(PoolCell.DETACH_SOURCE.getKey(), creation.version());
-        for (Backoff backoff = new Backoff("detaching");
+        for (Backoff backoff = new Backoff(runtime, "detaching");
                 !tryMove(source, copyId, unfenced, progress);
                 backoff.awaitRetry()) {
+            runtime.recordPath(RarePath.DETACH_COPIES_AGAIN);
             source = source.refresh();
         }
     }
 
-    private boolean tryMove(
-            RepositoryState source, RepositoryId copyId, Condition unfenced, ProgressListener progress) {
-        context.memory().checkLimit(OBJECTS_PER_REF * source.getRefs().listAll().count());
+    private boolean tryMove(RepositoryState source, MemberId copyId, Condition unfenced, ProgressListener progress) {
+        memory.checkLimit(OBJECTS_PER_REF * source.getRefs().listAll().count());
         copyRefs(source, readCopy(copyId), progress);
         RepositoryState copy = readCopy(copyId);
         RepositoryRecord record = source.getRecord().toBuilder()
@@ -150,11 +155,13 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
                         .tryCommit()) {
             return true;
         }
-        context.writeMetadata(
-                copyId.pool(),
-                List.of(unfenced),
-                List.of(copy.replaceRecord(
-                        copy.getRecord().toBuilder().clearDefaultBranch().build())));
+        pools.getMetadata()
+                .write(
+                        copyId.pool(),
+                        List.of(unfenced),
+                        List.of(copy.replaceRecord(copy.getRecord().toBuilder()
+                                .clearDefaultBranch()
+                                .build())));
         return false;
     }
 
@@ -179,15 +186,17 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
                 true,
                 true,
                 false);
-        try (FileChannel pack = context.scratch().createFile()) {
+        try (FileChannel pack = source.getPool().getScratch().createFile()) {
             OutputStream output = new BufferedOutputStream(Channels.newOutputStream(pack));
-            new FetchPlanner(source, fetch).planPack().writeTo(output);
+            new FetchPlanner(source, fetch).planPack(trailers).writeTo(output);
             output.flush();
-            PushOutcome outcome = new PushProcessor(
+            PushOutcome outcome = pushes.forStoredPacks()
+                    .push(
+                            copy,
                             copy,
                             new PushRequest(commands, true, /* isAdmin= */ true, PushPolicy.ALLOW_ALL, ""),
-                            progress)
-                    .pushStoredPack(Channels.newInputStream(pack.position(0)));
+                            Channels.newInputStream(pack.position(0)),
+                            progress);
             if (outcome.results().stream().anyMatch(RefResult.Rejected.class::isInstance)) {
                 throw new InvalidRequestException("the new pool rejected refs: " + Set.copyOf(outcome.results()));
             }
@@ -198,7 +207,7 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
 
     private void tryResolveOutcome(PoolId copyPool) {
         try {
-            readMarker(context, copyPool).ifPresent(this::resolveOutcome);
+            readMarker(pools, copyPool).ifPresent(this::resolveOutcome);
         } catch (UnavailableException | UnknownOutcomeException e) {
             LOG.info("the sweep will resolve the detach into pool {}: {}", copyPool, e.getMessage());
         }
@@ -209,53 +218,55 @@ record Detacher(StoreContext context, NameRegistry names, Maintenance maintenanc
      * write the pointer. Rewriting the marker stops its later rounds, and rewriting the source's record its current one.
      */
     private void resolveOutcome(VersionedCell marker) {
-        RepositoryId sourceId = RepositoryId.parse(marker.value());
-        RepositoryId copyId =
-                RepositoryId.parse(marker.value().substring(sourceId.toBytes().size()));
+        MemberId sourceId = MemberId.parse(marker.value());
+        MemberId copyId =
+                MemberId.parse(marker.value().substring(sourceId.toBytes().size()));
         PoolId copyPool = copyId.pool();
         Mutation rewriteMarker = new Mutation.Put(marker.key(), marker.value());
-        if (!(context.writeMetadata(copyPool, List.of(Condition.requireUnchanged(marker)), List.of(rewriteMarker))
+        if (!(pools.getMetadata().write(copyPool, List.of(Condition.requireUnchanged(marker)), List.of(rewriteMarker))
                 instanceof WriteResult.Applied fence)) {
             return;
         }
-        Optional<RepositoryState> source = RepositoryState.read(context, sourceId);
+        Optional<RepositoryState> source = RepositoryState.read(pools, sourceId);
         Optional<RepositoryState> pointer =
                 source.filter(state -> state.getRecord().getMovedTo().equals(copyId.toBytes()));
         if (pointer.isPresent() || isInUse(copyId)) {
-            context.writeMetadata(copyPool, List.of(), List.of(Mutation.deleteKey(marker.key())));
+            pools.getMetadata().write(copyPool, List.of(), List.of(Mutation.deleteKey(marker.key())));
             pointer.ifPresent(this::removePointer);
         } else if (source.stream()
                 .allMatch(state -> state.startWrite()
                         .add(state.replaceRecord(state.getRecord()))
                         .tryCommit())) {
-            context.writeMetadata(
-                    copyPool,
-                    List.of(new Condition.VersionEquals(marker.key(), fence.version())),
-                    List.of(Mutation.deleteRange(KeyRange.ALL)));
+            pools.getMetadata()
+                    .write(
+                            copyPool,
+                            List.of(new Condition.VersionEquals(marker.key(), fence.version())),
+                            List.of(Mutation.deleteRange(KeyRange.ALL)));
         }
     }
 
     /** A copy without a pointer can be in use if the table has lost the deletion of its marker. */
-    private boolean isInUse(RepositoryId copyId) {
+    private boolean isInUse(MemberId copyId) {
         return names.listMembers(copyId.pool()).stream().anyMatch(member -> !member.equals(copyId))
-                || RepositoryState.read(context, copyId)
+                || RepositoryState.read(pools, copyId)
                         .filter(copy -> copy.hasMoved() || names.isNamed(copy))
                         .isPresent();
     }
 
     /** Points the name straight to the copy. Until that is done, readers follow the pointer. */
     private void removePointer(RepositoryState pointer) {
-        RepositoryId sourceId = pointer.getId();
+        MemberId sourceId = pointer.getId();
         if (names.tryRedirect(pointer.getSettings().name())) {
-            context.writeMetadata(
-                    sourceId.pool(),
-                    List.of(),
-                    List.of(Mutation.deleteKey(PoolCell.REPOSITORY.getKey(sourceId.member()))));
+            pools.getMetadata()
+                    .write(
+                            sourceId.pool(),
+                            List.of(),
+                            List.of(Mutation.deleteKey(PoolCell.REPOSITORY.getKey(sourceId.member()))));
         }
     }
 
-    private RepositoryState readCopy(RepositoryId copyId) {
-        return RepositoryState.read(context, copyId)
+    private RepositoryState readCopy(MemberId copyId) {
+        return RepositoryState.read(pools, copyId)
                 .orElseThrow(
                         () -> new UnavailableException("the detach lost its lease, and the sweep deleted the copy"));
     }

@@ -5,16 +5,16 @@ import dev.packtable.store.NameTakenException;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.RepositoryId;
-import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.NameReservation;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.support.Backoff;
+import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;
-import dev.packtable.store.support.Nonces;
-import dev.packtable.store.support.Parallel;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
@@ -46,23 +46,27 @@ final class NameRegistry {
     private static final int PARTITION_COUNT = 16;
     private static final int ATTEMPTS_BEFORE_FENCING = 15;
 
-    private final StoreContext context;
+    private final Pools pools;
     private final MetadataTable metadata;
+    private final SharedCache cache;
+    private final StoreRuntime runtime;
 
-    NameRegistry(StoreContext context) {
-        this.context = context;
-        metadata = context.tables().metadata();
+    NameRegistry(Pools pools, MetadataTable metadata, SharedCache cache, StoreRuntime runtime) {
+        this.pools = pools;
+        this.metadata = metadata;
+        this.cache = cache;
+        this.runtime = runtime;
     }
 
     RepositoryState getState(RepositoryName name) {
-        RepositoryId cachedId = context.derivedCache().getIfPresent(new NameKey(name));
+        MemberId cachedId = cache.getIfPresent(new NameKey(name));
         return Optional.ofNullable(cachedId)
                 .flatMap(id -> findRepository(name, id))
                 .orElseGet(() -> resolveName(name).state());
     }
 
     /** Reads the repository that has {@code name}. It tries {@code likelyId} first, which a detach can have replaced. */
-    Optional<RepositoryState> findState(RepositoryName name, RepositoryId likelyId) {
+    Optional<RepositoryState> findState(RepositoryName name, MemberId likelyId) {
         return findRepository(name, likelyId).or(() -> tryResolveName(name).map(ResolvedName::state));
     }
 
@@ -87,7 +91,7 @@ final class NameRegistry {
             Optional<RepositoryState> repository =
                     findRepository(name, current.get().id());
             if (repository.isPresent()) {
-                context.derivedCache().put(new NameKey(name), repository.get().getId());
+                cache.put(new NameKey(name), repository.get().getId());
                 return Optional.of(new ResolvedName(current.get(), repository.get()));
             }
             previous = current;
@@ -96,8 +100,8 @@ final class NameRegistry {
     }
 
     /** Points {@code name} to {@code id}. The write that gives the repository this name must require it to be unfenced. */
-    Reservation reserve(RepositoryName name, RepositoryId id) {
-        Backoff backoff = new Backoff("reserving the name " + name);
+    Reservation reserve(RepositoryName name, MemberId id) {
+        Backoff backoff = new Backoff(runtime, "reserving the name " + name);
         for (int attempt = 0; ; attempt++, backoff.awaitRetry()) {
             Optional<Reservation> existing = readReservation(name);
             if (existing.isPresent()
@@ -118,14 +122,14 @@ final class NameRegistry {
     /** Makes the reservation of {@code name} skip the pointers of detaches. Returns whether it needs none of them now. */
     boolean tryRedirect(RepositoryName name) {
         return tryResolveName(name).stream().allMatch(resolved -> {
-            RepositoryId id = resolved.state().getId();
+            MemberId id = resolved.state().getId();
             return resolved.reservation().id().equals(id)
                     || tryReplace(name, resolved.reservation().version(), id).isPresent();
         });
     }
 
-    private Optional<Reservation> tryReplace(RepositoryName name, long expectedVersion, RepositoryId id) {
-        long nonce = Nonces.createNonce();
+    private Optional<Reservation> tryReplace(RepositoryName name, long expectedVersion, MemberId id) {
+        long nonce = runtime.getRandom().nextLong();
         ByteString value = NameReservation.newBuilder()
                 .setRepositoryId(id.toBytes())
                 .setNonce(nonce)
@@ -158,7 +162,7 @@ final class NameRegistry {
         while (found.size() < limit) {
             RangeQuery query = new RangeQuery(range, 0, limit - found.size());
             List<Reservation> page = readFromAllPartitions(query);
-            Parallel.map(page, reservation -> findState(reservation.name(), reservation.id()))
+            Parallel.map(runtime, page, reservation -> findState(reservation.name(), reservation.id()))
                     .forEach(repository -> repository.ifPresent(found::add));
             if (page.size() < query.limit()) {
                 break;
@@ -169,14 +173,14 @@ final class NameRegistry {
     }
 
     /** Returns all members of {@code pool}, whether or not a name leads to them. */
-    List<RepositoryId> listMembers(PoolId pool) {
+    List<MemberId> listMembers(PoolId pool) {
         return listMembers(pool, _ -> true);
     }
 
-    List<RepositoryId> listMembers(PoolId pool, Predicate<RepositoryRecord> isSelected) {
-        return context.readMetadata(pool, PoolCell.REPOSITORY.createQuery()).cells().getFirst().stream()
-                .filter(cell -> isSelected.test(Codecs.parseRecord(RepositoryRecord.parser(), cell.value())))
-                .map(cell -> new RepositoryId(pool, PoolCell.parseMember(cell.key())))
+    List<MemberId> listMembers(PoolId pool, Predicate<RepositoryRecord> isSelected) {
+        return pools.getMetadata().read(pool, PoolCell.REPOSITORY.createQuery()).listAll().stream()
+                .filter(cell -> isSelected.test(PoolCell.REPOSITORY.decode(cell)))
+                .map(cell -> new MemberId(pool, PoolCell.parseMember(cell.key())))
                 .toList();
     }
 
@@ -185,6 +189,7 @@ final class NameRegistry {
                 .mapToObj(NameRegistry::toPartition)
                 .toList();
         return Parallel.map(
+                        runtime,
                         partitions,
                         partition ->
                                 metadata.read(partition, List.of(query)).cells().getFirst())
@@ -198,7 +203,7 @@ final class NameRegistry {
 
     /** Returns whether {@code reservation} is now void. Its writer may be alive, so callers first give it time. */
     private boolean tryFence(Reservation reservation, boolean isOverdue) {
-        Optional<RepositoryState> state = RepositoryState.read(context, reservation.id());
+        Optional<RepositoryState> state = RepositoryState.read(pools, reservation.id());
         if (state.flatMap(found -> followMoves(reservation.name(), found)).isPresent()) {
             throw new NameTakenException(reservation.name());
         }
@@ -207,17 +212,18 @@ final class NameRegistry {
                 state.map(RepositoryState::getRecordVersion).orElse(0L));
         Mutation fence = new Mutation.Put(PoolCell.NAME_FENCE.getKey(reservation.nonce()), ByteString.EMPTY);
         return isOverdue
-                && context.writeMetadata(reservation.id().pool(), List.of(unchanged), List.of(fence))
+                && pools.getMetadata()
+                        .write(reservation.id().pool(), List.of(unchanged), List.of(fence))
                         .isApplied();
     }
 
-    private Optional<RepositoryState> findRepository(RepositoryName name, RepositoryId id) {
-        return RepositoryState.read(context, id).flatMap(state -> followMoves(name, state));
+    private Optional<RepositoryState> findRepository(RepositoryName name, MemberId id) {
+        return RepositoryState.read(pools, id).flatMap(state -> followMoves(name, state));
     }
 
     private Optional<RepositoryState> followMoves(RepositoryName name, RepositoryState state) {
         return state.hasMoved()
-                ? findRepository(name, RepositoryId.parse(state.getRecord().getMovedTo()))
+                ? findRepository(name, MemberId.parse(state.getRecord().getMovedTo()))
                 : Optional.of(state).filter(found -> found.getRecord().getName().equals(name.value()));
     }
 
@@ -245,12 +251,12 @@ final class NameRegistry {
     /** A repository, and the reservation through which it holds its name. */
     record ResolvedName(Reservation reservation, RepositoryState state) {}
 
-    record Reservation(RepositoryName name, RepositoryId id, long nonce, long version) {
+    record Reservation(RepositoryName name, MemberId id, long nonce, long version) {
         private static Reservation parse(VersionedCell cell) {
             NameReservation record = Codecs.parseRecord(NameReservation.parser(), cell.value());
             return new Reservation(
                     new RepositoryName(cell.key().toStringUtf8()),
-                    RepositoryId.parse(record.getRepositoryId()),
+                    MemberId.parse(record.getRepositoryId()),
                     record.getNonce(),
                     cell.version());
         }
@@ -260,9 +266,9 @@ final class NameRegistry {
         }
     }
 
-    private record NameKey(RepositoryName name) implements SharedCache.Key<RepositoryId> {
+    private record NameKey(RepositoryName name) implements SharedCache.Key<MemberId> {
         @Override
-        public int getSizeBytes(RepositoryId value) {
+        public int getSizeBytes(MemberId value) {
             return 100 + name.value().length();
         }
     }

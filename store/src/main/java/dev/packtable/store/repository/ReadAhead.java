@@ -1,7 +1,7 @@
 package dev.packtable.store.repository;
 
 import dev.packtable.store.pool.PoolObjects;
-import dev.packtable.store.support.Tasks;
+import dev.packtable.store.runtime.Tasks;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -26,13 +26,12 @@ final class ReadAhead {
     @SuppressWarnings("FutureReturnValueIgnored") // the read of an object repeats a failed load, and reports that
     void prefetchFrom(int position) {
         int batch = position / BATCH_SIZE;
-        long backgroundCount = Math.min(
-                MAX_BACKGROUND_BATCH_COUNT,
-                objects.pool().getContext().options().cacheBytes() / CACHE_BYTES_PER_BATCH);
+        long backgroundCount =
+                Math.min(MAX_BACKGROUND_BATCH_COUNT, objects.pool().getCaches().totalBytes() / CACHE_BYTES_PER_BATCH);
         for (int i = 1; i <= backgroundCount; i++) {
             List<Integer> uncached = claimBatch(batch + i);
             if (!uncached.isEmpty()) {
-                Tasks.start(Executors.callable(() -> objects.prefetchContent(uncached)));
+                Tasks.start(objects.pool().getRuntime(), Executors.callable(() -> objects.prefetchContent(uncached)));
             }
         }
         objects.prefetchContent(claimBatch(batch));

@@ -5,15 +5,17 @@ import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.SalvageListener;
 import dev.packtable.store.SalvagedRepository;
-import dev.packtable.store.chunk.OwnerId;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.maintenance.Maintenance;
-import dev.packtable.store.pool.RepositoryId;
-import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.support.Backoff;
+import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.KeyScan;
+import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
 import java.util.List;
 import java.util.Optional;
@@ -27,12 +29,16 @@ import java.util.stream.Stream;
 public final class Salvager {
     private static final int NAME_PAGE_SIZE = 1000;
 
-    private final StoreContext context;
+    private final Pools pools;
+    private final ContentTable chunks;
+    private final StoreRuntime runtime;
     private final NameRegistry names;
     private final Maintenance maintenance;
 
-    Salvager(StoreContext context, NameRegistry names, Maintenance maintenance) {
-        this.context = context;
+    Salvager(Pools pools, ContentTable chunks, StoreRuntime runtime, NameRegistry names, Maintenance maintenance) {
+        this.chunks = chunks;
+        this.runtime = runtime;
+        this.pools = pools;
         this.names = names;
         this.maintenance = maintenance;
     }
@@ -49,9 +55,9 @@ public final class Salvager {
                         page -> names.list("", page.getLast().getRecord().getName(), NAME_PAGE_SIZE))
                 .flatMap(List::stream)
                 .map(state -> state.getId().pool());
-        Stream<PoolId> withChunks = KeyScan.readPages(context.tables().chunks(), KeyRange.ALL)
+        Stream<PoolId> withChunks = KeyScan.readPages(chunks, KeyRange.ALL)
                 .flatMap(List::stream)
-                .map(key -> OwnerId.parse(key.column()).pool());
+                .map(key -> WriteId.parse(key.column()).pool());
         return Stream.concat(named, withChunks).distinct().toList();
     }
 
@@ -59,10 +65,10 @@ public final class Salvager {
      * Returns when every repository of {@code pool} has a name, and the history of each of its refs can be read in full.
      */
     public void salvagePool(PoolId pool, ProgressListener progress, SalvageListener listener) {
-        List<RepositoryId> members = names.listMembers(pool);
-        boolean isUnfinishedCopy = Detacher.readMarker(context, pool).isPresent()
+        List<MemberId> members = names.listMembers(pool);
+        boolean isUnfinishedCopy = Detacher.readMarker(pools, pool).isPresent()
                 && members.stream()
-                        .flatMap(id -> RepositoryState.read(context, id).stream())
+                        .flatMap(id -> RepositoryState.read(pools, id).stream())
                         .noneMatch(names::isNamed);
         if (!members.isEmpty() && !isUnfinishedCopy) {
             members.forEach(id -> restoreName(id, listener));
@@ -70,10 +76,10 @@ public final class Salvager {
         }
     }
 
-    private void restoreName(RepositoryId id, SalvageListener listener) {
-        for (Backoff backoff = new Backoff("restoring a name"); ; backoff.awaitRetry()) {
+    private void restoreName(MemberId id, SalvageListener listener) {
+        for (Backoff backoff = new Backoff(runtime, "restoring a name"); ; backoff.awaitRetry()) {
             Optional<RepositoryState> unnamed =
-                    RepositoryState.read(context, id).filter(state -> !state.hasMoved() && !names.isNamed(state));
+                    RepositoryState.read(pools, id).filter(state -> !state.hasMoved() && !names.isNamed(state));
             if (unnamed.isEmpty()) {
                 return;
             }

@@ -8,7 +8,6 @@ import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.PoolObjects;
-import dev.packtable.store.pool.StoreContext;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectLocation;
@@ -55,16 +54,17 @@ record StoredObject(PoolObjects objects, NumberedObject object, ReadAhead readAh
             return cachedContent.remaining();
         }
         readAhead.prefetchFrom(position);
-        StoreContext context = objects.pool().getContext();
+
         ObjectLocation location = objects.pool().locate(object.number());
-        DataChunk chunk = new DataChunk(context.chunks().read(location.chunk().data()));
+        DataChunk chunk =
+                new DataChunk(objects.pool().getChunks().read(location.chunk().data()));
         Payload payload = chunk.getPayload(location.entry());
         if (chunk.getBaseNumber(location.entry()) == DeltaSource.NO_BASE) {
             return payload.inflatedSize();
         }
         return payload.inflatedSize() <= MAX_INFLATED_DELTA_BYTES
                         && location.chunk().continuations().isEmpty()
-                ? Deltas.getResultSize(payload.inflate(context.scratch()))
+                ? Deltas.getResultSize(payload.inflate(objects.pool().getScratch()))
                 : objects.readInfo(object.number()).size();
     }
 

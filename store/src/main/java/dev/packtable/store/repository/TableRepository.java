@@ -24,12 +24,13 @@ import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.pack.FetchPlanner;
 import dev.packtable.store.pack.Negotiation;
+import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.support.Backoff;
+import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.support.Codecs;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,7 +45,8 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Repository} of one {@link RepositoryState}. */
-record TableRepository(RepositoryState state, Maintenance maintenance) implements Repository {
+record TableRepository(RepositoryState state, PushProcessor pushes, TrailerCache trailers, Maintenance maintenance)
+        implements Repository {
     @Override
     public String getId() {
         return state.getRecord().getRestoredId().isEmpty()
@@ -107,28 +109,29 @@ record TableRepository(RepositoryState state, Maintenance maintenance) implement
 
     @Override
     public PackResponse planPack(FetchRequest request) {
-        return new FetchPlanner(state, request).planPack();
+        return new FetchPlanner(state, request).planPack(trailers);
     }
 
     @Override
     public List<RefResult> push(PushRequest request, @Nullable InputStream pack, ProgressListener progress)
             throws IOException {
-        if (pack == null) {
-            return pushFrom(this, request);
-        }
-        maintenance.throttlePush(state.getPool());
-        return finishPush(new PushProcessor(state, request, progress).pushPack(pack));
+        return pushFrom(this, request, pack, progress);
     }
 
     @Override
-    public List<RefResult> pushFrom(Repository source, PushRequest request) {
+    public List<RefResult> pushFrom(
+            Repository source, PushRequest request, @Nullable InputStream pack, ProgressListener progress)
+            throws IOException {
         if (!(source instanceof TableRepository other)
                 || !other.state.getId().pool().equals(state.getId().pool())) {
             throw new InvalidRequestException(
                     "source repository " + source.getSettings().name() + " is not in the pool of "
                             + getSettings().name());
         }
-        return finishPush(new PushProcessor(state, request, ProgressListener.NONE).pushRefs(other.state));
+        if (pack != null) {
+            maintenance.throttlePush(state.getPool());
+        }
+        return finishPush(pushes.push(state, other.state, request, pack, progress));
     }
 
     @Override
@@ -170,7 +173,7 @@ record TableRepository(RepositoryState state, Maintenance maintenance) implement
 
     @Override
     public void clearRefLog() {
-        Backoff backoff = new Backoff("clearing the ref log");
+        Backoff backoff = new Backoff(state.getPool().getRuntime(), "clearing the ref log");
         while (!RefLog.tryClear(state.refresh())) {
             backoff.awaitRetry();
         }

@@ -13,19 +13,26 @@ import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.maintenance.Maintenance;
+import dev.packtable.store.pack.TrailerCache;
+import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.RepositoryId;
-import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.InheritedRefs;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefNames;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.support.Backoff;
+import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.store.support.ScratchSpace;
+import dev.packtable.store.support.StoreCaches;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
@@ -45,38 +52,58 @@ import org.jspecify.annotations.Nullable;
 public final class TableRepositoryStore implements RepositoryStore {
     private static final int MAX_SETTINGS_BYTES = 16 << 10;
 
-    private final StoreContext context;
+    private final Tables tables;
+    private final StoreRuntime runtime;
+    private final Pools pools;
+    private final MemoryBudget memory;
+    private final PushProcessor pushes;
+    private final TrailerCache trailers;
     private final NameRegistry names;
     private final Maintenance maintenance;
 
     public TableRepositoryStore(Tables tables, StoreOptions options, MeterRegistry metrics) {
-        this(StoreContext.create(tables, options, metrics, ObjectHasher.SHA_1));
+        this(tables, options, new SystemRuntime(metrics));
     }
 
-    public TableRepositoryStore(StoreContext context) {
-        this.context = context;
-        names = new NameRegistry(context);
+    public TableRepositoryStore(Tables tables, StoreOptions options, StoreRuntime runtime) {
+        this(tables, options, runtime, StoreCaches.create(runtime, options.cacheBytes()), ObjectHasher.SHA_1);
+    }
+
+    /** Closing the store closes {@code runtime}. */
+    public TableRepositoryStore(
+            Tables tables, StoreOptions options, StoreRuntime runtime, StoreCaches caches, ObjectHasher hasher) {
+        this.tables = tables;
+        this.runtime = runtime;
+        pools = new Pools(tables, runtime, caches, new ScratchSpace(options.scratchDirectory(), runtime), hasher);
+        memory = new MemoryBudget((runtime.getHeapBytes() - options.cacheBytes()) * 2 / 3);
+        pushes = new PushProcessor(runtime, memory, options.maxPackBytes());
+        trailers = new TrailerCache(tables.metadata(), caches.derived(), runtime, options.gracePeriod());
+        names = new NameRegistry(pools, tables.metadata(), caches.derived(), runtime);
         maintenance = new Maintenance(
-                context,
+                tables,
+                pools,
+                runtime,
+                options,
+                memory,
                 pool -> createDetacher().resolveIfInterrupted(pool),
                 (name, progress) -> createDetacher().detach(names.resolveName(name), progress));
     }
 
     @Override
     public Repository open(RepositoryName name) {
-        return new TableRepository(names.getState(name), maintenance);
+        return new TableRepository(names.getState(name), pushes, trailers, maintenance);
     }
 
     @Override
     public Repository create(RepositorySettings settings, @Nullable String restoredId) {
-        RepositoryId id = RepositoryId.createRandom(PoolId.createRandom());
+        MemberId id = MemberId.createFirst(runtime);
         List<Mutation> cells = new ArrayList<>(Pool.listInitialCells());
         cells.add(new Mutation.Put(
                 PoolCell.REPOSITORY.getKey(id.member()),
                 applySettings(startRecord(restoredId), settings).toByteString()));
-        for (Backoff backoff = new Backoff("creating " + settings.name()); ; backoff.awaitRetry()) {
+        for (Backoff backoff = new Backoff(runtime, "creating " + settings.name()); ; backoff.awaitRetry()) {
             Condition reserved = names.reserve(settings.name(), id).requireUnfenced();
-            if (context.writeMetadata(id.pool(), List.of(reserved), cells).isApplied()) {
+            if (pools.getMetadata().write(id.pool(), List.of(reserved), cells).isApplied()) {
                 return openAfterWrite(id, settings.name(), id.toBytes());
             }
         }
@@ -89,15 +116,15 @@ public final class TableRepositoryStore implements RepositoryStore {
             Consumer<RepositorySettings> parentCheck,
             UnaryOperator<RepositorySettings> change,
             @Nullable String restoredId) {
-        RepositoryId id = null;
-        for (Backoff backoff = new Backoff("creating " + name); ; backoff.awaitRetry()) {
+        MemberId id = null;
+        for (Backoff backoff = new Backoff(runtime, "creating " + name); ; backoff.awaitRetry()) {
             RepositoryState parent = names.getState(parentName);
             parentCheck.accept(parent.getSettings());
             // A concurrent fork may have drawn the same member ID.
             if (id == null
                     || !id.pool().equals(parent.getId().pool())
-                    || RepositoryState.read(context, id).isPresent()) {
-                id = RepositoryId.createRandom(parent.getId().pool());
+                    || RepositoryState.read(pools, id).isPresent()) {
+                id = parent.getId().createSibling(runtime);
             }
             RepositorySettings settings = change.apply(new RepositorySettings(
                     name, parent.getSettings().chosenDefaultBranch(), false, false, List.of(), List.of()));
@@ -108,7 +135,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                     .require(reserved)
                     .require(Condition.requireAbsent(PoolCell.REPOSITORY.getKey(id.member())))
                     .rescue(parent::getReachable)
-                    .put(PoolCell.REPOSITORY.getKey(id.member()), record.toByteString());
+                    .add(PoolCell.REPOSITORY.createPut(record, id.member()));
             for (RefEntry ref : refs.overlay()) {
                 write.put(
                         RepositoryState.getRefKey(id, ref.name()), ref.record().toByteString());
@@ -121,7 +148,7 @@ public final class TableRepositoryStore implements RepositoryStore {
 
     @Override
     public Repository updateSettings(RepositoryName name, UnaryOperator<RepositorySettings> change) {
-        for (Backoff backoff = new Backoff("updating " + name); ; backoff.awaitRetry()) {
+        for (Backoff backoff = new Backoff(runtime, "updating " + name); ; backoff.awaitRetry()) {
             NameRegistry.ResolvedName resolved = names.resolveName(name);
             RepositoryState state = resolved.state();
             RepositorySettings settings = change.apply(state.getSettings());
@@ -142,7 +169,7 @@ public final class TableRepositoryStore implements RepositoryStore {
 
     @Override
     public void delete(RepositoryName name) {
-        for (Backoff backoff = new Backoff("deleting " + name); ; backoff.awaitRetry()) {
+        for (Backoff backoff = new Backoff(runtime, "deleting " + name); ; backoff.awaitRetry()) {
             NameRegistry.ResolvedName resolved = names.resolveName(name);
             if (resolved.state().startRemoval().tryCommit()) {
                 names.release(resolved.reservation());
@@ -155,7 +182,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     @Override
     public List<Repository> list(String prefix, String after, int limit) {
         return names.list(prefix, after, limit).stream()
-                .<Repository>map(state -> new TableRepository(state, maintenance))
+                .<Repository>map(state -> new TableRepository(state, pushes, trailers, maintenance))
                 .toList();
     }
 
@@ -177,27 +204,27 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     public Salvager createSalvager() {
-        return new Salvager(context, names, maintenance);
+        return new Salvager(pools, tables.chunks(), runtime, names, maintenance);
     }
 
     @Override
     public void close() {
-        maintenance.close();
+        runtime.close();
     }
 
-    private Detacher createDetacher() {
-        return new Detacher(context, names, maintenance);
+    Detacher createDetacher() {
+        return new Detacher(pools, runtime, memory, pushes, trailers, names, maintenance);
     }
 
     /** A failure here must not look like a refusal, since the write has taken effect. */
-    private Repository openAfterWrite(RepositoryId id, RepositoryName name, ByteString createdAs) {
+    private Repository openAfterWrite(MemberId id, RepositoryName name, ByteString createdAs) {
         try {
-            RepositoryState state = RepositoryState.read(context, id)
+            RepositoryState state = RepositoryState.read(pools, id)
                     .filter(found -> !found.hasMoved())
                     .or(() -> names.findState(name, id))
                     .filter(found -> found.getCreatedAs().equals(createdAs))
                     .orElseThrow();
-            return new TableRepository(state, maintenance);
+            return new TableRepository(state, pushes, trailers, maintenance);
         } catch (UnavailableException | NoSuchElementException e) {
             throw new UnknownOutcomeException(
                     "the change was applied, but the repository could not be read afterwards", e);

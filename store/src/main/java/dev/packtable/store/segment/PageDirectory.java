@@ -10,11 +10,11 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** The pages of a sequence that is sorted by object number, and the first number of each. */
 record PageDirectory(int[] firstNumbers, List<ChunkAddress> pages) {
-    PageDirectory(ByteString owner, List<PageRecord> records) {
+    PageDirectory(ByteString writeId, List<PageRecord> records) {
         this(
                 records.stream().mapToInt(PageRecord::getFirstNumber).toArray(),
                 records.stream()
-                        .map(record -> ChunkAddress.of(owner, record.getPage()))
+                        .map(record -> ChunkAddress.of(writeId, record.getPage()))
                         .toList());
     }
 

@@ -42,7 +42,7 @@ public final class Segment {
     private volatile @Nullable TypeScan lastTypeScan;
 
     public Segment(ChunkStore chunks, StoredValue pointer, SegmentHeader header) {
-        ByteString owner = pointer.getOwner();
+        ByteString writeId = pointer.getWriteId();
         this.chunks = chunks;
         headerParts = ChunkAddress.listParts(pointer);
         numbers = Codecs.decodeBitmap(header.getNumbers());
@@ -50,18 +50,18 @@ public final class Segment {
         crossChunkBases = header.getCrossChunkBases();
         dataChunks = header.getDataChunksList().stream()
                 .map(chunk -> new DataChunkAddress(
-                        ChunkAddress.of(owner, chunk.getData()),
-                        ChunkAddress.of(owner, chunk.getIndex()),
+                        ChunkAddress.of(writeId, chunk.getData()),
+                        ChunkAddress.of(writeId, chunk.getIndex()),
                         chunk.getContinuationsList().stream()
-                                .map(part -> ChunkAddress.of(owner, part))
+                                .map(part -> ChunkAddress.of(writeId, part))
                                 .toList()))
                 .toList();
         tipTreeIndexes = IntStream.range(0, dataChunks.size())
                 .filter(i -> header.getDataChunks(i).getHasTipTreeObjects())
                 .mapToObj(i -> dataChunks.get(i).index())
                 .toList();
-        locator = new PageDirectory(owner, header.getLocatorPagesList());
-        graph = new PageDirectory(owner, header.getGraphPagesList());
+        locator = new PageDirectory(writeId, header.getLocatorPagesList());
+        graph = new PageDirectory(writeId, header.getGraphPagesList());
     }
 
     /** Returns the numbers of the stored objects. The caller must not modify the bitmap. */

@@ -2,7 +2,6 @@ package dev.packtable.store.segment;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.EntryHeader;
@@ -11,6 +10,7 @@ import dev.packtable.store.proto.DataChunkRecord;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.PageRecord;
 import dev.packtable.store.proto.SegmentHeader;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.RecordPage;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -28,7 +28,7 @@ import org.roaringbitmap.RoaringBitmap;
  * cell.
  */
 public final class SegmentWriter {
-    private static final int MAX_INLINE_BYTES = 64 << 10;
+
     private static final int MIN_GROUP_CHUNK_BYTES = 32 << 10;
     private static final int MAX_ENTRY_OVERHEAD_BYTES = EntryHeader.MAX_BYTES + 5 * Integer.BYTES;
 
@@ -55,7 +55,7 @@ public final class SegmentWriter {
         int type = info.type();
         ByteBuffer payload = entry.payload().deflated();
         long entryBytes = (long) payload.remaining() + MAX_ENTRY_OVERHEAD_BYTES;
-        if (dataChunk.getSizeBytes() + entryBytes > ChunkStore.MAX_CHUNK_BYTES
+        if (chunks.getRuntime().exceeds(Threshold.CHUNK_BYTES, dataChunk.getSizeBytes() + entryBytes)
                 || dataChunk.getRowCount() == LocatorPage.MAX_ENTRIES_PER_CHUNK) {
             finishChunk(List.of());
         }
@@ -64,7 +64,7 @@ public final class SegmentWriter {
         localIndex.writeBytes(info.encode());
         hasTipTreeObjects |= isInTipTree;
         addEntryHeader(number, type, entry, baseId);
-        if (entryBytes > ChunkStore.MAX_CHUNK_BYTES) {
+        if (chunks.getRuntime().exceeds(Threshold.CHUNK_BYTES, entryBytes)) {
             finishChunk(chunks.writeParts(payload));
         } else {
             dataChunk.append(payload);
@@ -156,7 +156,7 @@ public final class SegmentWriter {
     }
 
     private ChunkPointer storeChunk(byte[] chunk) {
-        if (inlineBytes + chunk.length > MAX_INLINE_BYTES) {
+        if (chunks.getRuntime().exceeds(Threshold.INLINE_CHUNK_BYTES, (long) inlineBytes + chunk.length)) {
             return chunks.write(chunk);
         }
         inlineBytes += chunk.length;

@@ -1,5 +1,6 @@
 package dev.packtable.store.support;
 
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,7 +9,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Buffers of any size in bounded heap: a large one is a mapping of an unlinked file. Thread-safe. */
@@ -19,14 +19,21 @@ public final class ScratchSpace {
     private static final long COLLECTION_INTERVAL_BYTES = 2L << 30;
 
     private final Path directory;
+    private final StoreRuntime runtime;
     private final AtomicLong mappedBytes = new AtomicLong();
 
-    public ScratchSpace(Path directory) {
+    public ScratchSpace(Path directory, StoreRuntime runtime) {
+        this.runtime = runtime;
         try {
             this.directory = Files.createDirectories(directory);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot create the scratch directory " + directory, e);
         }
+    }
+
+    /** Returns how many bytes of buffers one worker may keep for reuse. */
+    public long getWorkerCacheBytes() {
+        return Math.min(64 << 20, runtime.getHeapBytes() / 8 / runtime.getWorkerCount());
     }
 
     public ByteBuffer allocate(int size) {
@@ -51,7 +58,7 @@ public final class ScratchSpace {
     /** Opens an empty file that disappears when it is closed and unmapped, or when the process dies. */
     public FileChannel createFile() throws IOException {
         return FileChannel.open(
-                directory.resolve(UUID.randomUUID().toString()),
+                directory.resolve(Long.toHexString(runtime.getRandom().nextLong())),
                 StandardOpenOption.CREATE_NEW,
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,

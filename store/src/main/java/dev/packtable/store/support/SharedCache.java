@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Tasks;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,10 +24,12 @@ import org.jspecify.annotations.Nullable;
 public final class SharedCache {
     private static final int ENTRY_OVERHEAD_BYTES = 160;
 
+    private final StoreRuntime runtime;
     private final Cache<Key<?>, Object> values;
     private final Map<Key<?>, CompletableFuture<@Nullable Object>> loads = new ConcurrentHashMap<>();
 
-    public SharedCache(long maxBytes) {
+    public SharedCache(StoreRuntime runtime, long maxBytes) {
+        this.runtime = runtime;
         values = Caffeine.newBuilder()
                 .maximumWeight(maxBytes)
                 .<Key<?>, Object>weigher(SharedCache::getWeight)
@@ -44,6 +49,10 @@ public final class SharedCache {
 
     public <V> void put(Key<V> key, V value) {
         values.put(key, value);
+    }
+
+    public void clear() {
+        values.invalidateAll();
     }
 
     public <V> V get(Key<V> key, Supplier<V> loader) {
@@ -68,7 +77,7 @@ public final class SharedCache {
     /** Like {@link #getAll}, but shares a loaded value only with the requests that are waiting for it. */
     public <K extends Key<V>, V> List<V> getAllWithoutCaching(List<K> keys, Function<List<K>, List<V>> loader) {
         Map<K, V> found = HashMap.newHashMap(keys.size());
-        Map<K, CompletableFuture<@Nullable Object>> sharedLoads = new HashMap<>();
+        Map<K, CompletableFuture<@Nullable Object>> sharedLoads = new LinkedHashMap<>();
         List<K> claimedKeys = new ArrayList<>();
         for (K key : keys) {
             V value = getIfPresent(key);
@@ -91,6 +100,7 @@ public final class SharedCache {
         // Another request's load can fail because that request was cancelled, so its failure is not ours.
         List<K> failedKeys = new ArrayList<>();
         sharedLoads.forEach((key, load) -> {
+            Tasks.join(runtime, load);
             Object value = load.join();
             if (value == null) {
                 failedKeys.add(key);

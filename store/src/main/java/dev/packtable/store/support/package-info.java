@@ -1,4 +1,4 @@
-/** Caching, parallelism, memory limits and serialization. Depends on no other subpackage of the store. */
+/** Caching, memory limits and serialization. Depends only on {@code runtime}. */
 @NullMarked
 package dev.packtable.store.support;
 

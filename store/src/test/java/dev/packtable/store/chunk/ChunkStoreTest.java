@@ -3,6 +3,7 @@ package dev.packtable.store.chunk;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.StoreFixture;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.CellKey;
@@ -12,7 +13,6 @@ import dev.packtable.table.MissingCellException;
 import dev.packtable.table.RepairReport;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.memory.InMemoryContentTable;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,9 +32,10 @@ class ChunkStoreTest {
                 throw createFailure(keys);
             }
         };
-        ChunkStore store = new ChunkStore(table, new SharedCache(0), _ -> isReferenced, new SimpleMeterRegistry());
+        ChunkStore store = new ChunkStore(
+                table, new SharedCache(StoreFixture.RUNTIME, 0), _ -> isReferenced, StoreFixture.RUNTIME);
         StoredValue value =
-                store.createWriter(new OwnerId(new PoolId(1), 2, 3)).writeValue(ByteString.copyFromUtf8("content"));
+                store.createWriter(new WriteId(new PoolId(1), 2, 3)).writeValue(ByteString.copyFromUtf8("content"));
 
         assertThatThrownBy(() -> store.readValue(value)).hasMessageContaining(expectedMessage);
         assertThatThrownBy(() -> store.repair(ChunkAddress.listKeys(ChunkAddress.listParts(value))))

@@ -3,6 +3,7 @@ package dev.packtable.store.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.StoreFixture;
 import dev.packtable.store.support.ScratchSpace;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -19,7 +20,7 @@ import org.eclipse.jgit.internal.storage.pack.BinaryDelta;
  * target; the test runs it on seeded mutations of a valid delta.
  */
 public final class DeltaFuzzTest {
-    private static final ScratchSpace SCRATCH = new ScratchSpace(Path.of("target", "scratch"));
+    private static final ScratchSpace SCRATCH = new ScratchSpace(Path.of("target", "scratch"), StoreFixture.RUNTIME);
     private static final byte[] VALID_DELTA = {
         (byte) 0xc8, 1, 53, (byte) 0x91, 10, 40, 3, 'a', 'b', 'c', (byte) 0x91, (byte) 190, 10
     };

@@ -2,6 +2,7 @@ package dev.packtable.store.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.StoreFixture;
 import dev.packtable.store.support.ScratchSpace;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -11,7 +12,7 @@ import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
 
 class FormatPropertiesTest {
-    private static final ScratchSpace SCRATCH = new ScratchSpace(Path.of("target", "scratch"));
+    private static final ScratchSpace SCRATCH = new ScratchSpace(Path.of("target", "scratch"), StoreFixture.RUNTIME);
 
     @Property(seed = "1")
     void entryHeaderRoundTrips(

@@ -3,6 +3,7 @@ package dev.packtable.store.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.packtable.store.StoreFixture;
 import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.support.Codecs;
 import java.io.ByteArrayInputStream;
@@ -101,6 +102,8 @@ class PackReaderTest {
             }
         };
         return new PackReader(
-                new PackReceiver(new PackHeader(2, streamCount), openConnection, _ -> {}, Long.MAX_VALUE), streamCount);
+                StoreFixture.RUNTIME,
+                new PackReceiver(new PackHeader(2, streamCount), openConnection, _ -> {}, Long.MAX_VALUE),
+                streamCount);
     }
 }

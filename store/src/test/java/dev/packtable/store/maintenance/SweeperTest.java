@@ -16,16 +16,16 @@ import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.chunk.PoolId;
-import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.LeaseRecord;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
@@ -44,14 +44,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SweeperTest {
     private StoreFixture fixture;
-    private StoreContext context;
+    private Pools pools;
     private ObjectId base;
     private ObjectId topic;
 
     @BeforeEach
     void pushBase(@TempDir Path directory) throws IOException {
         fixture = new StoreFixture(directory);
-        context = fixture.createContext(fixture.tables, false, ObjectHasher.SHA_1);
+        pools = fixture.createPools();
         base = fixture.history.createCommit(Map.of("a", "a"));
         topic = fixture.history.createCommit(Map.of("b", "b"), base);
         fixture.push(UPSTREAM, MAIN, base);
@@ -91,8 +91,8 @@ class SweeperTest {
     void indexCellsThatBecomeGarbageDuringAPassStayReadable() throws IOException {
         fixture.push(UPSTREAM, "refs/heads/topic", topic);
         fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
-        new Sweeper(context).findGarbage();
-        Sweeper sweeper = new Sweeper(context);
+        createSweeper().findGarbage();
+        Sweeper sweeper = createSweeper();
         sweeper.findGarbage();
         Repository reader = fixture.createColdStore().open(UPSTREAM);
         fixture.push(UPSTREAM, "refs/heads/topic", ObjectId.zeroId());
@@ -107,9 +107,9 @@ class SweeperTest {
     void deletesEverythingOfADeletedPool() {
         PoolId pool = new PoolId(fixture.store.open(UPSTREAM).getVersion().poolId());
         fixture.store.delete(UPSTREAM);
-        try (BackgroundTasks tasks = new BackgroundTasks(fixture.metrics)) {
-            new PoolMaintenance(context, pool, new Compactor(new DeletionQueue(context, tasks))).collectIfDue();
-        }
+        StoreRuntime runtime = pools.getRuntime();
+        var deletions = new DeletionQueue(fixture.chunks, Duration.ZERO, new BackgroundTasks(runtime), 1 << 20);
+        new PoolMaintenance(pools, runtime, pool, new Compactor(new MemoryBudget(1 << 20), deletions)).collectIfDue();
         sweepTwice();
         assertThat(fixture.chunks.getValues()).isEmpty();
         assertThat(fixture.objectIndex.getValues()).isEmpty();
@@ -130,7 +130,7 @@ class SweeperTest {
         AtomicInteger callCount = new AtomicInteger(1);
         for (int step = 0; callCount.getAndSet(0) > step; step++) {
             pushBase(directory);
-            Sweeper sweeper = new Sweeper(context);
+            Sweeper sweeper = createSweeper();
             int sweepStep = step;
             try (RepositoryStore store = fixture.createHookedStore(() -> {
                 if (callCount.getAndIncrement() == sweepStep) {
@@ -161,7 +161,7 @@ class SweeperTest {
                 .setType(OBJ_BLOB)
                 .setNumber(1000)
                 .build();
-        putCell(RepositoryState.getRefKey(fixture.getRepositoryId(UPSTREAM), MAIN), dangling.toByteString());
+        putCell(RepositoryState.getRefKey(fixture.getMemberId(UPSTREAM), MAIN), dangling.toByteString());
         assertNothingIsDeleted("test/upstream is inconsistent");
         assertThat(fixture.metrics.counter(ConsistencyCheck.FAILURE_METRIC).count())
                 .isEqualTo(2);
@@ -175,15 +175,14 @@ class SweeperTest {
                 .setExpiryEpochMillis(Instant.now().plus(Duration.ofDays(365)).toEpochMilli())
                 .build();
         fixture.tables.metadata().write(key, List.of(), List.of(new Mutation.Put(key, claim.toByteString())));
-        assertThat(new Sweeper(context).tryClaimPass()).isTrue();
-        assertThat(new Sweeper(context).tryClaimPass()).isFalse();
+        assertThat(createSweeper().tryClaimPass(Duration.ofHours(6))).isTrue();
+        assertThat(createSweeper().tryClaimPass(Duration.ofHours(6))).isFalse();
     }
 
     @Test
     void writeOfTwoPushedSegmentsIsRefused() {
-        PoolWrite write = new PoolWrite(PoolRead.executeOrThrow(
-                                context, fixture.getRepositoryId(UPSTREAM).pool())
-                        .pool())
+        PoolWrite write = new PoolWrite(
+                        pools.readOrThrow(fixture.getMemberId(UPSTREAM).pool()).pool())
                 .put(PoolCell.PUSHED_SEGMENT.getKey(1), ByteString.EMPTY)
                 .put(PoolCell.PUSHED_SEGMENT.getKey(2), ByteString.EMPTY);
         assertThatThrownBy(write::tryCommit).hasMessageContaining("only one pushed segment");
@@ -193,7 +192,7 @@ class SweeperTest {
         fixture.tables
                 .metadata()
                 .write(
-                        fixture.getRepositoryId(UPSTREAM).pool().toBytes(),
+                        fixture.getMemberId(UPSTREAM).pool().toBytes(),
                         List.of(),
                         List.of(new Mutation.Put(key, value)));
     }
@@ -226,9 +225,13 @@ class SweeperTest {
 
     private void sweepTwice() {
         for (int i = 0; i < 2; i++) {
-            Sweeper sweeper = new Sweeper(context);
+            Sweeper sweeper = createSweeper();
             sweeper.findGarbage();
             sweeper.deleteGarbage();
         }
+    }
+
+    private Sweeper createSweeper() {
+        return new Sweeper(fixture.tables, pools, pools.getRuntime());
     }
 }

@@ -3,6 +3,7 @@ package dev.packtable.store.pack;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.packtable.store.StoreFixture;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
@@ -40,6 +41,7 @@ class DeferredHasherTest {
         };
         CRC32C checksum = new CRC32C();
         var hasher = new DeferredHasher(
+                StoreFixture.RUNTIME,
                 new CheckedOutputStream(OutputStream.nullOutputStream(), checksum),
                 checksum,
                 Codecs.createDigest("SHA-1"),

@@ -14,9 +14,7 @@ import dev.packtable.store.RepositoryName;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.format.EntryHeader;
-import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.segment.Segment;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -80,9 +78,8 @@ class PackOrderTest {
     void scanFindsTheBasesThatTheHeaderLists() throws IOException {
         pushVersions(0);
         fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
-        Pool pool = PoolRead.executeOrThrow(
-                        fixture.createContext(fixture.tables, false, ObjectHasher.SHA_1),
-                        fixture.getRepositoryId(UPSTREAM).pool())
+        Pool pool = fixture.createPools()
+                .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
                 .pool();
         Segment segment = pool.getSegment(pool.getManifest().getSegments().getFirst());
         assertThat(new CrossChunkBases(pool).scanSegment(segment).toArray())

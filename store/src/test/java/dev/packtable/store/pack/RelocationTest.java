@@ -12,9 +12,7 @@ import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.TestHistory;
-import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.table.CellKey;
 import java.io.ByteArrayOutputStream;
@@ -90,9 +88,8 @@ class RelocationTest {
 
     private void replaceAllChunks() throws IOException {
         fixture.push(UPSTREAM, MAIN + ++compactionCount, fixture.history.createCommit(Map.of("other", "content")));
-        Pool pool = PoolRead.executeOrThrow(
-                        fixture.createContext(fixture.tables, false, ObjectHasher.SHA_1),
-                        fixture.getRepositoryId(UPSTREAM).pool())
+        Pool pool = fixture.createPools()
+                .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
                 .pool();
         List<CellKey> keys = pool.getManifest().getSegments().stream()
                 .flatMap(segment -> pool.getSegment(segment).listAllKeys().stream())

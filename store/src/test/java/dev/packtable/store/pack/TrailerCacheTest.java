@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.StoreFixture;
-import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.SharedCache;
 import io.micrometer.core.instrument.Counter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,8 +29,11 @@ class TrailerCacheTest {
         TrailerCache cacheWithHit = Awaitility.await()
                 .until(
                         () -> {
-                            TrailerCache coldCache =
-                                    new TrailerCache(fixture.createContext(fixture.tables, false, ObjectHasher.SHA_1));
+                            TrailerCache coldCache = new TrailerCache(
+                                    fixture.tables.metadata(),
+                                    new SharedCache(StoreFixture.RUNTIME, 1 << 20),
+                                    new SystemRuntime(fixture.metrics),
+                                    Duration.ofHours(1));
                             assertTrailerIsSha1(coldCache, "content");
                             return coldCache;
                         },

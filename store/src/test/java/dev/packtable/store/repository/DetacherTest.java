@@ -10,13 +10,11 @@ import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
-import dev.packtable.store.chunk.OwnerId;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.ObjectHasher;
-import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.PoolRead;
-import dev.packtable.store.pool.StoreContext;
+import dev.packtable.store.pool.Pools;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
@@ -35,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Interrupts a detach before each of its calls to the tables, and lets the sweep resolve it. */
 class DetacherTest {
     private StoreFixture fixture;
-    private StoreContext context;
+    private Pools pools;
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -51,7 +49,7 @@ class DetacherTest {
                             new PoolId(fixture.store.open(name).getVersion().poolId()))
                     .collect(Collectors.toSet());
             assertThat(listPoolsWithChunks())
-                    .filteredOn(pool -> PoolRead.execute(context, pool).isPresent())
+                    .filteredOn(pool -> pools.read(pool).isPresent())
                     .as("step %d", step)
                     .containsExactlyInAnyOrderElementsOf(expectedPools);
             assertThat(fixture.store.open(FORK).findRef(MAIN)).isPresent();
@@ -65,7 +63,7 @@ class DetacherTest {
     /** A front end that is not killed pauses until its lease has expired. Returns false if it finished before {@code step}. */
     private boolean detachWithInterruption(Path directory, int step, boolean isKilled) throws IOException {
         fixture = new StoreFixture(directory);
-        context = fixture.createContext(fixture.tables, false, ObjectHasher.SHA_1);
+        pools = fixture.createPools();
         fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(Map.of("a", "a")));
         fixture.store.fork(UPSTREAM, FORK);
         AtomicInteger callCount = new AtomicInteger();
@@ -85,17 +83,17 @@ class DetacherTest {
     }
 
     private void resolveInterruptedDetaches() {
-        try (Maintenance maintenance = new Maintenance(context, _ -> {}, (_, _) -> {})) {
+        try (TableRepositoryStore store = fixture.createStore(fixture.tables, false, ObjectHasher.SHA_1)) {
             for (PoolId pool : listPoolsWithChunks()) {
-                context.writeMetadata(pool, List.of(), List.of(Mutation.deleteRange(PoolCell.LEASE.getRange())));
-                new Detacher(context, new NameRegistry(context), maintenance).resolveIfInterrupted(pool);
+                pools.getMetadata().write(pool, List.of(), List.of(Mutation.deleteRange(PoolCell.LEASE.getRange())));
+                store.createDetacher().resolveIfInterrupted(pool);
             }
         }
     }
 
     private Set<PoolId> listPoolsWithChunks() {
         return fixture.chunks.getValues().keySet().stream()
-                .map(key -> OwnerId.parse(key.column()).pool())
+                .map(key -> WriteId.parse(key.column()).pool())
                 .collect(Collectors.toSet());
     }
 }

@@ -5,10 +5,11 @@ import static dev.packtable.store.format.DeltaSource.NO_BASE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.packtable.store.StoreFixture;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.ChunkWriter;
-import dev.packtable.store.chunk.OwnerId;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.proto.GraphNode;
@@ -19,7 +20,6 @@ import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.memory.InMemoryContentTable;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ import org.roaringbitmap.RoaringBitmap;
  * #fuzzerTestOneInput} is a Jazzer target; the test runs it on seeded random inputs.
  */
 public final class ChunkFuzzTest {
-    private static final ScratchSpace SCRATCH = new ScratchSpace(Path.of("target", "scratch"));
+    private static final ScratchSpace SCRATCH = new ScratchSpace(Path.of("target", "scratch"), StoreFixture.RUNTIME);
     private static final int RUN_BYTES = 8;
     private static final int MAX_RUN_COUNT = 16;
     private static final byte[] RANDOM_BYTES = new byte[3 * MAX_CHUNK_BYTES];
@@ -104,7 +104,7 @@ public final class ChunkFuzzTest {
     }
 
     private static StoredValue writeSegment(InMemoryContentTable table, List<TestObject> objects) {
-        ChunkWriter chunkWriter = createChunkStore(table).createWriter(OwnerId.createRandom(new PoolId(1), 1));
+        ChunkWriter chunkWriter = createChunkStore(table).createWriter(new WriteId(new PoolId(1), 1, 1));
         SegmentWriter writer = new SegmentWriter(chunkWriter, objects.size());
         objects.forEach(object -> writer.addObject(object.info(), false, object.entry(), ObjectId::zeroId));
         SegmentHeader header = writer.finish(objects.stream()
@@ -149,6 +149,6 @@ public final class ChunkFuzzTest {
     }
 
     private static ChunkStore createChunkStore(InMemoryContentTable table) {
-        return new ChunkStore(table, new SharedCache(32 << 20), _ -> true, new SimpleMeterRegistry());
+        return new ChunkStore(table, new SharedCache(StoreFixture.RUNTIME, 32 << 20), _ -> true, StoreFixture.RUNTIME);
     }
 }

@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import dev.packtable.store.StoreFixture;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.ChunkWriter;
-import dev.packtable.store.chunk.OwnerId;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.proto.SegmentHeader;
@@ -17,7 +18,6 @@ import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.memory.InMemoryContentTable;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -36,7 +36,7 @@ class SegmentTest {
 
     private final InMemoryContentTable table = new InMemoryContentTable();
     private final ChunkStore chunks =
-            new ChunkStore(table, new SharedCache(16 << 20), _ -> true, new SimpleMeterRegistry());
+            new ChunkStore(table, new SharedCache(StoreFixture.RUNTIME, 16 << 20), _ -> true, StoreFixture.RUNTIME);
     private final Segment segment = writeSegment();
 
     @ParameterizedTest
@@ -72,7 +72,7 @@ class SegmentTest {
     }
 
     private Segment writeSegment() {
-        ChunkWriter chunkWriter = chunks.createWriter(OwnerId.createRandom(new PoolId(1), 1));
+        ChunkWriter chunkWriter = chunks.createWriter(new WriteId(new PoolId(1), 1, 1));
         SegmentWriter writer = new SegmentWriter(chunkWriter, OBJECT_COUNT);
         DeltaSource.Entry entry = new DeltaSource.Entry(DeltaSource.NO_BASE, new Payload(ByteBuffer.allocate(100), 0));
         for (int number : IntArrays.shuffle(IntStream.range(0, OBJECT_COUNT).toArray(), new Random(1))) {

@@ -2,7 +2,6 @@ package dev.packtable.store.chunk;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.support.Codecs;
-import dev.packtable.store.support.Nonces;
 import java.nio.ByteBuffer;
 
 /**
@@ -11,14 +10,11 @@ import java.nio.ByteBuffer;
  *
  * @param startVersion a version of the pool's metadata that the writer read before it stored anything
  */
-public record OwnerId(PoolId pool, long startVersion, long nonce) {
-    public static OwnerId createRandom(PoolId pool, long startVersion) {
-        return new OwnerId(pool, startVersion, Nonces.createNonce());
-    }
+public record WriteId(PoolId pool, long startVersion, long nonce) {
 
-    public static OwnerId parse(ByteString bytes) {
+    public static WriteId parse(ByteString bytes) {
         ByteBuffer input = bytes.asReadOnlyByteBuffer();
-        return new OwnerId(new PoolId(input.getLong()), input.getLong(), input.getLong());
+        return new WriteId(new PoolId(input.getLong()), input.getLong(), input.getLong());
     }
 
     public ByteString toBytes() {

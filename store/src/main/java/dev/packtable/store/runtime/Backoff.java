@@ -1,18 +1,19 @@
-package dev.packtable.store.support;
+package dev.packtable.store.runtime;
 
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Paces the attempts of one optimistic transaction. Not thread-safe. */
 public final class Backoff {
     private static final int MAX_ATTEMPT_COUNT = 100;
     private static final int MAX_DELAY_MILLIS = 50;
 
+    private final StoreRuntime runtime;
     private final String operation;
     private int attemptCount;
 
-    public Backoff(String operation) {
+    public Backoff(StoreRuntime runtime, String operation) {
+        this.runtime = runtime;
         this.operation = operation;
     }
 
@@ -21,6 +22,6 @@ public final class Backoff {
         if (++attemptCount == MAX_ATTEMPT_COUNT) {
             throw new UnavailableException(operation + " conflicted with other writes " + attemptCount + " times");
         }
-        Tasks.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(Math.min(attemptCount, MAX_DELAY_MILLIS))));
+        Tasks.sleep(runtime, Duration.ofMillis(runtime.getRandom().nextInt(Math.min(attemptCount, MAX_DELAY_MILLIS))));
     }
 }

@@ -1,25 +1,21 @@
-package dev.packtable.store.support;
+package dev.packtable.store.runtime;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Bounded parallel loops. Every worker has ended when a method returns or throws. */
 public final class Parallel {
-    private static final long HEAP_BYTES_PER_WORKER = 64 << 20;
-
-    /** The number of threads in one CPU-bound loop. */
-    public static final int CPU_WORKER_COUNT = Math.clamp(
-            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WORKER,
-            1,
-            Runtime.getRuntime().availableProcessors());
 
     private static final int IO_WORKER_COUNT = 16;
 
@@ -28,16 +24,17 @@ public final class Parallel {
     private Parallel() {}
 
     /** Runs {@code task} with a quarter of the workers in its CPU-bound loops, which leaves the cores to requests. */
-    public static void runInBackground(Runnable task) {
-        ScopedValue.where(WORKER_COUNT_OVERRIDE, Math.ceilDiv(CPU_WORKER_COUNT, 4))
+    public static void runInBackground(StoreRuntime runtime, Runnable task) {
+        ScopedValue.where(WORKER_COUNT_OVERRIDE, Math.ceilDiv(runtime.getWorkerCount(), 4))
                 .run(task);
     }
 
     /** Maps {@code items} on virtual threads, for a {@code function} that mostly waits for the table. */
-    public static <T, R> List<R> map(List<T> items, Function<T, R> function) {
+    public static <T, R> List<R> map(StoreRuntime runtime, List<T> items, Function<T, R> function) {
         List<R> results = new ArrayList<>(Collections.nCopies(items.size(), null));
         runLoop(
-                Thread.ofVirtual(),
+                runtime,
+                runtime::startIoTask,
                 IO_WORKER_COUNT,
                 items.size(),
                 1,
@@ -46,14 +43,15 @@ public final class Parallel {
     }
 
     /** Runs {@code tasks}, which mostly wait for the table, on virtual threads. */
-    public static void runAll(Runnable... tasks) {
-        runLoop(Thread.ofVirtual(), tasks.length, tasks.length, 1, () -> i -> tasks[i].run());
+    public static void runAll(StoreRuntime runtime, Runnable... tasks) {
+        runLoop(runtime, runtime::startIoTask, tasks.length, tasks.length, 1, () -> i -> tasks[i].run());
     }
 
     /** Splits the indexes below {@code count} into batches, and passes them to {@code task} on virtual threads. */
-    public static void forEachBatch(int count, int batchSize, BatchTask task) {
+    public static void forEachBatch(StoreRuntime runtime, int count, int batchSize, BatchTask task) {
         runLoop(
-                Thread.ofVirtual(),
+                runtime,
+                runtime::startIoTask,
                 IO_WORKER_COUNT,
                 Math.ceilDiv(count, batchSize),
                 1,
@@ -61,17 +59,23 @@ public final class Parallel {
     }
 
     /** Runs a CPU-bound loop on platform threads. Each worker gets its own loop body from {@code bodyFactory}. */
-    public static void forEachIndex(int count, int batchSize, Supplier<IntConsumer> bodyFactory) {
+    public static void forEachIndex(StoreRuntime runtime, int count, int batchSize, Supplier<IntConsumer> bodyFactory) {
         runLoop(
-                Thread.ofPlatform().daemon().name("store-worker"),
-                WORKER_COUNT_OVERRIDE.orElse(CPU_WORKER_COUNT),
+                runtime,
+                runtime::startCpuTask,
+                WORKER_COUNT_OVERRIDE.orElse(runtime.getWorkerCount()),
                 count,
                 batchSize,
                 bodyFactory);
     }
 
     private static void runLoop(
-            Thread.Builder threads, int maxWorkerCount, int count, int batchSize, Supplier<IntConsumer> bodyFactory) {
+            StoreRuntime runtime,
+            Executor executor,
+            int maxWorkerCount,
+            int count,
+            int batchSize,
+            Supplier<IntConsumer> bodyFactory) {
         AtomicInteger nextIndex = new AtomicInteger();
         AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
         Runnable worker = () -> {
@@ -87,19 +91,18 @@ public final class Parallel {
             worker.run();
             return;
         }
-        threads.uncaughtExceptionHandler((_, e) -> failure.compareAndSet(null, e));
-        List<Thread> workers = Stream.generate(() -> threads.start(worker))
-                .limit(Math.min(maxWorkerCount, Math.ceilDiv(count, batchSize)))
-                .toList();
-        for (Thread thread : workers) {
-            while (thread.isAlive()) {
-                try {
-                    thread.join();
-                } catch (InterruptedException e) {
-                    failure.set(e);
-                }
+        Callable<Boolean> guardedWorker = () -> {
+            try {
+                worker.run();
+            } catch (RuntimeException | Error e) {
+                failure.compareAndSet(null, e);
             }
-        }
+            return true;
+        };
+        CompletableFuture<?>[] workers =
+                new CompletableFuture<?>[Math.min(maxWorkerCount, Math.ceilDiv(count, batchSize))];
+        Arrays.setAll(workers, _ -> Tasks.submit(executor, guardedWorker));
+        Tasks.join(runtime, CompletableFuture.allOf(workers), failure::set);
         Throwable cause = failure.get();
         if (cause != null) {
             throw Tasks.toUnchecked(cause);

@@ -1,0 +1,98 @@
+package dev.packtable.store.pool;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Message;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.chunk.WriteId;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.Condition;
+import dev.packtable.table.KeyRange;
+import dev.packtable.table.MetadataTable;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.VersionedCell;
+import dev.packtable.table.WriteResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Reads and writes the metadata partitions of pools, whose schema is {@link PoolCell}. Thread-safe. */
+public final class PoolMetadata {
+    private final MetadataTable table;
+
+    public PoolMetadata(MetadataTable table) {
+        this.table = table;
+    }
+
+    public PoolCells read(PoolId pool, RangeQuery... queries) {
+        return new PoolCells(List.of(queries), table.read(pool.toBytes(), List.of(queries)));
+    }
+
+    public WriteResult write(PoolId pool, List<Condition> conditions, List<Mutation> mutations) {
+        if (mutations.stream().filter(PoolMetadata::isPushedSegment).count() > 1) {
+            throw new IllegalArgumentException(
+                    "one write can publish only one pushed segment, since its version is that segment's rank");
+        }
+        return table.write(pool.toBytes(), conditions, mutations);
+    }
+
+    /** Throws {@link IllegalStateException} if {@code pool} has a kind of cell that this release does not know. */
+    public void checkSchema(PoolId pool) {
+        List<RangeQuery> gaps = new ArrayList<>();
+        ByteString start = KeyRange.ALL.start();
+        for (PoolCell<?> kind : PoolCell.listKinds()) {
+            if (!start.equals(kind.getKey())) {
+                gaps.add(new RangeQuery(new KeyRange(start, kind.getKey()), 0, 1));
+            }
+            start = kind.getRange().end();
+        }
+        gaps.add(new RangeQuery(new KeyRange(start, KeyRange.ALL.end()), 0, 1));
+        List<VersionedCell> unknownCells =
+                read(pool, gaps.toArray(RangeQuery[]::new)).listAll();
+        if (!unknownCells.isEmpty()) {
+            throw new IllegalStateException("pool %s has a cell of the unknown kind 0x%02x; upgrade this front end"
+                    .formatted(pool, unknownCells.getFirst().key().byteAt(0)));
+        }
+    }
+
+    /** Returns the writes whose chunks the metadata refers to, at one instant. */
+    public Set<WriteId> readReferencedWrites(PoolId pool) {
+        List<PoolCell<?>> kinds =
+                PoolCell.listKinds().stream().filter(PoolCell::hasReferences).toList();
+        PoolCells cells = read(pool, kinds.stream().map(PoolCell::createQuery).toArray(RangeQuery[]::new));
+        return kinds.stream()
+                .flatMap(kind -> cells.list(kind).stream().flatMap(cell -> listAllReferences(kind, cell)))
+                .filter(value -> !value.getWriteId().isEmpty())
+                .map(value -> WriteId.parse(value.getWriteId()))
+                .collect(Collectors.toSet());
+    }
+
+    boolean isReferenced(WriteId writeId) {
+        PoolCells segments = read(
+                writeId.pool(),
+                PoolCell.PUSHED_SEGMENT.createQuery(writeId.nonce()),
+                PoolCell.COMPACTED_SEGMENT.createQuery(writeId.nonce()));
+        return !segments.listAll().isEmpty()
+                || readReferencedWrites(writeId.pool()).contains(writeId);
+    }
+
+    /** Refuses a record with a field of a later release, which could refer to more chunks. */
+    private static <T> Stream<StoredValue> listAllReferences(PoolCell<T> kind, VersionedCell cell) {
+        T value = kind.decode(cell);
+        if (value instanceof Message record
+                && !record.equals(
+                        Codecs.parseRecord(DiscardUnknownFieldsParser.wrap(record.getParserForType()), cell.value()))) {
+            throw new IllegalStateException(
+                    "a " + record.getDescriptorForType().getName() + " has an unknown field; upgrade this front end");
+        }
+        return kind.listReferences(value);
+    }
+
+    private static boolean isPushedSegment(Mutation mutation) {
+        return mutation instanceof Mutation.Put put && put.key().startsWith(PoolCell.PUSHED_SEGMENT.getKey());
+    }
+}

@@ -1,0 +1,47 @@
+package dev.packtable.store.runtime;
+
+/** The sizes that select a code path. Any positive value gives right answers, and the simulation uses tiny ones. */
+public enum Threshold {
+    /** A push of more objects computes for too long to run on the caller's virtual thread. */
+    INLINE_PUSH_OBJECT_COUNT(500),
+    /** The spare object numbers in the first block that a front end reserves in a pool. */
+    FIRST_NUMBER_BLOCK_SIZE(256),
+    /** A larger ref log record is stored in chunks. */
+    REF_LOG_CELL_BYTES(4 << 10),
+    /** A push of more objects looks them up before it stores them. */
+    OPTIMISTIC_PUSH_OBJECT_COUNT(64),
+    /** A push of more objects may scan the pool's local indexes instead of looking each up. */
+    INDEX_LOOKUP_OBJECT_COUNT(2048),
+    /** A larger pushed segment is written on platform threads, and its numbers are not cached. */
+    SMALL_SEGMENT_OBJECT_COUNT(1024),
+    /** Workers search a pack of more objects for zlib streams ahead of its reader. */
+    SERIAL_SCAN_OBJECT_COUNT(9_999),
+    /** A push of more new objects is laid out for depth-1 clones. A smaller one's deltas suit the next fetches. */
+    INCREMENTAL_PUSH_OBJECT_COUNT(9_999),
+    /** More refs, in one push or in a repository's overlay, are stored as a layer. */
+    OVERLAY_REF_COUNT(32),
+    /** A larger page of the ref log is full. */
+    REF_LOG_PAGE_BYTES(128 << 10),
+    /** The repositories that maintenance reads at one instant. */
+    MEMBER_PAGE_SIZE(128),
+    /** Pushes into a pool of more segments are delayed. */
+    UNTHROTTLED_SEGMENT_COUNT(4096),
+    /** A segment embeds this many bytes of chunks in its header. */
+    INLINE_CHUNK_BYTES(64 << 10),
+    /** A larger value or payload is split into chunks. */
+    CHUNK_BYTES(256 << 10),
+    /** This many small segments are due for a compaction. */
+    COMPACTION_INPUT_COUNT(32),
+    /** A larger compaction takes the major lease. */
+    MINOR_COMPACTION_BYTES(32 << 20);
+
+    private final int defaultValue;
+
+    Threshold(int defaultValue) {
+        this.defaultValue = defaultValue;
+    }
+
+    public int getDefaultValue() {
+        return defaultValue;
+    }
+}
