@@ -253,6 +253,19 @@ class PoolRepairTest {
         assertEachObjectIsStoredOnce();
     }
 
+    @Test
+    void detachesTheOnlyMemberOfAPoolWithDuplicateNumbers() throws IOException {
+        fixture.store.delete(UPSTREAM);
+        fixture.objectIndex.getValues().clear();
+        ObjectId topic = history.createCommit(Map.of("copy", "fork"));
+        byte[] pack = history.createThinPack(List.of(topic), List.of());
+        assertThat(StoreFixture.pushPack(fixture.createColdStore().open(FORK), TOPIC, topic, pack))
+                .isEqualTo(UPDATED);
+
+        assertRepaired(fixture.runMaintenance(FORK, GC, COMPACT, VERIFY), FORK);
+        fixture.assertCloneIsExact(FORK);
+    }
+
     private void assertEachObjectIsStoredOnce() throws IOException {
         for (RepositoryName name : List.of(UPSTREAM, FORK)) {
             fixture.assertCloneIsExact(name);

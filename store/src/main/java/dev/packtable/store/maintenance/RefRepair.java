@@ -61,10 +61,7 @@ final class RefRepair {
 
     /** Returns the refs whose number does not resolve to their ID, sorted by name. */
     List<RefEntry> listDanglingRefs(RepositoryState member) {
-        return member.getRefs()
-                .listAll()
-                .filter(ref -> storedIds.isDangling(member.getPool(), ref))
-                .toList();
+        return storedIds.listDanglingRefs(member.getPool(), member.getRefs());
     }
 
     /** Returns whether no ref of {@code member} is dangling, and all that it reaches is live. */

@@ -7,6 +7,7 @@ import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.refs.RefEntry;
+import dev.packtable.store.refs.RefSet;
 import dev.packtable.store.support.Codecs;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -16,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Maps between the numbers and IDs of a pool's stored objects, dead ones included. It reads local indexes, and so does
@@ -26,8 +29,21 @@ final class StoredIds {
     private final Int2ObjectMap<Optional<ObjectId>> idsByNumber = new Int2ObjectOpenHashMap<>();
     private final Map<ObjectId, List<NumberedObject>> objectsById = new HashMap<>();
 
-    /** Returns whether a number in {@code ref} is known not to be a live number of the ID beside it. */
-    boolean isDangling(Pool pool, RefEntry ref) {
+    /** Returns the refs in which a number is known not to be a live number of the ID beside it, sorted by name. */
+    List<RefEntry> listDanglingRefs(Pool pool, RefSet refs) {
+        RoaringBitmap unknown = RoaringBitmap.bitmapOfUnordered(refs.listAll()
+                .flatMapToInt(ref ->
+                        IntStream.of(ref.record().getNumber(), ref.record().getPeeledNumber()))
+                .filter(number -> !idsByNumber.containsKey(number))
+                .toArray());
+        // One batch reads each local index once. If one is lost, each number is read by itself below.
+        tryRead(() -> new PoolObjects(pool).readInfos(RoaringBitmap.and(unknown, pool.listLiveNumbers())))
+                .ifPresent(objects ->
+                        objects.values().forEach(object -> idsByNumber.put(object.number(), Optional.of(object.id()))));
+        return refs.listAll().filter(ref -> isDangling(pool, ref)).toList();
+    }
+
+    private boolean isDangling(Pool pool, RefEntry ref) {
         return isDangling(pool, ref.record().getNumber(), ref.getId())
                 || (ref.record().getType() == OBJ_TAG
                         && isDangling(
