@@ -29,11 +29,12 @@ final class TermHistory {
                 : startsByVersion.sequencedValues().getLast().getTermId();
     }
 
-    /** {@code position} must not exceed the current version. One that precedes all retained terms is assumed to match. */
+    /** {@code position} must not exceed the current version. One in a dropped term is assumed to match. The terms of
+     * store format 1 have no IDs, and precede all others. */
     boolean contains(HistoryPosition position) {
         Map.Entry<Long, HistoryPosition> start = startsByVersion.floorEntry(position.getVersion());
         return start == null
-                ? startsByVersion.size() == MAX_TERM_COUNT
+                ? position.getTermId() == 0 || startsByVersion.size() == MAX_TERM_COUNT
                 : start.getValue().getTermId() == position.getTermId();
     }
 }

@@ -3,6 +3,7 @@ package dev.packtable.cluster.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.proto.HistoryPosition;
 import dev.packtable.cluster.proto.MetadataCell;
 import dev.packtable.cluster.proto.MetadataRead;
 import dev.packtable.cluster.proto.MetadataReadResult;
@@ -12,6 +13,8 @@ import dev.packtable.cluster.proto.WriteOutcome;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.TestCells;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -110,6 +113,25 @@ class MetadataStateTest {
                             .limit(limit)
                             .toList());
             assertThat(partition.getSizeBytes()).isEqualTo(2L * model.size());
+        }
+    }
+
+    @Test
+    void historyHasItsOwnPositionsIncludingThoseWithoutTermIdAndInDroppedTerms() throws Exception {
+        MetadataState current = new MetadataState();
+        List<HistoryPosition> positions = new ArrayList<>();
+        for (int index = 1; index <= TermHistory.MAX_TERM_COUNT + 3; index++) {
+            current.apply(index, MetadataWrite.newBuilder().setTermId(index - 1).build());
+            positions.add(current.getPosition());
+            current = MetadataState.restore(index, current.takeSnapshot());
+            assertThat(positions).noneMatch(current::hasLost);
+            assertThat(current.hasLost(
+                            current.getPosition().toBuilder().setTermId(-1).build()))
+                    .isTrue();
+            assertThat(current.hasLost(current.getPosition().toBuilder()
+                            .setVersion(index + 1)
+                            .build()))
+                    .isTrue();
         }
     }
 }
