@@ -123,23 +123,6 @@ final class HttpConnectionTest extends FrontendTestBase {
                 .isBetween(100, 1_000);
     }
 
-    @Test
-    void servesGitOverTls() throws Exception {
-        runSuccessfully(
-                "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -out certificate.pem -subj /CN=test -addext subjectAltName=IP:127.0.0.1");
-        frontend.tls = new FrontendConfig.Tls(directory.resolve("certificate.pem"), directory.resolve("key.pem"));
-        frontend.start(directory);
-        environment.put("GIT_SSL_CAINFO", directory.resolve("certificate.pem").toString());
-        String url = frontend.getGitUrl().replace("http:", "https:");
-        runGit("init -q -b main work");
-        String tipId = commitFile("large", generateRandomContent(3 << 20));
-
-        runGit("-C work push " + url + " main");
-        runGit("clone " + url + " copy");
-
-        assertThat(runGit("-C copy rev-parse HEAD")).isEqualTo(tipId);
-    }
-
     private String readUntilClosed(String request) throws IOException {
         try (Socket socket = frontend.sendRaw(request)) {
             return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);

@@ -13,7 +13,6 @@ import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +28,7 @@ final class ResponseBody extends ResponseStream {
     private final HttpResponse head;
     private final boolean hasBody;
     private @Nullable ChannelFuture lastWrite;
+    private @Nullable DirectChunkWriter directWriter;
 
     ResponseBody(HttpConnection connection, ActiveRequest request, HttpResponse head, boolean hasBody) {
         this.connection = connection;
@@ -49,8 +49,8 @@ final class ResponseBody extends ResponseStream {
                 lastWrite = writeHead(content.retain());
             } else {
                 awaitWrite(lastWrite);
-                lastWrite = canWriteDirectly() && content.isReadable()
-                        ? DirectChunkWriter.writeChunk(channel, content.retain())
+                lastWrite = directWriter != null && content.isReadable()
+                        ? directWriter.writeChunk(content.retain())
                         : channel.writeAndFlush(new DefaultHttpContent(content.retain()));
             }
         } finally {
@@ -80,14 +80,11 @@ final class ResponseBody extends ResponseStream {
     private ChannelFuture writeHead(ByteBuf firstContent) {
         boolean canChunk = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
         HttpUtil.setTransferEncodingChunked(head, canChunk && !HttpUtil.isContentLengthSet(head));
+        if (hasBody && HttpUtil.isTransferEncodingChunked(head)) {
+            directWriter = DirectChunkWriter.createFor(channel);
+        }
         channel.write(head);
         return channel.writeAndFlush(new DefaultHttpContent(firstContent));
-    }
-
-    private boolean canWriteDirectly() {
-        return hasBody
-                && HttpUtil.isTransferEncodingChunked(head)
-                && channel.pipeline().get(SslHandler.class) == null;
     }
 
     private HttpResponse createFullResponse(ByteBuf content) {
