@@ -9,14 +9,13 @@ import dev.packtable.frontend.api.ApiRoutes;
 import dev.packtable.frontend.http.HttpServer;
 import dev.packtable.frontend.http.Route;
 import dev.packtable.frontend.http.Router;
+import dev.packtable.frontend.http.ServerCertificate;
 import dev.packtable.frontend.protocol.GitProtocol;
 import dev.packtable.frontend.request.Heartbeats;
 import dev.packtable.frontend.request.RequestTracker;
 import dev.packtable.frontend.smarthttp.SmartHttpRoutes;
 import dev.packtable.frontend.ssh.GitSshServer;
 import dev.packtable.frontend.ssh.SshKeyStore;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** A running front end. Thread-safe. */
 public final class FrontendServer implements AutoCloseable {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+    private static final Duration CERTIFICATE_CHECK_INTERVAL = Duration.ofSeconds(1);
     /** A drain takes this long without a new request to mean that the load balancer has stopped sending them. */
     private static final Duration QUIET_PERIOD = Duration.ofMillis(500);
 
@@ -50,6 +50,10 @@ public final class FrontendServer implements AutoCloseable {
     private FrontendServer(FrontendConfig config, FrontendServices services) throws IOException {
         this.config = config;
         FrontendLimits limits = config.limits();
+        ServerCertificate certificate = config.tls() == null
+                ? null
+                : new ServerCertificate(
+                        config.tls().certificateChainFile(), config.tls().privateKeyFile());
         tracker = new RequestTracker(services.registry());
         Heartbeats heartbeats = new Heartbeats();
         AdmissionController admission = new AdmissionController(limits.admission(), services.registry());
@@ -71,7 +75,7 @@ public final class FrontendServer implements AutoCloseable {
                 ? null
                 : new GitSshServer(createSshOptions(config.ssh(), limits), sshKeys, protocol, tracker);
         try {
-            httpServer = new HttpServer(createHttpOptions(config), new Router(routes, tracker));
+            httpServer = new HttpServer(createHttpOptions(config, certificate), new Router(routes, tracker));
         } catch (IOException | RuntimeException e) {
             Optional.ofNullable(sshServer).ifPresent(GitSshServer::close);
             throw e;
@@ -80,6 +84,9 @@ public final class FrontendServer implements AutoCloseable {
         scheduleTask(admission::shedLoad, TICK_INTERVAL);
         scheduleTask(heartbeats::sendDue, TICK_INTERVAL);
         scheduleTask(statistics::recordSample, RequestStatistics.SAMPLE_INTERVAL);
+        if (certificate != null) {
+            scheduleTask(certificate::reloadIfChanged, CERTIFICATE_CHECK_INTERVAL);
+        }
     }
 
     /** Returns once the front end is listening. */
@@ -120,11 +127,12 @@ public final class FrontendServer implements AutoCloseable {
         timer.shutdownNow();
     }
 
-    private static HttpServer.Options createHttpOptions(FrontendConfig config) throws IOException {
+    private static HttpServer.Options createHttpOptions(
+            FrontendConfig config, @Nullable ServerCertificate certificate) {
         FrontendLimits limits = config.limits();
         return new HttpServer.Options(
                 config.httpAddress(),
-                loadTls(config.tls()),
+                certificate,
                 limits.ioThreadCount(),
                 limits.maxConnections(),
                 limits.clientTimeout());
@@ -133,15 +141,6 @@ public final class FrontendServer implements AutoCloseable {
     private static GitSshServer.Options createSshOptions(FrontendConfig.Ssh ssh, FrontendLimits limits) {
         return new GitSshServer.Options(
                 ssh.address(), ssh.hostKeyFile(), limits.getMaxSshConnections(), limits.clientTimeout());
-    }
-
-    private static @Nullable SslContext loadTls(FrontendConfig.@Nullable Tls tls) throws IOException {
-        return tls == null
-                ? null
-                : SslContextBuilder.forServer(
-                                tls.certificateChainFile().toFile(),
-                                tls.privateKeyFile().toFile())
-                        .build();
     }
 
     private void scheduleTask(Runnable task, Duration interval) {

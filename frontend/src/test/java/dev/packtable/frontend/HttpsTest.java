@@ -1,12 +1,18 @@
 package dev.packtable.frontend;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
 
+import dev.packtable.frontend.http.ServerCertificate;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.net.InetAddress;
+import java.nio.file.Files;
+import java.time.Duration;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +56,27 @@ final class HttpsTest extends FrontendTestBase {
         }
         assertThat(decodeChunkedBody(response.toString(ISO_8859_1)).contains(content))
                 .isTrue();
+    }
+
+    @Test
+    void reloadsCertificateOnceItMatchesPrivateKey() throws Exception {
+        createCertificate("second");
+
+        Files.move(directory.resolve("second.pem"), frontend.tls.certificateChainFile(), REPLACE_EXISTING);
+        await().during(Duration.ofMillis(1_200)).until(this::readSubject, "CN=first"::equals);
+        assertThatIOException()
+                .isThrownBy(
+                        () -> new ServerCertificate(frontend.tls.certificateChainFile(), frontend.tls.privateKeyFile()))
+                .withMessageContaining("first-key.pem must be a PEM certificate chain and its PKCS #8 private key");
+
+        Files.move(directory.resolve("second-key.pem"), frontend.tls.privateKeyFile(), REPLACE_EXISTING);
+        waitUntil(() -> readSubject().equals("CN=second"));
+    }
+
+    private String readSubject() throws Exception {
+        try (SSLSocket socket = connect()) {
+            return socket.getSession().getPeerPrincipal().getName();
+        }
     }
 
     private void createCertificate(String name) throws Exception {

@@ -12,7 +12,6 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -31,7 +30,7 @@ public final class HttpServer implements AutoCloseable {
     /** {@code clientTimeout} is how long one read or write may wait for the client. */
     public record Options(
             InetSocketAddress address,
-            @Nullable SslContext tls,
+            @Nullable ServerCertificate certificate,
             int threadCount,
             int maxConnections,
             Duration clientTimeout) {}
@@ -94,8 +93,8 @@ public final class HttpServer implements AutoCloseable {
             return;
         }
         channel.closeFuture().addListener(_ -> connectionPermits.release());
-        if (options.tls() != null) {
-            channel.pipeline().addLast(options.tls().newHandler(channel.alloc()));
+        if (options.certificate() != null) {
+            channel.pipeline().addLast(options.certificate().createHandler(channel.alloc()));
         }
         HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)

@@ -1,0 +1,100 @@
+package dev.packtable.frontend.http;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The HTTPS certificate chain and private key, which can be replaced on disk while the server runs. Thread-safe. */
+public final class ServerCertificate {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerCertificate.class);
+
+    private record PemContent(ByteString chain, ByteString key) {}
+
+    private final Path chainFile;
+    private final Path keyFile;
+    private volatile SslContext context;
+    private @Nullable PemContent lastContent;
+
+    public ServerCertificate(Path chainFile, Path keyFile) throws IOException {
+        this.chainFile = chainFile;
+        this.keyFile = keyFile;
+        lastContent = readFiles();
+        context = createContext(lastContent);
+    }
+
+    /** Applies changed files to new connections. Unusable files are logged once, and the previous ones stay in use. */
+    public synchronized void reloadIfChanged() {
+        PemContent previous = lastContent;
+        lastContent = null;
+        try {
+            lastContent = readFiles();
+            if (!lastContent.equals(previous)) {
+                context = createContext(lastContent);
+                LOG.info("reloaded the HTTPS certificate {}", chainFile);
+            }
+        } catch (IOException e) {
+            if (previous != null || lastContent != null) {
+                LOG.warn("keeping the previous HTTPS certificate: {}", e.toString());
+            }
+        }
+    }
+
+    SslHandler createHandler(ByteBufAllocator allocator) {
+        return context.newHandler(allocator);
+    }
+
+    private PemContent readFiles() throws IOException {
+        return new PemContent(
+                ByteString.copyFrom(Files.readAllBytes(chainFile)), ByteString.copyFrom(Files.readAllBytes(keyFile)));
+    }
+
+    private SslContext createContext(PemContent content) throws IOException {
+        try {
+            SslContext candidate = SslContextBuilder.forServer(
+                            content.chain().newInput(), content.key().newInput())
+                    .build();
+            runHandshake(candidate);
+            return candidate;
+        } catch (IOException | IllegalArgumentException | DecoderException e) {
+            throw new IOException(
+                    chainFile + " and " + keyFile + " must be a PEM certificate chain and its PKCS #8 private key: "
+                            + e.getMessage(),
+                    e);
+        }
+    }
+
+    /** Netty detects a key that belongs to another certificate only in a handshake, so this runs one in memory. */
+    private static void runHandshake(SslContext serverContext) throws IOException {
+        SslContext clientContext = SslContextBuilder.forClient()
+                .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                .build();
+        EmbeddedChannel client = new EmbeddedChannel(clientContext.newHandler(ByteBufAllocator.DEFAULT));
+        EmbeddedChannel server = new EmbeddedChannel(serverContext.newHandler(ByteBufAllocator.DEFAULT));
+        try {
+            while (!client.outboundMessages().isEmpty()) {
+                deliverMessages(client, server);
+                deliverMessages(server, client);
+            }
+        } finally {
+            client.finishAndReleaseAll();
+            server.finishAndReleaseAll();
+        }
+    }
+
+    private static void deliverMessages(EmbeddedChannel sender, EmbeddedChannel receiver) {
+        for (Object message = sender.readOutbound(); message != null; message = sender.readOutbound()) {
+            receiver.writeInbound(message);
+        }
+    }
+}
