@@ -44,6 +44,23 @@ final class HttpConnectionTest extends FrontendTestBase {
     }
 
     @Test
+    void sendsContinueOnlyAfterAuthentication() throws Exception {
+        frontend.start(directory);
+        String head = PUSH_HEAD + "Expect: 100-continue\r\nContent-Length: 4\r\n";
+
+        assertThat(readUntilClosed(head.replace(TestFrontend.ADMIN_TOKEN, "wrong") + "\r\n"))
+                .startsWith("HTTP/1.1 401 ");
+        try (Socket socket = frontend.sendRaw(head + "Connection: close\r\n\r\n")) {
+            String expected = "HTTP/1.1 100 Continue\r\n\r\n";
+            assertThat(socket.getInputStream().readNBytes(expected.length()))
+                    .asString(UTF_8)
+                    .isEqualTo(expected);
+            socket.getOutputStream().write("0000".getBytes(UTF_8));
+            assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).startsWith("HTTP/1.1 200 ");
+        }
+    }
+
+    @Test
     void closesStalledConnections() throws Exception {
         frontend.clientTimeout = Duration.ofMillis(200);
         frontend.start(directory);

@@ -54,7 +54,7 @@ public final class Exchange {
         boolean isIdValid =
                 proposedId != null && REQUEST_ID_SYNTAX.matcher(proposedId).matches();
         request = new ActiveRequest(isIdValid ? proposedId : ActiveRequest.generateId(), connection);
-        requestBody = new RequestBody(connection, request);
+        requestBody = new RequestBody(connection, request, HttpUtil.is100ContinueExpected(requestHead));
         responseHead = new DefaultHttpResponse(requestHead.protocolVersion(), HttpResponseStatus.OK);
         responseHead
                 .headers()
@@ -134,7 +134,8 @@ public final class Exchange {
         if (!isFinished) {
             isFinished = true;
             requestBody.release();
-            if (!isCommitted() && (!connection.isReusable() || isMalformed() || requestBody.isAborted())) {
+            boolean isRequestEndUnknown = isMalformed() || requestBody.isAborted() || requestBody.isContinueExpected();
+            if (!isCommitted() && (!connection.isReusable() || isRequestEndUnknown)) {
                 HttpUtil.setKeepAlive(responseHead, false);
             }
             responseBody.finish();

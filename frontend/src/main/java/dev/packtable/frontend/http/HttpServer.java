@@ -10,7 +10,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -104,7 +103,6 @@ public final class HttpServer implements AutoCloseable {
                 .addLast(
                         new HttpServerCodec(decoderConfig),
                         new HttpServerKeepAliveHandler(),
-                        new HttpServerExpectContinueHandler(),
                         new HttpConnection(channel, router, options.clientTimeout(), () -> isAccepting));
     }
 }

@@ -28,10 +28,14 @@ public final class RequestBody extends InputStream {
     private boolean isComplete;
     private boolean isAborted;
     private boolean isReleased;
+
+    /** The client sends the body only after {@code 100 Continue}, which the first read triggers. */
+    private boolean isContinueExpected;
     /** Only the handler's thread uses this, so small reads take no lock. */
     private ByteBuf currentPart = Unpooled.EMPTY_BUFFER;
 
-    RequestBody(HttpConnection connection, ActiveRequest request) {
+    RequestBody(HttpConnection connection, ActiveRequest request, boolean isContinueExpected) {
+        this.isContinueExpected = isContinueExpected;
         this.connection = connection;
         this.request = request;
     }
@@ -59,13 +63,14 @@ public final class RequestBody extends InputStream {
     /** Reads and drops the rest of the body, but starts no read after {@code timeout}. */
     public void skipRemaining(Duration timeout) throws IOException {
         long startNanos = System.nanoTime();
-        while (System.nanoTime() - startNanos < timeout.toNanos() && advanceToData()) {
+        while (System.nanoTime() - startNanos < timeout.toNanos() && !isContinueExpected() && advanceToData()) {
             currentPart.skipBytes(currentPart.readableBytes());
         }
     }
 
     synchronized void append(ByteBuf part, boolean isLast) {
         isComplete = isLast;
+        isContinueExpected = false;
         if (isReleased || !part.isReadable()) {
             part.release();
         } else {
@@ -79,6 +84,10 @@ public final class RequestBody extends InputStream {
     synchronized void abort() {
         isAborted = true;
         notifyAll();
+    }
+
+    synchronized boolean isContinueExpected() {
+        return isContinueExpected;
     }
 
     synchronized boolean isAborted() {
@@ -105,6 +114,10 @@ public final class RequestBody extends InputStream {
     }
 
     private synchronized ByteBuf takePart() throws IOException, InterruptedException {
+        if (isContinueExpected) {
+            isContinueExpected = false;
+            connection.sendContinue();
+        }
         long deadlineNanos = System.nanoTime() + connection.getClientTimeout().toNanos();
         while (parts.isEmpty()) {
             long remainingNanos = deadlineNanos - System.nanoTime();
