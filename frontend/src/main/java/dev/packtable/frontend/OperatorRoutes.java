@@ -21,6 +21,7 @@ final class OperatorRoutes {
     private final FrontendServices services;
     private final Authenticator authenticator;
     private final StatusPage statusPage;
+    private final StorageProbe storageProbe;
     private final BooleanSupplier isDraining;
 
     OperatorRoutes(
@@ -31,6 +32,7 @@ final class OperatorRoutes {
         this.services = services;
         this.authenticator = authenticator;
         this.statusPage = new StatusPage(services, requests);
+        this.storageProbe = new StorageProbe(services.metadata());
         this.isDraining = isDraining;
     }
 
@@ -46,7 +48,9 @@ final class OperatorRoutes {
         if (isDraining.getAsBoolean()) {
             return Optional.of("the front end is shutting down");
         }
-        return services.isReady().getAsBoolean() ? Optional.empty() : Optional.of("storage is not ready");
+        return services.isReady().getAsBoolean() && storageProbe.isReachable()
+                ? Optional.empty()
+                : Optional.of("storage is not ready");
     }
 
     private void serveStatusPage(Exchange exchange) throws IOException {

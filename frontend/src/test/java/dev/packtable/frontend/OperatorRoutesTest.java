@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +35,21 @@ final class OperatorRoutesTest extends FrontendTestBase {
         assertThat(frontend.sendGet(null, "/metrics").getText())
                 .contains("packtable_requests_seconds_count{kind=\"push\",status=\"200\"} 1")
                 .doesNotContain("acme");
+    }
+
+    @Test
+    void isUnreadyOnlyWhileEveryStorageReadFails() throws Exception {
+        frontend.interceptor.injectFailure("readCell", new UnavailableException("no route to storage"));
+        frontend.sendGet(null, "/readyz").assertStatus(503);
+
+        AtomicInteger readCount = new AtomicInteger();
+        frontend.interceptor.replacements.put("readCell", () -> {
+            if (readCount.incrementAndGet() % 4 != 0) {
+                throw new UnavailableException("this group has no quorum");
+            }
+            return Optional.empty();
+        });
+        frontend.sendGet(null, "/readyz").assertStatus(200);
     }
 
     @Test
