@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param tokenSigningKey at least 32 bytes, and the same on every front end
  * @param allowPlaintext whether to serve HTTP without TLS beyond loopback, as behind a proxy that terminates TLS
  * @param preReceiveUrl the callback that must approve each ref update
- * @param drainTimeout how long a shutdown waits for running requests
+ * @param drainDelay how long a shutdown keeps accepting connections, so that load balancers can notice it first
+ * @param drainTimeout how long a shutdown takes at most, {@code drainDelay} included
  */
 public record FrontendConfig(
         InetSocketAddress httpAddress,
@@ -22,6 +23,7 @@ public record FrontendConfig(
         boolean allowPlaintext,
         @Nullable Ssh ssh,
         @Nullable URI preReceiveUrl,
+        Duration drainDelay,
         Duration drainTimeout,
         FrontendLimits limits) {
     private static final int MIN_ADMIN_TOKEN_LENGTH = 16;
@@ -36,6 +38,9 @@ public record FrontendConfig(
         if (adminToken.length() < MIN_ADMIN_TOKEN_LENGTH) {
             throw new IllegalArgumentException(
                     "the admin token must have at least " + MIN_ADMIN_TOKEN_LENGTH + " characters");
+        }
+        if (drainDelay.compareTo(drainTimeout) > 0) {
+            throw new IllegalArgumentException("drain_delay must not exceed drain_timeout, which includes it");
         }
         if (httpAddress.isUnresolved()) {
             throw new IllegalArgumentException("cannot resolve the HTTP address " + httpAddress.getHostString());

@@ -34,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class FrontendServer implements AutoCloseable {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
     private static final Duration CERTIFICATE_CHECK_INTERVAL = Duration.ofSeconds(1);
-    /** A drain takes this long without a new request to mean that the load balancer has stopped sending them. */
-    private static final Duration QUIET_PERIOD = Duration.ofMillis(500);
 
     private final FrontendConfig config;
     private final RequestTracker tracker;
@@ -107,8 +105,8 @@ public final class FrontendServer implements AutoCloseable {
     }
 
     /**
-     * Drains and stops within the drain timeout. {@code /readyz} fails at once. New requests are served until they stop
-     * arriving, for at most a quarter of the timeout, and running ones get the rest of it. The services stay open.
+     * Drains and stops within the drain timeout. {@code /readyz} fails at once. New connections are accepted for the
+     * drain delay, and running requests get the rest of the timeout. The services stay open.
      */
     @Override
     public void close() {
@@ -117,7 +115,8 @@ public final class FrontendServer implements AutoCloseable {
         }
         long startNanos = System.nanoTime();
         long timeoutNanos = config.drainTimeout().toNanos();
-        waitUntil(() -> tracker.getTimeSinceLastRequest().compareTo(QUIET_PERIOD) > 0, startNanos + timeoutNanos / 4);
+        httpServer.disableKeepAlive();
+        waitUntil(() -> System.nanoTime() - startNanos >= config.drainDelay().toNanos(), startNanos + timeoutNanos);
         httpServer.stopAccepting();
         Optional.ofNullable(sshServer).ifPresent(GitSshServer::stopAccepting);
         waitUntil(() -> tracker.getActiveCount() == 0, startNanos + timeoutNanos);

@@ -149,6 +149,7 @@ final class AccessTest extends FrontendTestBase {
                         null,
                         null,
                         Duration.ZERO,
+                        Duration.ZERO,
                         FrontendLimits.createDefault()))
                 .hasMessageContaining("without TLS");
     }

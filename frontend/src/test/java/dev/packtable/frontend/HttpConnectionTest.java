@@ -61,6 +61,22 @@ final class HttpConnectionTest extends FrontendTestBase {
     }
 
     @Test
+    void acceptsConnectionsDuringDrainDelayEvenIfIdle() throws Exception {
+        frontend.drainDelay = Duration.ofSeconds(2);
+        frontend.drainTimeout = Duration.ofMinutes(1);
+        frontend.start(directory);
+        frontend.sendGet(null, "/readyz").assertStatus(200);
+
+        long startNanos = System.nanoTime();
+        Thread drain = Thread.startVirtualThread(frontend.server::close);
+        waitUntil(() -> frontend.sendGet(null, "/readyz").getStatus() == 503);
+
+        assertThat(readUntilClosed(HEALTH_REQUEST)).contains("200 OK", "connection: close");
+        drain.join();
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(frontend.drainDelay);
+    }
+
+    @Test
     void closesStalledConnections() throws Exception {
         frontend.clientTimeout = Duration.ofMillis(200);
         frontend.start(directory);

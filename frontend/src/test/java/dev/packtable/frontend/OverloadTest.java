@@ -146,10 +146,8 @@ final class OverloadTest extends FrontendTestBase {
         Socket socket = startClone();
         waitForGauge("running", "large", 1);
 
-        frontend.sendGet(null, "/readyz").assertStatus(200);
         Thread drain = Thread.startVirtualThread(frontend.server::close);
 
-        waitUntil(() -> frontend.sendGet(null, "/readyz").getStatus() == 503);
         assertThat(drain.join(Duration.ofSeconds(1))).isFalse();
         packStart.complete(null);
         assertThat(readResponse(socket)).contains("TRAILER");

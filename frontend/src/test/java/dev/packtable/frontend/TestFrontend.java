@@ -71,6 +71,7 @@ final class TestFrontend implements AutoCloseable {
     FrontendConfig.Tls tls;
     FrontendConfig.Ssh ssh;
     URI preReceiveUrl;
+    Duration drainDelay = Duration.ZERO;
     Duration drainTimeout = Duration.ZERO;
     Duration clientTimeout = Duration.ofMinutes(1);
     int maxConnections = 1_000;
@@ -93,7 +94,16 @@ final class TestFrontend implements AutoCloseable {
                 new FrontendLimits(1, maxConnections, clientTimeout, advertisementCacheBytes, admission);
         server = FrontendServer.start(
                 new FrontendConfig(
-                        ANY_PORT, ADMIN_TOKEN, SIGNING_KEY, tls, false, ssh, preReceiveUrl, drainTimeout, limits),
+                        ANY_PORT,
+                        ADMIN_TOKEN,
+                        SIGNING_KEY,
+                        tls,
+                        false,
+                        ssh,
+                        preReceiveUrl,
+                        drainDelay,
+                        drainTimeout,
+                        limits),
                 new FrontendServices(
                         interceptor.wrap(RepositoryStore.class, store),
                         interceptor.wrap(MetadataTable.class, tables.metadata()),

@@ -22,6 +22,7 @@ public record FrontendSettings(
         Optional<Boolean> allowPlaintext,
         Optional<Ssh> ssh,
         Optional<URI> preReceiveUrl,
+        Optional<Duration> drainDelay,
         Optional<Duration> drainTimeout,
         Optional<ByteSize> cacheSize,
         Optional<ByteSize> maxPackSize,
@@ -36,6 +37,7 @@ public record FrontendSettings(
     public record Ssh(Address listen, ReadableFile hostKeyFile) {}
 
     public FrontendConfig toServerConfig() {
+        Duration timeout = drainTimeout.orElse(DEFAULT_DRAIN_TIMEOUT);
         return new FrontendConfig(
                 Addresses.resolve(listen),
                 adminTokenFile.value(),
@@ -50,7 +52,8 @@ public record FrontendSettings(
                                 server.hostKeyFile().path()))
                         .orElse(null),
                 preReceiveUrl.orElse(null),
-                drainTimeout.orElse(DEFAULT_DRAIN_TIMEOUT),
+                drainDelay.orElse(timeout.dividedBy(4)),
+                timeout,
                 FrontendLimits.createDefault());
     }
 

@@ -132,6 +132,7 @@ final class NodeConfigWriter {
         return yaml.createObjectNode()
                 .put("listen", node.formatHttpAddress())
                 .put("scratch_dir", "data")
+                .put("drain_delay", "0s")
                 .put("admin_token_file", SECRETS + Credentials.ADMIN_TOKEN)
                 .put("token_signing_key_file", SECRETS + Credentials.TOKEN_SIGNING_KEY);
     }

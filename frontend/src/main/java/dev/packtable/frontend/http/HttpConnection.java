@@ -31,7 +31,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     private final Channel channel;
     private final Router router;
     private final Duration clientTimeout;
-    private final BooleanSupplier isServerAccepting;
+    private final BooleanSupplier isKeepAliveEnabled;
     private @Nullable RequestBody requestBody;
     private boolean isResponsePending;
     private boolean hasPipelinedRequest;
@@ -39,11 +39,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     private volatile long idleStartNanos = System.nanoTime();
     private volatile boolean isDisconnecting;
 
-    HttpConnection(Channel channel, Router router, Duration clientTimeout, BooleanSupplier isServerAccepting) {
+    HttpConnection(Channel channel, Router router, Duration clientTimeout, BooleanSupplier isKeepAliveEnabled) {
         this.channel = channel;
         this.router = router;
         this.clientTimeout = clientTimeout;
-        this.isServerAccepting = isServerAccepting;
+        this.isKeepAliveEnabled = isKeepAliveEnabled;
     }
 
     @Override
@@ -113,7 +113,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     }
 
     boolean isReusable() {
-        return isServerAccepting.getAsBoolean();
+        return isKeepAliveEnabled.getAsBoolean();
     }
 
     /** Called by the handler's thread before its last write. */

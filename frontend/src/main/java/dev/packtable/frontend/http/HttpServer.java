@@ -39,7 +39,7 @@ public final class HttpServer implements AutoCloseable {
     private final Semaphore connectionPermits;
     private final EventLoopGroup eventLoops;
     private final Channel listener;
-    private volatile boolean isAccepting = true;
+    private volatile boolean isKeepAliveEnabled = true;
 
     public HttpServer(Options options, Router router) throws IOException {
         this.options = options;
@@ -72,9 +72,12 @@ public final class HttpServer implements AutoCloseable {
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
-    /** Refuses new connections, and closes each open one after its next response. */
+    /** Closes each connection after its next response. */
+    public void disableKeepAlive() {
+        isKeepAliveEnabled = false;
+    }
+
     public void stopAccepting() {
-        isAccepting = false;
         listener.close().awaitUninterruptibly();
     }
 
@@ -103,6 +106,6 @@ public final class HttpServer implements AutoCloseable {
                 .addLast(
                         new HttpServerCodec(decoderConfig),
                         new HttpServerKeepAliveHandler(),
-                        new HttpConnection(channel, router, options.clientTimeout(), () -> isAccepting));
+                        new HttpConnection(channel, router, options.clientTimeout(), () -> isKeepAliveEnabled));
     }
 }

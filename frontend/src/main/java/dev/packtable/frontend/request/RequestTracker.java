@@ -32,7 +32,6 @@ public final class RequestTracker {
     private final MeterRegistry registry;
     private final Map<TimerKey, Timer> timers = new ConcurrentHashMap<>();
     private final AtomicInteger activeCount = new AtomicInteger();
-    private volatile long lastStartNanos = System.nanoTime();
 
     public RequestTracker(MeterRegistry registry) {
         this.registry = registry;
@@ -42,7 +41,6 @@ public final class RequestTracker {
     /** Runs {@code handler} with the request's ID in the logging context. {@code target} names the request in logs. */
     public void trackRequest(ActiveRequest request, String target, Runnable handler) {
         long startNanos = System.nanoTime();
-        lastStartNanos = startNanos;
         activeCount.incrementAndGet();
         try (var _ = MDC.putCloseable(REQUEST_ID_KEY, request.getId())) {
             handler.run();
@@ -57,10 +55,6 @@ public final class RequestTracker {
 
     public int getActiveCount() {
         return activeCount.get();
-    }
-
-    public Duration getTimeSinceLastRequest() {
-        return Duration.ofNanos(System.nanoTime() - lastStartNanos);
     }
 
     private Timer registerTimer(TimerKey key) {
