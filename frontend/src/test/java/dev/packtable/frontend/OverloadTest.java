@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,6 +143,32 @@ final class OverloadTest extends FrontendTestBase {
     }
 
     @Test
+    void slowUploadGivesItsSlotToAnotherPush() throws Exception {
+        // One blob in a stored zlib block of 4,096 bytes, which arrive one by one.
+        String start = TestFrontend.encodeLines(ZERO_ID + " " + UNKNOWN_ID + " refs/heads/slow\0report-status", "0000")
+                + "PACK\0\0\0\2\0\0\0\1\260\200\2x\1\1\0\20\377\357";
+        Socket upload = startRequest("receive-pack", start, start.length() + 8192);
+        waitForGauge("running", "push", 1);
+        try (var timer = Executors.newSingleThreadScheduledExecutor()) {
+            var _ = timer.submit(() -> {
+                while (!packStart.isDone()) {
+                    upload.getOutputStream().write(0);
+                    Thread.sleep(20);
+                }
+                return true;
+            });
+            try {
+                runGit("-C work push " + frontend.getGitUrl() + " main:topic");
+            } finally {
+                packStart.complete(null);
+            }
+        }
+        assertThat(upload.getInputStream().available())
+                .as("bytes of a response to the upload")
+                .isZero();
+    }
+
+    @Test
     void finishesRunningCloneWhileDraining() throws Exception {
         Socket socket = startClone();
         waitForGauge("running", "large", 1);
@@ -160,6 +187,10 @@ final class OverloadTest extends FrontendTestBase {
     }
 
     private Socket startRequest(String service, String body) throws IOException {
+        return startRequest(service, body, body.length());
+    }
+
+    private Socket startRequest(String service, String body, int contentLength) throws IOException {
         sockets.add(frontend.sendRaw(String.join(
                 "\r\n",
                 "POST /acme/app.git/git-" + service + " HTTP/1.1",
@@ -167,7 +198,7 @@ final class OverloadTest extends FrontendTestBase {
                 "Git-Protocol: version=2",
                 "Connection: close",
                 "Content-Type: application/x-git-" + service + "-request",
-                "Content-Length: " + body.length(),
+                "Content-Length: " + contentLength,
                 "",
                 body)));
         return sockets.getLast();

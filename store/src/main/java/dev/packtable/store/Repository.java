@@ -58,7 +58,7 @@ public interface Repository {
     /**
      * Stores a pack and updates refs. The push is durable on return.
      *
-     * @param pack the pack, or null if none follows the commands; no read blocks once the trailer has arrived
+     * @param pack the pack, or null if none follows the commands; it is closed once its trailer has been read
      * @return one result per command, in order
      * @throws InvalidRequestException if the pack is malformed, dangerous, colliding or over a limit; nothing changed
      */

@@ -26,6 +26,9 @@ public final class AdmissionController {
     /** A queue that lasts longer than a leader election and its backlog is overload, and waiting in it gains nothing. */
     private static final Duration MAX_BURST = Duration.ofSeconds(10);
 
+    /** An upload goes to the scratch disk, and holds far less heap than a response with its prefetched chunks. */
+    private static final int UPLOADS_PER_SLOW_CLIENT_SLOT = 32;
+
     private static final Duration OVERLOAD_QUEUE_TIMEOUT = Duration.ofMillis(250);
     private static final int MAX_REMEMBERED_POOL_COUNT = 4096;
     private static final String MEMORY_RESOURCE = "memory";
@@ -42,6 +45,7 @@ public final class AdmissionController {
     private final int requestMemoryBytes;
     private final Semaphore requestMemory;
     private final Semaphore slowClientSlots;
+    private final Semaphore slowUploadSlots;
 
     public AdmissionController(AdmissionLimits limits, MeterRegistry registry) {
         this.registry = registry;
@@ -49,6 +53,7 @@ public final class AdmissionController {
         requestMemoryBytes = limits.requestMemoryBytes();
         requestMemory = new Semaphore(requestMemoryBytes);
         slowClientSlots = new Semaphore(limits.slowClientSlots());
+        slowUploadSlots = new Semaphore(UPLOADS_PER_SLOW_CLIENT_SLOT * limits.slowClientSlots());
         registerRefusalCounter(MEMORY_RESOURCE);
         for (Workload workload : Workload.values()) {
             registerRefusalCounter(workload.getLabel());
@@ -85,15 +90,19 @@ public final class AdmissionController {
     }
 
     private void reclaimFromSlowClients(FairQueue<AdmissionPermit> queue) {
+        boolean isUpload = queue.equals(getQueue(Workload.PUSH));
+        Semaphore spareSlots = isUpload ? slowUploadSlots : slowClientSlots;
         int evictedCount = 0;
         for (FairQueue.Claim<AdmissionPermit> claim : queue.listRunning()) {
             ActiveRequest request = claim.getOwner().getRequest();
             Duration stall = request.getStallDuration();
-            if (queue.getQueuedCount() <= evictedCount || stall.compareTo(SLOW_CLIENT_STALL) < 0) {
+            // A steady but slow upload blocks often, and never for long.
+            Duration countedStall = isUpload && !stall.isZero() ? request.getTotalStallDuration() : stall;
+            if (queue.getQueuedCount() <= evictedCount || countedStall.compareTo(SLOW_CLIENT_STALL) < 0) {
                 continue;
             }
-            if (slowClientSlots.tryAcquire()) {
-                claim.getOwner().replaceSlot(claim, slowClientSlots::release);
+            if (spareSlots.tryAcquire()) {
+                claim.getOwner().replaceSlot(claim, spareSlots::release);
             } else if (stall.compareTo(EVICTION_STALL) >= 0) {
                 request.getConnection().disconnect();
                 evictions.increment();

@@ -47,6 +47,17 @@ public final class AdmissionPermit implements AutoCloseable {
         throw controller.createRefusal(workload.getLabel(), "too many " + workload.getLabel() + " requests");
     }
 
+    /** Waits for a slot of {@code workload} if this request gave up its own while it waited for its client. */
+    public void restoreSlot(Workload workload) {
+        if (!hasClaim()) {
+            acquireSlot(workload);
+        }
+    }
+
+    private synchronized boolean hasClaim() {
+        return currentClaim != null;
+    }
+
     /** Counts the later claims of this request's repository, from any request, against the share of {@code poolId}. */
     public void recordPool(long poolId) {
         controller.recordPool(fairnessKey, poolId);

@@ -11,6 +11,7 @@ import dev.packtable.frontend.request.IoTask;
 import dev.packtable.frontend.request.PreemptibleThreads;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.store.Repository;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -128,8 +129,14 @@ public final class GitSession implements AutoCloseable {
         return call;
     }
 
-    InputStream getInput() {
-        return streams.input();
+    /** Returns the pack of a push. The store closes it between the upload and the work that needs a slot. */
+    InputStream openPack() {
+        return new FilterInputStream(streams.input()) {
+            @Override
+            public void close() {
+                permit.restoreSlot(Workload.PUSH);
+            }
+        };
     }
 
     AdmissionPermit getPermit() {

@@ -83,7 +83,7 @@ final class ReceivePack {
         try (var _ = session.startHeartbeat(() -> writeProgress(progress.getReport()))) {
             Repository repository = session.openRepository(Workload.PUSH);
             boolean isAtomic = arguments.getCapabilities().contains("atomic");
-            InputStream pack = arguments.hasPack() ? session.getInput() : null;
+            InputStream pack = arguments.hasPack() ? session.openPack() : null;
             PushRequest request = authorizer.createRequest(
                     session.getCall().repositoryName(),
                     session.getGrant(),

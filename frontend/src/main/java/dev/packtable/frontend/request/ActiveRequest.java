@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,7 @@ public final class ActiveRequest {
     private String detail = "";
     private @Nullable CpuPermit cpuPermit;
     private volatile long stallStartNanos = NOT_STALLED;
+    private final AtomicLong pastStallNanos = new AtomicLong();
 
     public ActiveRequest(String id, ClientConnection connection) {
         this.id = id;
@@ -108,7 +110,9 @@ public final class ActiveRequest {
             Thread.currentThread().interrupt();
             throw new IOException("interrupted while waiting for the client", e);
         } finally {
+            long stallNanos = System.nanoTime() - stallStartNanos;
             stallStartNanos = NOT_STALLED;
+            pastStallNanos.addAndGet(stallNanos);
             if (cpuPermit != null) {
                 cpuPermit.acquire();
             }
@@ -119,5 +123,10 @@ public final class ActiveRequest {
     public Duration getStallDuration() {
         long startNanos = stallStartNanos;
         return startNanos == NOT_STALLED ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+
+    /** Returns for how long all reads and writes together have been blocked. */
+    public Duration getTotalStallDuration() {
+        return getStallDuration().plusNanos(pastStallNanos.get());
     }
 }

@@ -1,5 +1,6 @@
 package dev.packtable.frontend.request;
 
+import dev.packtable.store.RequestScope;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -12,7 +13,7 @@ import org.slf4j.MDC;
  * even if they yield: see journal/response-streaming.md. The callers' admission slots bound the number of threads.
  */
 public final class PreemptibleThreads {
-    private static final Executor THREADS = Executors.newCachedThreadPool(
+    static final Executor THREADS = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("request-worker-", 0).factory());
 
     private PreemptibleThreads() {}
@@ -28,7 +29,8 @@ public final class PreemptibleThreads {
             }
         };
         try {
-            CompletableFuture.runAsync(loggedTask, THREADS).join();
+            CompletableFuture.runAsync(RequestScope.propagate(loggedTask), THREADS)
+                    .join();
         } catch (CompletionException e) {
             switch (e.getCause()) {
                 case IOException io -> throw io;

@@ -1,5 +1,6 @@
 package dev.packtable.frontend.request;
 
+import dev.packtable.store.RequestBudgets;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
@@ -29,6 +30,8 @@ public final class RequestTracker {
 
     private record TimerKey(String kind, int status) {}
 
+    private final RequestBudgets budgets =
+            new RequestBudgets(Runtime.getRuntime().maxMemory(), PreemptibleThreads.THREADS);
     private final MeterRegistry registry;
     private final Map<TimerKey, Timer> timers = new ConcurrentHashMap<>();
     private final AtomicInteger activeCount = new AtomicInteger();
@@ -38,12 +41,12 @@ public final class RequestTracker {
         registry.gauge("packtable.requests.active", activeCount);
     }
 
-    /** Runs {@code handler} with the request's ID in the logging context. {@code target} names the request in logs. */
+    /** Runs {@code handler} within the store's budgets. {@code target} names the request in logs. */
     public void trackRequest(ActiveRequest request, String target, Runnable handler) {
         long startNanos = System.nanoTime();
         activeCount.incrementAndGet();
         try (var _ = MDC.putCloseable(REQUEST_ID_KEY, request.getId())) {
-            handler.run();
+            budgets.runRequest(() -> !request.getConnection().isOpen(), handler);
             long elapsedNanos = System.nanoTime() - startNanos;
             timers.computeIfAbsent(new TimerKey(request.getKind(), request.getStatus()), this::registerTimer)
                     .record(elapsedNanos, TimeUnit.NANOSECONDS);

@@ -13,14 +13,17 @@ import java.nio.file.Path;
 import java.security.PublicKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
 import org.apache.sshd.common.AttributeRepository.AttributeKey;
 import org.apache.sshd.common.cipher.BuiltinCiphers;
 import org.apache.sshd.common.compression.BuiltinCompressions;
 import org.apache.sshd.common.io.nio2.Nio2ServiceFactoryFactory;
+import org.apache.sshd.common.session.ConnectionService;
 import org.apache.sshd.common.session.Session;
 import org.apache.sshd.common.session.SessionListener;
+import org.apache.sshd.common.session.helpers.AbstractConnectionService;
 import org.apache.sshd.common.util.threads.SshThreadPoolExecutor;
 import org.apache.sshd.core.CoreModuleProperties;
 import org.apache.sshd.server.SshServer;
@@ -33,6 +36,7 @@ import org.apache.sshd.server.session.ServerSession;
 /** An SSH server that accepts registered public keys under any user name, and runs only Git's two services. */
 public final class GitSshServer implements AutoCloseable {
     private static final AttributeKey<String> KEY_ID = new AttributeKey<>();
+    private static final int LISTEN_BACKLOG = 4096;
     private static final int MAX_CHANNELS_PER_CONNECTION = 10;
     /** How much a client may send ahead of the server's reads, on each channel. */
     private static final long WINDOW_BYTES = 1 << 20;
@@ -73,6 +77,11 @@ public final class GitSshServer implements AutoCloseable {
         isAccepting = false;
     }
 
+    /** Returns whether a client is logged in. It may still be reading the output of a command that has ended. */
+    public boolean hasClients() {
+        return server.getActiveSessions().stream().anyMatch(Session::isAuthenticated);
+    }
+
     /** Closes all connections. */
     @Override
     public void close() {
@@ -109,19 +118,44 @@ public final class GitSshServer implements AutoCloseable {
         CoreModuleProperties.IDLE_TIMEOUT.set(server, options.clientTimeout());
         CoreModuleProperties.WINDOW_TIMEOUT.set(server, options.clientTimeout());
         CoreModuleProperties.NIO2_MIN_WRITE_TIMEOUT.set(server, options.clientTimeout());
+        CoreModuleProperties.SOCKET_BACKLOG.set(server, LISTEN_BACKLOG);
+        limitSessions(options.maxConnections());
+    }
+
+    /** Connections have one limit by address until they authenticate, and another by key from then on. */
+    private void limitSessions(int maxConnections) {
+        SessionLimiter<Session> anonymous = new SessionLimiter<>(maxConnections);
+        SessionLimiter<Session> authenticated = new SessionLimiter<>(maxConnections);
         server.addSessionListener(new SessionListener() {
             @Override
             public void sessionCreated(Session session) {
-                if (!isAccepting
-                        || session.getIoSession()
-                                        .getService()
-                                        .getManagedSessions()
-                                        .size()
-                                >= options.maxConnections()) {
-                    session.close(true);
+                var address = (InetSocketAddress) session.getRemoteAddress();
+                (isAccepting ? anonymous.add(address.getAddress(), session, _ -> true) : Optional.of(session))
+                        .ifPresent(evicted -> evicted.close(true));
+            }
+
+            @Override
+            public void sessionEvent(Session session, Event event) {
+                if (event == Event.Authenticated) {
+                    anonymous.remove(session);
+                    authenticated
+                            .add(session.getAttribute(KEY_ID), session, other -> !hasOpenChannels(other))
+                            .ifPresent(evicted -> evicted.close(true));
+                    session.addCloseFutureListener(_ -> authenticated.remove(session));
                 }
             }
+
+            @Override
+            public void sessionClosed(Session session) {
+                anonymous.remove(session);
+            }
         });
+    }
+
+    private static boolean hasOpenChannels(Session session) {
+        return !((AbstractConnectionService) session.getService(ConnectionService.class))
+                .getChannels()
+                .isEmpty();
     }
 
     /** MINA calls this again with the key whose signature it then verifies, so the last call is the one that counts. */

@@ -14,6 +14,9 @@ public interface DeltaSource {
     @Nullable
     ByteBuffer findContent(int key);
 
+    /** Offers a resolved object to this source, which may return it from {@link #findContent} later. */
+    default void offerContent(int key, ByteBuffer content) {}
+
     /** An object's content, or a delta against {@code baseKey}. */
     record Entry(int baseKey, Payload payload) {}
 }

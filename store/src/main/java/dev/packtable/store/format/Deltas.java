@@ -1,6 +1,7 @@
 package dev.packtable.store.format;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.RequestScope;
 import dev.packtable.store.support.ScratchSpace;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -30,11 +31,30 @@ public final class Deltas {
     }
 
     public static ByteBuffer apply(ByteBuffer base, ByteBuffer delta, ScratchSpace scratch) {
+        int resultSize = getResultSize(delta);
+        return RequestScope.compute(resultSize, () -> {
+            ByteBuffer result = scratch.allocate(resultSize);
+            forEachInstruction(
+                    base.remaining(),
+                    delta,
+                    (resultOffset, isCopy, offset, length) -> result.put(
+                            resultOffset, isCopy ? base : delta, isCopy ? base.position() + offset : offset, length));
+            return result;
+        });
+    }
+
+    /** Receives one instruction: {@code offset} is into the base if it {@code isCopy}, and otherwise an index of the delta. */
+    interface InstructionVisitor {
+        void visit(int resultOffset, boolean isCopy, int offset, int length);
+    }
+
+    /** Checks {@code delta}, and passes its instructions to {@code visitor}. */
+    static void forEachInstruction(int expectedBaseSize, ByteBuffer delta, InstructionVisitor visitor) {
         ByteBuffer input = delta.duplicate();
         checkDelta(input.remaining() >= MIN_DELTA_BYTES, "it is truncated");
         int baseSize = readSize(input);
-        checkDelta(baseSize == base.remaining(), "its base has another size");
-        ByteBuffer result = scratch.allocate(readSize(input));
+        checkDelta(baseSize == expectedBaseSize, "its base has another size");
+        int resultSize = readSize(input);
         int resultOffset = 0;
         while (input.hasRemaining()) {
             int command = readByte(input);
@@ -44,19 +64,18 @@ public final class Deltas {
                 length = readSparseInt(input, (command >> 4) & 7);
                 length = length == 0 ? DEFAULT_COPY_LENGTH : length;
                 checkDelta(offset >= 0 && length <= baseSize - offset, "it copies from outside its base");
-                checkDelta(length <= result.limit() - resultOffset, "its result is too long");
-                result.put(resultOffset, base, base.position() + offset, length);
+                checkDelta(length <= resultSize - resultOffset, "its result is too long");
+                visitor.visit(resultOffset, /* isCopy= */ true, offset, length);
             } else {
                 length = command;
                 checkDelta(length != 0 && length <= input.remaining(), "it has an empty or truncated insertion");
-                checkDelta(length <= result.limit() - resultOffset, "its result is too long");
-                result.put(resultOffset, input, input.position(), length);
+                checkDelta(length <= resultSize - resultOffset, "its result is too long");
+                visitor.visit(resultOffset, /* isCopy= */ false, input.position(), length);
                 input.position(input.position() + length);
             }
             resultOffset += length;
         }
-        checkDelta(resultOffset == result.limit(), "its result is too short");
-        return result;
+        checkDelta(resultOffset == resultSize, "its result is too short");
     }
 
     /** Returns a checked delta from {@code base} to {@code result}, or null if it saves little or they are too large. */

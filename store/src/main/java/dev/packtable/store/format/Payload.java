@@ -1,5 +1,6 @@
 package dev.packtable.store.format;
 
+import dev.packtable.store.RequestScope;
 import dev.packtable.store.support.ScratchSpace;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -23,6 +24,10 @@ public record Payload(ByteBuffer deflated, int inflatedSize) {
     }
 
     public static Payload deflate(ByteBuffer content, int level, ScratchSpace scratch) {
+        return RequestScope.compute(content.remaining(), () -> runDeflater(content, level, scratch));
+    }
+
+    private static Payload runDeflater(ByteBuffer content, int level, ScratchSpace scratch) {
         int size = content.remaining();
         // More than zlib's compressBound.
         ByteBuffer output = scratch.allocate(size + (size >> 10) + 64);
@@ -52,6 +57,10 @@ public record Payload(ByteBuffer deflated, int inflatedSize) {
 
     /** Inflates a stream that was validated when it was pushed. */
     public ByteBuffer inflate(ScratchSpace scratch) {
+        return RequestScope.compute(Math.max(inflatedSize, deflated.remaining()), () -> runInflater(scratch));
+    }
+
+    private ByteBuffer runInflater(ScratchSpace scratch) {
         ByteBuffer output = scratch.allocate(inflatedSize);
         Inflater inflater = Objects.requireNonNullElseGet(IDLE_INFLATERS.poll(), Inflater::new);
         try {

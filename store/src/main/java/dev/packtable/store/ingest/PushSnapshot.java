@@ -28,10 +28,14 @@ record PushSnapshot(RepositoryState state, @Nullable RepositoryState source) {
     }
 
     Map<ObjectId, NumberedObject> findReachable(Collection<ObjectId> ids) {
-        if (source == null) {
-            return state.findReachable(ids);
-        }
-        return getPool().getIndex().find(getPool().getId(), ids, this::isReachable);
+        // In a repository that verify has yet to repair, a number can be reachable without being live.
+
+        return getPool()
+                .getIndex()
+                .find(
+                        getPool().getId(),
+                        ids,
+                        number -> isReachable(number) && getPool().isLive(number));
     }
 
     PushSnapshot refresh() {

@@ -11,9 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Bytes that are appended by one thread, sealed, and then read by any. Moves to a scratch file when it grows. */
 public final class Spool implements AutoCloseable {
+    /** Small, because a slow upload holds it for long. */
+    private static final int MAX_BUFFER_BYTES = 128 << 10;
+
     private final ScratchSpace scratch;
     private final CRC32C checksum = new CRC32C();
-    private ByteBuffer buffer = ByteBuffer.allocate(16 << 10);
+    private ByteBuffer buffer = ByteBuffer.allocate(0);
     private long size;
     private @Nullable FileChannel file;
     private @Nullable Arena mapping;
@@ -23,6 +26,11 @@ public final class Spool implements AutoCloseable {
         this.scratch = scratch;
     }
 
+    /** Returns another, empty spool in the same scratch space. */
+    public Spool createSibling() {
+        return new Spool(scratch);
+    }
+
     public long getSize() {
         return size;
     }
@@ -30,8 +38,8 @@ public final class Spool implements AutoCloseable {
     public void append(ByteBuffer bytes) {
         size += bytes.remaining();
         checksum.update(bytes.duplicate());
-        if (bytes.remaining() > buffer.remaining() && buffer.capacity() < ScratchSpace.MAX_HEAP_BUFFER_BYTES) {
-            buffer = ByteBuffer.allocate((int) Math.min(ScratchSpace.MAX_HEAP_BUFFER_BYTES, 2 * size))
+        if (bytes.remaining() > buffer.remaining() && buffer.capacity() < MAX_BUFFER_BYTES) {
+            buffer = ByteBuffer.allocate((int) Math.min(MAX_BUFFER_BYTES, 2 * size))
                     .put(buffer.flip());
         }
         if (bytes.remaining() <= buffer.remaining()) {
@@ -68,7 +76,7 @@ public final class Spool implements AutoCloseable {
         }
     }
 
-    ByteBuffer slice(long offset, int length) {
+    public ByteBuffer slice(long offset, int length) {
         return content.asSlice(offset, length).asByteBuffer();
     }
 

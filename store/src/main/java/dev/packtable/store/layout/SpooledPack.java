@@ -11,8 +11,12 @@ import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.store.support.ScratchSpace;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import org.eclipse.jgit.lib.ObjectId;
@@ -27,10 +31,16 @@ import org.jspecify.annotations.Nullable;
 public final class SpooledPack implements DeltaSource, AutoCloseable {
 
     private static final int CONTENT_BATCH_SIZE = 1024;
+    private static final long MAX_LARGE_CONTENT_BYTES = 1 << 30;
 
     private final MemoryBudget memory;
     private final MemoryBudget.Reservation reservation;
     private final Spool spool;
+
+    /** Objects in scratch files, which each stage of a push would otherwise write again. */
+    private final Map<Integer, ByteBuffer> largeContents = new ConcurrentHashMap<>();
+
+    private final AtomicLong largeContentBytes = new AtomicLong();
     private PoolObjects poolObjects;
     private final int maxEntryCount;
     private int entryCount;
@@ -42,7 +52,7 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     private byte[] types = {};
     private byte[] ids = {};
 
-    /** Reserves memory only as entries are added, since a client can declare entries that it never sends. */
+    /** Reserves memory when the first entry is added. */
     public SpooledPack(Pool pool, MemoryBudget memory, long maxEntryCount) {
         this.memory = memory;
         memory.checkLimit(maxEntryCount);
@@ -92,16 +102,15 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
 
     /** Appends an entry, and returns its index. */
     public int addEntry() {
-        if (entryCount == types.length) {
-            int capacity = Math.min(maxEntryCount, Math.max(MemoryBudget.UNRESERVED_OBJECT_COUNT, 2 * entryCount));
-            reservation.growTo(capacity);
-            payloadOffsets = Arrays.copyOf(payloadOffsets, capacity);
-            payloadLengths = Arrays.copyOf(payloadLengths, capacity);
-            inflatedSizes = Arrays.copyOf(inflatedSizes, capacity);
-            objectSizes = Arrays.copyOf(objectSizes, capacity);
-            baseKeys = Arrays.copyOf(baseKeys, capacity);
-            types = Arrays.copyOf(types, capacity);
-            ids = Arrays.copyOf(ids, capacity * OBJECT_ID_LENGTH);
+        if (entryCount == 0) {
+            reservation.awaitInitial(getRuntime(), maxEntryCount);
+            payloadOffsets = new long[maxEntryCount];
+            payloadLengths = new int[maxEntryCount];
+            inflatedSizes = new int[maxEntryCount];
+            objectSizes = new int[maxEntryCount];
+            baseKeys = new int[maxEntryCount];
+            types = new byte[maxEntryCount];
+            ids = new byte[maxEntryCount * OBJECT_ID_LENGTH];
         }
         return entryCount++;
     }
@@ -191,7 +200,20 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
 
     @Override
     public @Nullable ByteBuffer findContent(int key) {
-        return key < 0 ? poolObjects.readContent(toNumber(key)) : null;
+        ByteBuffer content = largeContents.get(key);
+        if (content == null && key < 0) {
+            content = poolObjects.readContent(toNumber(key));
+            offerContent(key, content);
+        }
+        return content;
+    }
+
+    @Override
+    public void offerContent(int key, ByteBuffer content) {
+        if (content.remaining() > ScratchSpace.MAX_HEAP_BUFFER_BYTES
+                && largeContentBytes.addAndGet(content.remaining()) <= MAX_LARGE_CONTENT_BYTES) {
+            largeContents.put(key, content);
+        }
     }
 
     @Override

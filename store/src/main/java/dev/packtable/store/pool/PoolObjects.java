@@ -77,7 +77,7 @@ public record PoolObjects(Pool pool) implements DeltaSource {
     public ByteBuffer readContent(int number) {
         ByteBuffer content = findContent(number);
         if (content == null) {
-            content = createReader().read(number);
+            content = ContentReader.createSingleUse(this, pool.getScratch()).read(number);
             if (content.remaining() <= MAX_CACHED_CONTENT_BYTES) {
                 pool.getCaches().content().put(new ContentKey(pool.getId(), number), content);
             }

@@ -1,5 +1,6 @@
 package dev.packtable.store.runtime;
 
+import dev.packtable.store.RequestScope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -82,6 +83,7 @@ public final class Parallel {
             IntConsumer body = bodyFactory.get();
             int start;
             while (failure.get() == null && (start = nextIndex.getAndAdd(batchSize)) < count) {
+                RequestScope.checkCancelled();
                 for (int i = start; i < Math.min(count, start + batchSize); i++) {
                     body.accept(i);
                 }

@@ -2,6 +2,7 @@ package dev.packtable.store.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.packtable.store.RequestScope;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -102,13 +103,13 @@ public final class Tasks {
 
     static <T> CompletableFuture<T> submit(Executor executor, Callable<T> task) {
         CompletableFuture<T> future = new CompletableFuture<>();
-        executor.execute(() -> {
+        executor.execute(RequestScope.propagate(() -> {
             try {
                 future.complete(task.call());
             } catch (Exception | Error e) {
                 future.completeExceptionally(e);
             }
-        });
+        }));
         return future;
     }
 

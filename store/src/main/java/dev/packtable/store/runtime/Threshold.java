@@ -6,6 +6,10 @@ public enum Threshold {
     INLINE_PUSH_OBJECT_COUNT(500),
     /** The spare object numbers in the first block that a front end reserves in a pool. */
     FIRST_NUMBER_BLOCK_SIZE(256),
+    /** A single read of a larger object composes its deltas instead of applying each. */
+    REPLAYED_OBJECT_BYTES(64 << 10),
+    /** The intermediate results of a larger object's delta chain are not computed for later reads. */
+    CACHED_BASE_BYTES(2 << 20),
     /** A larger ref log record is stored in chunks. */
     REF_LOG_CELL_BYTES(4 << 10),
     /** A push of more objects looks them up before it stores them. */

@@ -1,7 +1,11 @@
 package dev.packtable.store.support;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.RequestScope;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Tasks;
 import dev.packtable.table.UnavailableException;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
 /** Limits the number of objects that all pushes and compactions of one process track at once. Thread-safe. */
@@ -10,6 +14,8 @@ public final class MemoryBudget {
     public static final int UNRESERVED_OBJECT_COUNT = 1024;
 
     private static final int HEAP_BYTES_PER_OBJECT = 200;
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private final int maxObjectCount;
     private final Semaphore permits;
@@ -52,15 +58,30 @@ public final class MemoryBudget {
 
         private Reservation() {}
 
+        /** Like {@link #growTo}, but first waits for memory. This reservation must be empty, or waits could form a cycle. */
+        public void awaitInitial(StoreRuntime runtime, int objectCount) {
+            for (long i = TIMEOUT.dividedBy(POLL_INTERVAL); i > 0 && !tryGrowTo(objectCount); i--) {
+                RequestScope.checkCancelled();
+                Tasks.sleep(runtime, POLL_INTERVAL);
+            }
+            growTo(objectCount);
+        }
+
         public void growTo(int objectCount) {
+            if (!tryGrowTo(objectCount)) {
+                throw new UnavailableException("other pushes hold the memory that " + objectCount + " objects need");
+            }
+        }
+
+        private boolean tryGrowTo(int objectCount) {
             checkLimit(objectCount);
             if (objectCount > Math.max(reservedCount, UNRESERVED_OBJECT_COUNT)) {
                 if (!permits.tryAcquire(objectCount - reservedCount)) {
-                    throw new UnavailableException(
-                            "other pushes hold the memory that " + objectCount + " objects need");
+                    return false;
                 }
                 reservedCount = objectCount;
             }
+            return true;
         }
 
         @Override

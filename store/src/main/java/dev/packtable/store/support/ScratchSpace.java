@@ -1,5 +1,6 @@
 package dev.packtable.store.support;
 
+import dev.packtable.store.RequestScope;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
@@ -16,6 +17,7 @@ public final class ScratchSpace {
     /** The largest buffer that is allocated on the heap. */
     public static final int MAX_HEAP_BUFFER_BYTES = 2 << 20;
 
+    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10);
     private static final long COLLECTION_INTERVAL_BYTES = 2L << 30;
 
     private final Path directory;
@@ -31,28 +33,38 @@ public final class ScratchSpace {
         }
     }
 
+    public StoreRuntime getRuntime() {
+        return runtime;
+    }
+
     /** Returns how many bytes of buffers one worker may keep for reuse. */
     public long getWorkerCacheBytes() {
         return Math.min(64 << 20, runtime.getHeapBytes() / 8 / runtime.getWorkerCount());
     }
 
     public ByteBuffer allocate(int size) {
-        if (size <= MAX_HEAP_BUFFER_BYTES) {
+        if (size <= MAX_HEAP_BUFFER_BYTES && RequestScope.tryReserveBuffers(size)) {
             return ByteBuffer.allocate(size);
         }
         if (mappedBytes.addAndGet(size) > COLLECTION_INTERVAL_BYTES) {
-            // Only the garbage collector unmaps buffers, and their disk space puts no pressure on the heap.
-            mappedBytes.set(0);
-            System.gc();
+            freeUnusedBuffers();
         }
         try (FileChannel file = createFile()) {
-            if (directory.toFile().getUsableSpace() < size) {
-                throw new IOException("no space for " + size + " bytes");
+            // On a full disk, a store into a mapped hole kills the process, whereas a write only fails.
+            while (file.position() < size) {
+                file.write(ZEROS.slice(0, (int) Math.min(ZEROS.capacity(), size - file.position())));
             }
             return file.map(FileChannel.MapMode.READ_WRITE, 0, size);
         } catch (IOException e) {
+            freeUnusedBuffers();
             throw wrapFailure(e);
         }
+    }
+
+    /** Only the garbage collector unmaps buffers, and their disk space puts no pressure on the heap. */
+    private void freeUnusedBuffers() {
+        mappedBytes.set(0);
+        System.gc();
     }
 
     /** Opens an empty file that disappears when it is closed and unmapped, or when the process dies. */
@@ -75,6 +87,7 @@ public final class ScratchSpace {
         if (buffer.hasArray() && buffer.array().length == buffer.remaining()) {
             return buffer.array();
         }
+        RequestScope.reserveBuffers(buffer.remaining());
         byte[] bytes = new byte[buffer.remaining()];
         buffer.get(buffer.position(), bytes);
         return bytes;
