@@ -6,6 +6,7 @@ import dev.packtable.chaos.check.Violation;
 import dev.packtable.chaos.fault.Fault;
 import dev.packtable.chaos.record.HistoryFile;
 import dev.packtable.chaos.record.Operation;
+import dev.packtable.testkit.cluster.LocalCluster;
 import dev.packtable.testkit.process.Directories;
 import dev.packtable.testkit.process.Parallel;
 import java.io.IOException;
@@ -48,6 +49,12 @@ public final class ChaosCommand implements Callable<Integer> {
             description = "Gets seed-N/cluster, which is kept only if the seed fails. Default: --output-dir."
                     + " For ATTACH, the directory of the running cluster, whose nodes the run kills and empties.")
     private @Nullable Path clusterDirectory;
+
+    @Option(
+            names = "--packtable",
+            paramLabel = "FILE",
+            description = "The bin/packtable of the checkout or release to test. Default: that of this checkout.")
+    private @Nullable Path executable;
 
     @Option(names = "--scenario", description = "One of ${COMPLETION-CANDIDATES}.")
     ChaosScenario scenario = ChaosScenario.FAULTS;
@@ -110,6 +117,10 @@ public final class ChaosCommand implements Callable<Integer> {
         return failedCount.get() == 0 ? 0 : 1;
     }
 
+    Path getExecutable() {
+        return executable == null ? LocalCluster.getDefaultExecutable() : executable.toAbsolutePath();
+    }
+
     Path getHistoryFile(long seed) {
         return outputDirectory.resolve("seed-" + seed, "history.jsonl");
     }
@@ -142,6 +153,7 @@ public final class ChaosCommand implements Callable<Integer> {
     }
 
     private void checkOptions() {
+        checkExistence(getExecutable(), true);
         checkRange("--seed-count", seedCount, 1, 100);
         checkRange("--parallel", parallelSeedCount, 1, 100);
         checkRange("--storage-nodes", Objects.requireNonNullElse(storageNodeCount, 3), 3, 9);

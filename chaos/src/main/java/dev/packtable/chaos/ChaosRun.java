@@ -11,6 +11,7 @@ import dev.packtable.chaos.record.Response;
 import dev.packtable.chaos.workload.PreReceiveServer;
 import dev.packtable.chaos.workload.Probes;
 import dev.packtable.chaos.workload.Workload;
+import dev.packtable.testkit.cluster.LocalCluster;
 import dev.packtable.testkit.process.Parallel;
 import dev.packtable.testkit.process.Progress;
 import dev.packtable.testkit.process.Timing;
@@ -64,13 +65,13 @@ final class ChaosRun {
     static void recordHistory(ChaosCommand options, long seed) throws IOException {
         // A resumed run must not generate the commits of the killed run again.
         SplittableRandom random = new SplittableRandom(options.scenario == ChaosScenario.RESUME ? ~seed : seed);
+        LocalCluster nodes = new LocalCluster(options.getExecutable(), options.getClusterDirectory(seed), "");
         try (HistoryFile history = new HistoryFile(options.getHistoryFile(seed));
                 PreReceiveServer callback = new PreReceiveServer();
-                ChaosCluster cluster =
-                        new ChaosCluster(options.getClusterDirectory(seed), options.scenario == ChaosScenario.ATTACH)) {
+                ChaosCluster cluster = new ChaosCluster(nodes, options.scenario == ChaosScenario.ATTACH)) {
             cluster.startCluster(options.listLauncherOptions(seed, callback.getUrl()));
-            try (Workload workload = new Workload(
-                    cluster.getFrontends(), history, random.split(), options.scenario.getTextBlobBytes())) {
+            try (Workload workload =
+                    new Workload(nodes, history, random.split(), options.scenario.getTextBlobBytes())) {
                 ChaosRun run = new ChaosRun(options, seed, cluster, history, workload, random);
                 if (run.assertStep(
                         Invariant.CLUSTER_RECOVERS, "the cluster recovers from each fault", run::runScenario)) {
@@ -87,7 +88,10 @@ final class ChaosRun {
         }
         probes.createRepositories();
         // The messages of other clients would count as steps of the push.
-        workload.startClients(options.scenario == ChaosScenario.PUSH_STEPS ? 0 : options.clientsPerFrontend);
+        if (options.scenario != ChaosScenario.PUSH_STEPS) {
+            workload.startClients(options.clientsPerFrontend);
+            workload.startForkNetworkClient();
+        }
         switch (options.scenario) {
             case FAULTS, OPERATIONS, ATTACH -> injectFaults();
             case TRANSPORTS -> {
@@ -95,7 +99,7 @@ final class ChaosRun {
                 injectFaults();
             }
             case ACCESS -> {
-                workload.startAccessClients(options.getClusterDirectory(seed));
+                workload.startAccessClients();
                 injectFaults();
             }
             case STALE_REPLICA -> restoreStaleReplica();
@@ -236,6 +240,8 @@ final class ChaosRun {
             }
         });
         assertStep(Invariant.CLUSTER_RECOVERS, "refs can be read right after each update", probes::probeStaleReads);
+        assertStep(Invariant.TRANSFERS_COMPLETE, "an export and an import succeed", probes::transferNetwork);
+        assertStep(Invariant.NO_INTERNAL_ERROR, "no node has logged an error", cluster::requireNoLoggedError);
     }
 
     private List<String> listRecordedNames() throws IOException {

@@ -4,6 +4,7 @@ import dev.packtable.chaos.fault.Fault;
 import dev.packtable.chaos.workload.GeneratedCommit;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /** What a run does between starting the cluster and auditing it. */
 enum ChaosScenario {
@@ -33,16 +34,21 @@ enum ChaosScenario {
     /** Returns an empty list if the scenario has no schedule of faults. */
     List<Fault> listDefaultFaults() {
         return switch (this) {
-            case FAULTS, ACCESS -> List.copyOf(EnumSet.range(Fault.KILL_NODE, Fault.SPLIT_TABLETS));
+            case FAULTS -> List.copyOf(EnumSet.range(Fault.KILL_NODE, Fault.SPLIT_TABLETS));
             case OPERATIONS -> List.copyOf(EnumSet.range(Fault.SPLIT_TABLETS, Fault.ROLLING_RESTART));
-            // CORRUPT_REPLIES cannot find chunk bytes in encrypted traffic.
-            case TRANSPORTS ->
-                FAULTS.listDefaultFaults().stream()
-                        .filter(fault -> fault != Fault.CORRUPT_REPLIES)
-                        .toList();
+            // CORRUPT_REPLIES cannot find chunk bytes in encrypted traffic. Certificates and tokens expire by the
+            // clock.
+            case TRANSPORTS -> listFaultsExcept(Set.of(Fault.CORRUPT_REPLIES, Fault.WRONG_CLOCKS));
+            case ACCESS -> listFaultsExcept(Set.of(Fault.WRONG_CLOCKS));
             case ATTACH -> Fault.WITHOUT_PROXIES;
             default -> List.of();
         };
+    }
+
+    private static List<Fault> listFaultsExcept(Set<Fault> excludedFaults) {
+        return FAULTS.listDefaultFaults().stream()
+                .filter(fault -> !excludedFaults.contains(fault))
+                .toList();
     }
 
     /** The servers compute new deltas for a thin pack only from 2 KiB, which is above the default size. */

@@ -18,13 +18,14 @@ import org.junit.jupiter.api.io.TempDir;
 class ChaosTest {
     @Test
     void promisesHoldUnderFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path home) throws IOException {
-        writeLauncher(home);
+
         ProcessBuilder chaos = Packtable.createProcess();
         List<String> command = chaos.command();
-        command.set(command.size() - 1, "-Dpacktable.home=" + home);
+        command.removeLast();
         command.addAll(List.of(
                 BenchCommand.class.getName(),
                 "chaos",
+                "--packtable=" + writeLauncher(home),
                 "--output-dir=" + home,
                 "--faults=PARTITION,PAUSE_NODE,LOSE_ONLY_REACHABLE_NODE",
                 "--storage-nodes=3",
@@ -36,12 +37,13 @@ class ChaosTest {
     }
 
     /** The checkout's {@code bin/packtable} would start a Maven build inside this one. */
-    private static void writeLauncher(Path home) throws IOException {
+    private static Path writeLauncher(Path home) throws IOException {
         String command = Packtable.createProcess().command().stream()
                 .map(QuotedString.BOURNE::quote)
                 .collect(Collectors.joining(" "));
-        Path script = Files.createDirectory(home.resolve("bin")).resolve("packtable");
+        Path script = home.resolve("packtable");
         Files.writeString(script, "#!/bin/sh\nexec " + command + " \"$@\"\n");
         Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
+        return script;
     }
 }

@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** The ancestry of the commits that a history pushed. Each has at most one parent. */
+/** The ancestry of the commits that a history pushed.  */
 final class CommitGraph {
-    private final Map<String, String> parentIds = new HashMap<>();
+    private final Map<String, List<String>> parentIds = new HashMap<>();
 
     CommitGraph(List<Operation> history) {
         for (Operation operation : history) {
@@ -37,9 +37,10 @@ final class CommitGraph {
         while (!queue.isEmpty() && !remainingIds.isEmpty()) {
             String id = queue.remove();
             remainingIds.remove(id);
-            String parentId = parentIds.get(id);
-            if (parentId != null && visitedIds.add(parentId)) {
-                queue.add(parentId);
+            for (String parentId : parentIds.getOrDefault(id, List.of())) {
+                if (visitedIds.add(parentId)) {
+                    queue.add(parentId);
+                }
             }
         }
         return remainingIds.isEmpty();

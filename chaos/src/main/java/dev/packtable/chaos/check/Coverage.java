@@ -17,8 +17,12 @@ import java.util.function.Predicate;
  * How much a history exercised. Without it, a cluster that refused everything would pass.
  *
  * @param pushCount acknowledged updates that sent objects
+ * @param manyRefPushCount those of {@code pushCount} that updated at least 40 refs
  * @param raceCount updates that lost to an acknowledged, concurrent update of the same ref from the same value
  * @param cloneCount full clones whose objects were all hashed and connected
+ * @param browseCount checked answers of the commit, log, tree, diff and archive endpoints
+ * @param listingCount answered listings of repositories
+ * @param transferCount runs of {@code packtable import} or {@code export} that exited with 0
  * @param isolationProbeCount requests that were denied because the repository did not reach an object
  * @param accessCheckCount requests that a grant, a ref restriction or the callback denied or filtered as expected
  * @param copyCount forks and renames
@@ -27,8 +31,12 @@ import java.util.function.Predicate;
 public record Coverage(
         long operationCount,
         long pushCount,
+        long manyRefPushCount,
         long raceCount,
         long cloneCount,
+        long browseCount,
+        long listingCount,
+        long transferCount,
         long isolationProbeCount,
         long accessCheckCount,
         long copyCount,
@@ -36,6 +44,7 @@ public record Coverage(
         long maintenanceCount,
         long faultCount,
         long failureCount) {
+    private static final int MANY_REFS_COUNT = 40;
     private static final Set<Invariant> ACCESS_INVARIANTS =
             Set.of(Invariant.GRANTS_ENFORCED, Invariant.REF_RESTRICTIONS_ENFORCED, Invariant.CALLBACK_FAILS_CLOSED);
 
@@ -51,8 +60,16 @@ public record Coverage(
                         history,
                         request -> request instanceof Request.UpdateRefs update
                                 && !update.parentIds().isEmpty()),
+                countSuccesses(
+                        history,
+                        request -> request instanceof Request.UpdateRefs update
+                                && !update.parentIds().isEmpty()
+                                && update.changes().size() >= MANY_REFS_COUNT),
                 countRaces(history),
                 countSuccesses(history, request -> request instanceof Request.ReadObjects read && read.fullClone()),
+                countChannelSuccesses(history, "browse"),
+                countSuccesses(history, Request.ListRepositories.class::isInstance),
+                countChannelSuccesses(history, "transfer"),
                 countOutcomes(operations, Outcome.UNREACHABLE),
                 countSuccesses(
                         history,
@@ -69,13 +86,18 @@ public record Coverage(
     public String toString() {
         return String.format(
                 Locale.ROOT,
-                "%d operations, %d acknowledged pushes, %d same-ref races, %d verified clones, %d denied probes,"
+                "%d operations, %d acknowledged pushes, %d pushes of many refs, %d same-ref races, %d verified clones,"
+                        + " %d browse checks, %d repository listings, %d imports and exports, %d denied probes,"
                         + " %d access checks, %d forks and renames, %d deletes, %d maintenance runs, %d faults,"
                         + " %d refused or unknown",
                 operationCount,
                 pushCount,
+                manyRefPushCount,
                 raceCount,
                 cloneCount,
+                browseCount,
+                listingCount,
+                transferCount,
                 isolationProbeCount,
                 accessCheckCount,
                 copyCount,
@@ -88,6 +110,13 @@ public record Coverage(
     private static long countSuccesses(List<Operation> history, Predicate<Request> filter) {
         return history.stream()
                 .filter(operation -> operation.response().hasSucceeded() && filter.test(operation.request()))
+                .count();
+    }
+
+    private static long countChannelSuccesses(List<Operation> history, String protocol) {
+        return history.stream()
+                .filter(operation -> operation.response().hasSucceeded()
+                        && operation.channel().endsWith(" " + protocol))
                 .count();
     }
 

@@ -52,6 +52,7 @@ public final class HistoryChecker {
                 addViolation(Invariant.REACHABLE_HISTORY_READABLE, "objects are missing", operation);
             case CORRUPT_OBJECTS -> addViolation(Invariant.OBJECTS_MATCH_IDS, "the response is corrupt", operation);
             case EXCESS_OBJECTS -> addViolation(Invariant.FORKS_ISOLATED, "the pack has excess objects", operation);
+            case INTERNAL_ERROR -> addViolation(Invariant.NO_INTERNAL_ERROR, "the server failed", operation);
             case UNEXPECTED_ERROR ->
                 addViolation(
                         operation.request() instanceof Request.Assertion assertion
@@ -71,6 +72,7 @@ public final class HistoryChecker {
                 violations.addAll(writes.checkListing(repository, operation));
             case Request.UpdateRefs update -> checkFastForward(operation, update);
             case Request.ReadRefLog(String repository) when outcome == Outcome.OK -> checkRefLog(repository, operation);
+            case Request.ListRepositories(String prefix) -> checkListingOrder(operation, prefix);
             case Request.LoseQuorum _ -> checkQuorumLoss(operation);
             case Request.LoseOneReplica(List<String> frontendIds) -> checkAvailability(operation, frontendIds);
             default -> {}
@@ -83,6 +85,20 @@ public final class HistoryChecker {
             addViolation(Invariant.REFS_LINEARIZABLE, "a ref moved backward without allow_force_push", operation);
         } else if (operation.response().outcome() == Outcome.NON_FAST_FORWARD && isFastForward) {
             addViolation(Invariant.REFS_LINEARIZABLE, "a fast-forward was rejected as non-fast-forward", operation);
+        }
+    }
+
+    private void checkListingOrder(Operation listing, String prefix) {
+        List<String> names = listing.response().repositoryNames();
+        if (!names.equals(names.stream()
+                .filter(name -> name.startsWith(prefix))
+                .sorted()
+                .distinct()
+                .toList())) {
+            addViolation(
+                    Invariant.LISTINGS_COMPLETE,
+                    "a name is repeated, misordered or lacks the prefix: " + names,
+                    listing);
         }
     }
 
@@ -106,7 +122,8 @@ public final class HistoryChecker {
 
     private Stream<Operation> streamRequestsWithin(Operation interval) {
         return history.stream()
-                .filter(operation -> operation.request() instanceof Request.OnRepository
+                .filter(operation -> (operation.request() instanceof Request.OnRepository
+                                || operation.request() instanceof Request.ListRepositories)
                         && operation.startNanos() > interval.startNanos()
                         && operation.endNanos() < interval.endNanos());
     }

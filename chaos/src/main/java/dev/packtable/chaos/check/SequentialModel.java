@@ -3,14 +3,15 @@ package dev.packtable.chaos.check;
 import dev.packtable.chaos.record.Invariant;
 import dev.packtable.chaos.record.Operation;
 import dev.packtable.chaos.record.Outcome;
-import dev.packtable.chaos.record.RefChange;
 import dev.packtable.chaos.record.Request;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -19,7 +20,7 @@ import java.util.function.UnaryOperator;
 final class SequentialModel {
     private final CommitGraph graph;
     private final Map<String, Operation> firstListings = new HashMap<>();
-    private final Map<String, List<Step>> stepsByRepository = new TreeMap<>();
+    private final SortedMap<String, List<Step>> stepsByRepository = new TreeMap<>();
 
     private SequentialModel(CommitGraph graph) {
         this.graph = graph;
@@ -39,7 +40,26 @@ final class SequentialModel {
                 model.addSteps(operation, request);
             }
         }
+        for (Operation operation : history) {
+            if (operation.request() instanceof Request.ListRepositories(String prefix)
+                    && operation.response().hasSucceeded()) {
+                model.addRepositoryListing(operation, prefix);
+            }
+        }
         return model.stepsByRepository.values();
+    }
+
+    /** A listing is not a snapshot, but it must be right about each name at some instant of the request. */
+    private void addRepositoryListing(Operation operation, String prefix) {
+        Set<String> listedNames = Set.copyOf(operation.response().repositoryNames());
+        Set<String> names = new HashSet<>(listedNames);
+        stepsByRepository.tailMap(prefix).keySet().stream()
+                .takeWhile(name -> name.startsWith(prefix))
+                .forEach(names::add);
+        for (String name : names) {
+            boolean isListed = listedNames.contains(name);
+            addRead(name, operation, Invariant.LISTINGS_COMPLETE, state -> state.exists() == isListed);
+        }
     }
 
     private void addSteps(Operation operation, Request.OnRepository request) {
@@ -83,7 +103,7 @@ final class SequentialModel {
     private static Set<String> getRequiredIds(Request request) {
         return switch (request) {
             case Request.ReadObjects read -> read.commitIds();
-            case Request.UpdateRefs update when !update.baseId().equals(RefChange.ZERO_ID) -> Set.of(update.baseId());
+            case Request.UpdateRefs update -> update.baseIds();
             default -> Set.of();
         };
     }

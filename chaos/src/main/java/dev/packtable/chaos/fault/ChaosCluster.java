@@ -1,5 +1,7 @@
 package dev.packtable.chaos.fault;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.packtable.chaos.workload.Probes;
@@ -11,26 +13,29 @@ import dev.packtable.testkit.process.Timing;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The local cluster under test. Its nodes reach each other through a {@link ProxyNetwork}, unless it is attached. */
 public final class ChaosCluster implements Closeable {
+    /** What a storage node logs when a disk fault hits it. */
+    private static final String DISK_FAILURE_MESSAGE = "has failed and will reopen its stores";
+
     final LocalCluster nodes;
     final NodeConfigs configs;
     final ProxyNetwork network;
     private final boolean isAttached;
 
     /** With {@code isAttached}, the cluster is already running. It keeps its configuration, and is left running. */
-    public ChaosCluster(Path directory, boolean isAttached) {
+    public ChaosCluster(LocalCluster nodes, boolean isAttached) {
         this.isAttached = isAttached;
-        nodes = new LocalCluster(directory, "");
-        configs = new NodeConfigs(directory);
+        this.nodes = nodes;
+        configs = new NodeConfigs(nodes.getDirectory());
         network = new ProxyNetwork(configs::readRpcPort);
     }
 
@@ -143,6 +148,20 @@ public final class ChaosCluster implements Closeable {
                                 tablet.required("healthy_replica_count").asInt() >= 3));
     }
 
+    /** Throws if a node has logged an error. A client cannot see one in a background task or after a response began. */
+    public void requireNoLoggedError() throws IOException {
+        List<String> errors = new ArrayList<>();
+        for (String id : configs.listNodeIds()) {
+            try (Stream<String> lines = Files.lines(nodes.getDirectory().resolve(id, "node.log"), ISO_8859_1)) {
+                lines.filter(line -> line.contains("\"level\":\"ERROR\"") && !line.contains(DISK_FAILURE_MESSAGE))
+                        .forEach(line -> errors.add(id + ": " + line));
+            }
+        }
+        if (!errors.isEmpty()) {
+            throw new IOException(errors.size() + " errors, such as that of " + errors.getFirst());
+        }
+    }
+
     void waitForTablets(String description, Predicate<JsonNode> condition) throws IOException {
         long startNanos = System.nanoTime();
         while (!condition.test(readTablets())) {
@@ -182,8 +201,7 @@ public final class ChaosCluster implements Closeable {
 
     /** The launcher waits for the tablets to move without a limit of its own. */
     void removeNode(String id) throws IOException {
-        Path launcher = Path.of(System.getProperty("packtable.home"), "bin", "packtable");
-        Subprocess.of("timeout", 2 * Probes.TIMEOUT.toSeconds(), launcher)
+        Subprocess.of("timeout", 2 * Probes.TIMEOUT.toSeconds(), nodes.getExecutable())
                 .run("cluster", "remove-node", "--dir", nodes.getDirectory(), id);
         waitUntilReplicated();
     }

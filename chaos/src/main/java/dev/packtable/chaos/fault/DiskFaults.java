@@ -2,6 +2,7 @@ package dev.packtable.chaos.fault;
 
 import dev.packtable.chaos.record.Response;
 import dev.packtable.testkit.process.Directories;
+import dev.packtable.testkit.process.Parallel;
 import dev.packtable.testkit.process.Subprocess;
 import dev.packtable.testkit.process.Timing;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -99,10 +101,38 @@ final class DiskFaults {
      * leads the metadata of some, and only the content quorum keeps those pushes from being acknowledged.
      */
     void loseOnlyReachableNode() throws IOException {
+        loseOnlyReachableNode(prepareImports(), () -> {});
+    }
+
+    /**
+     * The same while a node of another zone is dead, and its address leads to the only reachable node. A front end that
+     * takes the two addresses for two replicas acknowledges pushes that have one copy.
+     */
+    void loseNodeWithReusedAddress() throws IOException {
+        List<Supplier<Response>> pushes = prepareImports();
+        String deadId = cluster.listZones().stream()
+                .filter(zone -> !zone.contains(injection.getNodeId()))
+                .findFirst()
+                .orElseThrow()
+                .getFirst();
+        cluster.killNodes(List.of(deadId));
+        cluster.network.setRedirects(Map.of(deadId, injection.getNodeId()));
+        injection.awaitFaultDuration();
+        loseOnlyReachableNode(pushes, () -> {
+            cluster.network.setRedirects(Map.of());
+            cluster.startNodes(List.of(deadId));
+        });
+    }
+
+    private List<Supplier<Response>> prepareImports() throws IOException {
         List<Supplier<Response>> pushes = new ArrayList<>();
         for (int index = 0; index < 3 * storageIds.size(); index++) {
             pushes.add(injection.probes().prepareImport(injection.createName()));
         }
+        return pushes;
+    }
+
+    private void loseOnlyReachableNode(List<Supplier<Response>> pushes, Parallel.Task afterKill) throws IOException {
         List<CompletableFuture<Response>> responses = new ArrayList<>();
         List<String> otherIds = storageIds.subList(1, storageIds.size());
         injection.blockLinks(
@@ -113,6 +143,7 @@ final class DiskFaults {
                     cluster.killNodes(List.of(injection.getNodeId()));
                     cluster.network.resetConnections();
                 });
+        afterKill.run();
         injection.restartNode(this::emptyDisk);
         responses.forEach(CompletableFuture::join);
     }

@@ -41,7 +41,7 @@ public final class FaultInjector {
         }
         corruptNodeId = switch (fault) {
             case FLIP_CHUNK_BITS, FLIP_BITS -> storageIds.getFirst();
-            case EMPTY_DISK, LOSE_ONLY_REACHABLE_NODE, REPLACE_NODE -> null;
+            case EMPTY_DISK, LOSE_ONLY_REACHABLE_NODE, REUSED_ADDRESS, REPLACE_NODE -> null;
             default -> corruptNodeId;
         };
         String frontendId = cluster.listFrontendIds()
@@ -92,6 +92,7 @@ public final class FaultInjector {
             case PAUSE_FRONTEND -> processes.pauseFrontend();
             case KILL_FRONTEND_IN_PUSH -> processes.killFrontendAtRandomStep();
             case RESTART_CLUSTER -> processes.restartCluster();
+            case WRONG_CLOCKS -> processes.offsetClocks();
             case PARTITION -> network.partitionBothWays();
             case ONE_WAY_PARTITION -> network.partitionOneWay();
             case RANDOM_LINKS -> network.blockRandomLinks();
@@ -104,6 +105,7 @@ public final class FaultInjector {
             case OLD_DISK_ELECTION -> disks.offerElectionWithOldDisk();
             case EMPTY_DISK -> disks.restartWithEmptyDisk();
             case LOSE_ONLY_REACHABLE_NODE -> disks.loseOnlyReachableNode();
+            case REUSED_ADDRESS -> disks.loseNodeWithReusedAddress();
             case FLIP_CHUNK_BITS -> disks.flipBits(0);
             case FLIP_BITS -> disks.flipBits(0.25);
             case TRUNCATE_LOGS -> disks.truncateLogs();

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 /** The configuration files of the local cluster in {@code directory}. */
 record NodeConfigs(Path directory) {
     static final Duration DEAD_NODE_TIMEOUT = Duration.ofSeconds(20);
+    static final Duration SWEEP_INTERVAL = Duration.ofSeconds(10);
 
     /** Keeps the default cache and timeout. The other front ends read from storage more, and time out sooner. */
     static final String DEFAULT_FRONTEND_ID = "frontend-0";
@@ -49,7 +50,7 @@ record NodeConfigs(Path directory) {
                         .put("tablet_split_size", "4MiB");
                 return;
             }
-            config.put("grace_period", "5s").put("sweep_interval", "10s");
+            config.put("grace_period", "5s").put("sweep_interval", SWEEP_INTERVAL.toSeconds() + "s");
             if (!id.equals(DEFAULT_FRONTEND_ID)) {
                 config.put("cache_size", "1MiB").withObjectProperty("cluster").put("request_timeout", "3s");
             }

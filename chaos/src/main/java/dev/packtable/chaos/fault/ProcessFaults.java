@@ -23,6 +23,9 @@ final class ProcessFaults {
     /** Longer than the default request timeout, so a request cannot succeed by waiting for the zone. */
     private static final Duration ZONE_OUTAGE = Duration.ofSeconds(18);
 
+    private static final List<Duration> CLOCK_OFFSETS =
+            List.of(Duration.ofMinutes(1), Duration.ofDays(1), Duration.ofDays(365));
+
     private final Injection injection;
     private final ChaosCluster cluster;
     private final RandomGenerator random;
@@ -73,6 +76,23 @@ final class ProcessFaults {
 
     void restartCluster() throws IOException {
         injection.restartNodes(cluster.listNodeIds(), () -> {});
+    }
+
+    /** A storage node and a front end run for longer than the sweep interval, each with a clock that is ahead or behind. */
+    void offsetClocks() throws IOException {
+        List<String> ids = List.of(injection.getNodeId(), frontendId);
+        cluster.killNodes(ids);
+        for (String id : ids) {
+            Duration offset =
+                    CLOCK_OFFSETS.get(random.nextInt(CLOCK_OFFSETS.size())).multipliedBy(random.nextBoolean() ? 1 : -1);
+            cluster.nodes.startNode(
+                    id,
+                    ClockOffsetAgent.createJvmOption(
+                            cluster.nodes.getDirectory().resolve(id), offset));
+        }
+        cluster.waitUntilReady();
+        Timing.sleep(NodeConfigs.SWEEP_INTERVAL.plusSeconds(2));
+        injection.restartNodes(ids, () -> {});
     }
 
     void pauseStorageNode() throws IOException {

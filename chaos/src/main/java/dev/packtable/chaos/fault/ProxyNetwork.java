@@ -42,6 +42,7 @@ final class ProxyNetwork implements Closeable {
     private final Map<List<String>, ServerSocket> listeners = new HashMap<>();
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private volatile Filter filter = Filter.NONE;
+    private volatile Map<String, String> redirects = Map.of();
 
     ProxyNetwork(PortResolver portResolver) {
         this.portResolver = portResolver;
@@ -56,7 +57,7 @@ final class ProxyNetwork implements Closeable {
             startThread(() -> {
                 while (true) {
                     Socket source = created.accept();
-                    startThread(() -> serveConnection(source, sourceId, targetId));
+                    startThread(() -> serveConnection(source, sourceId, redirects.getOrDefault(targetId, targetId)));
                 }
             });
             listener = created;
@@ -66,6 +67,11 @@ final class ProxyNetwork implements Closeable {
 
     void setFilter(Filter newFilter) {
         filter = newFilter;
+    }
+
+    /** Makes new connections to the address of each key of {@code newRedirects} reach the node that is its value. */
+    void setRedirects(Map<String, String> newRedirects) {
+        redirects = newRedirects;
     }
 
     void resetConnections() throws IOException {

@@ -15,6 +15,9 @@ public enum Invariant {
     /** P6: a repository serves only what its own refs reach. */
     FORKS_ISOLATED,
     REF_LOG_COMPLETE,
+    LISTINGS_COMPLETE,
+    TRANSFERS_COMPLETE,
+    NO_INTERNAL_ERROR,
     TOKEN_REQUIRED,
     GRANTS_ENFORCED,
     REF_RESTRICTIONS_ENFORCED,

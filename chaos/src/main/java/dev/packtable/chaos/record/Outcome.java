@@ -24,7 +24,9 @@ public enum Outcome {
     CORRUPT_OBJECTS,
     /** A pack had an object that its wants do not reach. */
     EXCESS_OBJECTS,
-    /** An error that no fault excuses, such as HTTP 500. */
+    /** HTTP 500, or its equivalent in the Git protocol. */
+    INTERNAL_ERROR,
+    /** Another error that no fault excuses. */
     UNEXPECTED_ERROR;
 
     /** Returns whether the cluster was unavailable to the request. */
@@ -33,6 +35,10 @@ public enum Outcome {
     }
 
     public boolean mayHaveEffect() {
-        return this == OK || this == UNKNOWN || this == UNEXPECTED_ERROR || this == MISSING_OBJECTS;
+        return this == OK
+                || this == UNKNOWN
+                || this == INTERNAL_ERROR
+                || this == UNEXPECTED_ERROR
+                || this == MISSING_OBJECTS;
     }
 }

@@ -27,12 +27,16 @@ public sealed interface Request {
     /**
      * An atomic update.
      *
-     * @param parentIds the parent of each new commit, by commit ID; the zero ID for a root commit
-     * @param baseId the commit that the request relies on without sending it, or the zero ID
+     * @param parentIds the parents of each commit that the request sends, by commit ID
+     * @param baseIds the commits that the request relies on without sending them
      * @param mayForce whether the repository may allow updates that are not fast-forwards
      */
     record UpdateRefs(
-            String repository, List<RefChange> changes, Map<String, String> parentIds, String baseId, boolean mayForce)
+            String repository,
+            List<RefChange> changes,
+            Map<String, List<String>> parentIds,
+            Set<String> baseIds,
+            boolean mayForce)
             implements OnRepository {}
 
     /** A read of {@code commitIds}, or of objects that only they and their descendants reach. */
@@ -41,6 +45,9 @@ public sealed interface Request {
     record ReadRefLog(String repository) implements OnRepository {}
 
     record RunMaintenance(String repository, List<String> tasks) implements OnRepository {}
+
+    /** A listing of all names that start with {@code prefix}, in one or more pages. */
+    record ListRepositories(String prefix) implements Request {}
 
     /** Lasts from the injection of a fault until its removal. */
     record InjectFault(String fault, List<String> nodeIds) implements Request {}

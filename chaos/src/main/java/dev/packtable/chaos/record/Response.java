@@ -8,20 +8,30 @@ import java.util.Map;
  *
  * @param refs the result of {@link Request.ListRefs}, otherwise empty
  * @param logEntries the result of {@link Request.ReadRefLog}, otherwise empty
+ * @param repositoryNames the result of {@link Request.ListRepositories}, otherwise empty
  */
-public record Response(Outcome outcome, String detail, Map<String, String> refs, List<List<RefChange>> logEntries) {
+public record Response(
+        Outcome outcome,
+        String detail,
+        Map<String, String> refs,
+        List<List<RefChange>> logEntries,
+        List<String> repositoryNames) {
     public static final Response OK = of(Outcome.OK, "");
 
     public static Response of(Outcome outcome, String detail) {
-        return new Response(outcome, detail, Map.of(), List.of());
+        return new Response(outcome, detail, Map.of(), List.of(), List.of());
     }
 
     public static Response ofRefs(Map<String, String> refs) {
-        return new Response(Outcome.OK, "", refs, List.of());
+        return new Response(Outcome.OK, "", refs, List.of(), List.of());
     }
 
     public static Response ofLog(List<List<RefChange>> logEntries) {
-        return new Response(Outcome.OK, "", Map.of(), logEntries);
+        return new Response(Outcome.OK, "", Map.of(), logEntries, List.of());
+    }
+
+    public static Response ofRepositoryNames(List<String> names) {
+        return new Response(Outcome.OK, "", Map.of(), List.of(), names);
     }
 
     public boolean hasSucceeded() {

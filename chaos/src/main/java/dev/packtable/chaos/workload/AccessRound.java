@@ -96,7 +96,7 @@ final class AccessRound {
         addCheck(
                 tokens.outsider(),
                 notFound,
-                client -> client.readFile(name, root, root.getFiles().firstEntry()));
+                client -> client.readFile(name, root, root.tree.listFiles().firstEntry()));
         addCheck(
                 tokens.outsider(),
                 notFound,

@@ -1,9 +1,9 @@
 package dev.packtable.chaos.workload;
 
+import dev.packtable.testkit.cluster.LocalCluster;
 import dev.packtable.testkit.process.Subprocess;
 import dev.packtable.testkit.process.Timing;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 
 /**
@@ -16,9 +16,9 @@ record AccessTokens(String reader, String writer, String outsider, String expire
     static final String SCOPE_PREFIX = "access/";
     static final String OUTSIDER_PREFIX = "outsider/";
 
-    static AccessTokens createTokens(Path clusterDirectory) throws IOException {
-        Path launcher = Path.of(System.getProperty("packtable.home"), "bin", "packtable");
-        Subprocess command = Subprocess.of(launcher, "token", "create", "--subject=chaos", "--dir", clusterDirectory);
+    static AccessTokens createTokens(LocalCluster cluster) throws IOException {
+        Subprocess command = Subprocess.of(
+                cluster.getExecutable(), "token", "create", "--subject=chaos", "--dir", cluster.getDirectory());
         AccessTokens tokens = new AccessTokens(
                 createToken(command, "read", SCOPE_PREFIX, "24h"),
                 createToken(command, "write", SCOPE_PREFIX, "24h"),

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -26,6 +27,8 @@ final class ClientRound {
 
     private static final List<List<String>> MAINTENANCE_TASKS =
             List.of(List.of("gc"), List.of("compact"), List.of("gc", "compact"), List.of("detach"), List.of("verify"));
+    private static final String BATCH_TAG_PREFIX = R_TAGS + "batch-";
+    private static final int BATCH_COUNT = 3;
     private static final int TAG_COUNT = 30;
     private static final int MAX_POLL_COUNT = 30;
     private static final int MAX_REPOSITORY_COUNT = 12;
@@ -33,6 +36,9 @@ final class ClientRound {
 
     private enum Action {
         ADVANCE_BRANCH(25, ClientRound::advanceBranch),
+        MERGE_BRANCHES(5, ClientRound::mergeBranches),
+        PUSH_TAG_BATCH(2, ClientRound::pushTagBatch),
+        LIST_REPOSITORIES(3, ClientRound::listRepositories),
         READ_OWN_PUSH(2, ClientRound::readOwnPush),
         RACE_PUSHES(8, ClientRound::racePushes),
         PUSH_TO_TWO_REPOSITORIES(4, ClientRound::pushToTwoRepositories),
@@ -42,8 +48,8 @@ final class ClientRound {
         CREATE_TAGS(3, ClientRound::createTags),
         COPY_PULL_REF(2, ClientRound::copyPullRef),
         CLONE(4, ClientRound::cloneRepository),
-        READ_TIP(18, round -> round.readCommit(round.selectTip())),
-        PROBE_BY_READ(6, round -> round.readCommit(round.state.selectRecentCommit(round.random))),
+        READ_TIP(24, round -> round.readCommit(round.selectTip())),
+        PROBE_BY_READ(9, round -> round.readCommit(round.state.selectRecentCommit(round.random))),
         PROBE_BY_PUSH(3, ClientRound::probeByPush),
         USE_STOCK_GIT(1, ClientRound::useStockGit),
         CHANGE_REPOSITORIES(4, ClientRound::changeRepositories),
@@ -99,6 +105,32 @@ final class ClientRound {
         client.sendPush(name, createFastForward(selectBranch()));
     }
 
+    private void mergeBranches() {
+        String branch = selectBranch();
+        GeneratedCommit parent = state.getCommit(getId(refs, branch));
+        GeneratedCommit merge = state.createMerge(parent, selectTip(), random);
+        client.sendPush(name, Push.ofRefs(refs, Map.of(branch, merge), merge.parents));
+    }
+
+    /** Pushes many tags on a new commit. Then deletes them, and those that earlier rounds or a fork left. */
+    private void pushTagBatch() {
+        GeneratedCommit commit = state.createCommit(selectTip(), random);
+        String prefix = BATCH_TAG_PREFIX + random.nextInt(BATCH_COUNT) + "/";
+        Map<String, String> batchRefs = new TreeMap<>(refs);
+        batchRefs.keySet().removeIf(refName -> !refName.startsWith(BATCH_TAG_PREFIX));
+        Map<String, GeneratedCommit> tags = TagBatch.generateTags(prefix, List.of(commit), random);
+        if (client.sendPush(name, Push.ofRefs(Map.of(), tags, commit.parents)).hasSucceeded()) {
+            batchRefs.putAll(TagBatch.toIds(tags));
+        }
+        if (!batchRefs.isEmpty()) {
+            client.sendPush(name, Push.ofDeletions(batchRefs));
+        }
+    }
+
+    private void listRepositories() {
+        client.listRepositories(name.substring(0, name.indexOf('/') + 1), random.nextInt(2, MAX_REPOSITORY_COUNT));
+    }
+
     /** Polls refs during a push through any front end and right after it, which exposes even a short-lived cache. */
     private void readOwnPush() {
         Push push = createFastForward(selectBranch());
@@ -129,21 +161,20 @@ final class ClientRound {
         Map<String, String> otherRefs =
                 client.listRefs(otherName, RecordingClient.Listing.RECEIVE_PACK).refs();
         GeneratedCommit commit = state.createCommit(findBase(selectTip(), otherRefs), random);
-        Push otherPush = createTopicPush(otherRefs, commit, commit.parent);
+        Push otherPush = createTopicPush(otherRefs, commit, commit.parents);
         workload.sendConcurrently(random, other -> other.sendPush(otherName, otherPush));
-        client.sendPush(name, createTopicPush(refs, commit, commit.parent));
+        client.sendPush(name, createTopicPush(refs, commit, commit.parents));
     }
 
     /** Pushes objects that the pool may hold for another fork, or that GC may be removing. */
     private void resendCommits() {
         GeneratedCommit tip = state.selectRecentCommit(random);
-        GeneratedCommit base = findBase(tip, refs);
-        List<GeneratedCommit> missing =
-                tip.streamAncestry().takeWhile(commit -> commit != base).toList();
+        List<GeneratedCommit> bases = listTips(refs);
+        List<GeneratedCommit> missing = GeneratedCommit.listRange(List.of(tip), bases);
         if (!missing.isEmpty()) {
             client.sendPush(
                     name,
-                    createTopicPush(refs, missing.get(Math.max(0, missing.size() - MAX_RESENT_COMMIT_COUNT)), base));
+                    createTopicPush(refs, missing.get(Math.max(0, missing.size() - MAX_RESENT_COMMIT_COUNT)), bases));
         }
     }
 
@@ -189,7 +220,7 @@ final class ClientRound {
     private void readCommit(GeneratedCommit commit) {
         Request.ReadObjects request = new Request.ReadObjects(name, Set.of(commit.id), false);
         List<ObjectId> wants = List.of(ObjectId.fromString(commit.id));
-        switch (random.nextInt(4)) {
+        switch (random.nextInt(6)) {
             case 0 -> client.fetchPack(request, wants, selectAncestor(commit), false);
             case 1 -> client.fetchPack(request, wants, GeneratedCommit.NONE, true);
             case 2 -> {
@@ -198,11 +229,12 @@ final class ClientRound {
                         .object();
                 client.fetchPack(request, List.of(treeOrBlob.id), GeneratedCommit.NONE, false);
             }
-            default ->
+            case 3 ->
                 client.readFile(
                         name,
                         commit,
-                        selectElement(List.copyOf(commit.getFiles().entrySet()), random));
+                        selectElement(List.copyOf(commit.tree.listFiles().entrySet()), random));
+            default -> client.browseCommit(name, commit, BrowseQuery.selectQuery(commit, random));
         }
     }
 
@@ -211,7 +243,7 @@ final class ClientRound {
         GeneratedCommit foreign = state.selectRecentCommit(random);
         GeneratedCommit tip =
                 random.nextBoolean() || refs.containsValue(foreign.id) ? state.createCommit(foreign, random) : foreign;
-        client.sendPush(name, createTopicPush(refs, tip, foreign));
+        client.sendPush(name, createTopicPush(refs, tip, List.of(foreign)));
     }
 
     private void useStockGit() throws IOException {
@@ -247,24 +279,22 @@ final class ClientRound {
     }
 
     /** Prefers a topic that does not exist, because the push need not be a fast-forward. */
-    private Push createTopicPush(Map<String, String> targetRefs, GeneratedCommit tip, GeneratedCommit base) {
+    private Push createTopicPush(Map<String, String> targetRefs, GeneratedCommit tip, List<GeneratedCommit> bases) {
         String topic = TOPICS.stream()
                 .filter(candidate -> !targetRefs.containsKey(candidate) && random.nextBoolean())
                 .findFirst()
                 .orElseGet(this::selectTopic);
-        return Push.ofCommits(topic, getId(targetRefs, topic), tip, base);
+        return Push.ofRefs(targetRefs, Map.of(topic, tip), bases);
     }
 
     /** Returns the newest commit in the ancestry of {@code tip} that {@code targetRefs} reach. */
     private GeneratedCommit findBase(GeneratedCommit tip, Map<String, String> targetRefs) {
-        Set<GeneratedCommit> reached = new HashSet<>();
-        for (String id : targetRefs.values()) {
-            GeneratedCommit commit = state.getCommit(id);
-            while (reached.add(commit)) {
-                commit = commit.parent;
-            }
-        }
+        Set<GeneratedCommit> reached = new HashSet<>(GeneratedCommit.listRange(listTips(targetRefs), List.of()));
         return tip.streamAncestry().filter(reached::contains).findFirst().orElse(GeneratedCommit.NONE);
+    }
+
+    private List<GeneratedCommit> listTips(Map<String, String> targetRefs) {
+        return targetRefs.values().stream().map(state::getCommit).toList();
     }
 
     private GeneratedCommit selectTip() {

@@ -5,6 +5,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.chaos.record.Response;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.ObjectId;
@@ -25,12 +26,10 @@ enum CloneFilter {
 
     /** Returns the outcome of a clone of {@code tips} that received {@code receivedIds}. */
     Response checkObjects(Collection<GeneratedCommit> tips, Set<ObjectId> receivedIds) {
-        Set<ObjectId> expectedIds = tips.stream()
-                .flatMap(GeneratedCommit::streamAncestry)
-                .distinct()
-                .flatMap(commit -> commit.newObjects.stream())
-                .map(GeneratedCommit.NewObject::object)
-                .filter(this::includesObject)
+        Set<ObjectId> expectedIds = GeneratedCommit.listRange(tips, List.of()).stream()
+                .flatMap(commit -> commit.newObjects.stream()
+                        .map(GeneratedCommit.NewObject::object)
+                        .filter(object -> includesObject(commit, object)))
                 .map(object -> object.id)
                 .collect(Collectors.toSet());
         return PackInspector.classifyDifference(
@@ -38,12 +37,13 @@ enum CloneFilter {
                 receivedIds.stream().filter(id -> !expectedIds.contains(id)).toList());
     }
 
-    private boolean includesObject(RawObject object) {
+    private boolean includesObject(GeneratedCommit commit, RawObject object) {
         return switch (this) {
             case NONE -> true;
-            case NO_BLOBS, ROOT_TREES -> object.type != OBJ_BLOB;
+            case NO_BLOBS -> object.type != OBJ_BLOB;
             case SMALL_BLOBS -> object.content.length < GeneratedCommit.MIN_LARGE_BLOB_BYTES;
             case NO_TREES -> object.type == OBJ_COMMIT;
+            case ROOT_TREES -> object.type == OBJ_COMMIT || object.id.equals(commit.tree.object.id);
         };
     }
 }

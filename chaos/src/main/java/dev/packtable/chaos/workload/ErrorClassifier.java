@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 /** Maps errors to outcomes. An error message that is not listed here is a violation. */
 final class ErrorClassifier {
     private static final List<Map.Entry<Pattern, Outcome>> RULES = List.of(
+            createRule("(?i)internal (server )?error|HTTP 500|error: 500", Outcome.INTERNAL_ERROR),
             createRule("data loss|did not send all necessary objects", Outcome.MISSING_OBJECTS),
             createRule("outcome unknown", Outcome.UNKNOWN),
             createRule(

@@ -34,12 +34,14 @@ public final class Probes {
 
     private final List<RecordingClient> clients;
     private final WorkloadState state;
+    private final Transfers transfers;
     private final RandomGenerator random;
     private final AtomicInteger nextClientIndex = new AtomicInteger();
 
-    Probes(List<RecordingClient> clients, WorkloadState state, RandomGenerator random) {
+    Probes(List<RecordingClient> clients, WorkloadState state, Transfers transfers, RandomGenerator random) {
         this.clients = clients;
         this.state = state;
+        this.transfers = transfers;
         this.random = random;
     }
 
@@ -102,6 +104,13 @@ public final class Probes {
     public void probeStaleReads() throws IOException {
         String name = "bulk/stale-read-" + HexFormat.of().toHexDigits(random.nextInt());
         new StaleReadProbe(clients, name, random).runTrials(importCommits(name, StaleReadProbe.TRIAL_COUNT));
+    }
+
+    /** Exports and imports a new fork network. It uses the first front end, which has the default request timeout. */
+    public void transferNetwork() throws IOException {
+        if (!new ForkNetworkRound(List.of(clients.getFirst()), transfers, random).runTransferRound()) {
+            throw new IOException("a request or command failed without a fault; the history has its error");
+        }
     }
 
     /** Lists refs now, and returns a single attempt to push a new commit through the front end. */

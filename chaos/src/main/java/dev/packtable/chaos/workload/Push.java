@@ -11,39 +11,65 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.TreeFormatter;
 
 /**
- * One push of one ref.
+ * An atomic push of one or more refs.
  *
- * @param parentIds the parent of each commit in {@code pack}
- * @param baseId the commit that {@code pack} builds on, or the zero ID
+ * @param parentIds the parents of each commit in {@code pack}
+ * @param baseIds the commits that {@code changes} and {@code pack} refer to, and that are not in {@code pack}
  */
-record Push(RefChange change, Map<String, String> parentIds, String baseId, ByteArrayOutputStream pack) {
-    /** Creates a push whose thin pack has the commits from {@code tip} back to its ancestor {@code base}, exclusive. */
+record Push(
+        List<RefChange> changes, Map<String, List<String>> parentIds, Set<String> baseIds, ByteArrayOutputStream pack) {
+    /** Creates a push whose thin pack has the commits that {@code tip} reaches and {@code base} does not. */
     static Push ofCommits(String refName, String oldId, GeneratedCommit tip, GeneratedCommit base) {
-        List<GeneratedCommit> commits =
-                tip.streamAncestry().takeWhile(commit -> commit != base).toList();
+        return ofRefs(Map.of(refName, oldId), Map.of(refName, tip), List.of(base));
+    }
+
+    /** Creates a push of {@code tipsByRef}, with a thin pack of the commits that they reach and {@code bases} do not. */
+    static Push ofRefs(
+            Map<String, String> oldRefs, Map<String, GeneratedCommit> tipsByRef, Collection<GeneratedCommit> bases) {
+        List<GeneratedCommit> commits = GeneratedCommit.listRange(tipsByRef.values(), bases);
+        Map<String, List<String>> parentIds =
+                commits.stream().collect(Collectors.toMap(commit -> commit.id, GeneratedCommit::listParentIds));
+        List<RefChange> changes = tipsByRef.entrySet().stream()
+                .map(ref -> new RefChange(
+                        ref.getKey(), oldRefs.getOrDefault(ref.getKey(), RefChange.ZERO_ID), ref.getValue().id))
+                .toList();
+        Set<String> baseIds = Stream.concat(
+                        changes.stream().map(RefChange::newId),
+                        parentIds.values().stream().flatMap(List::stream))
+                .filter(id -> !parentIds.containsKey(id))
+                .collect(Collectors.toSet());
         return new Push(
-                new RefChange(refName, oldId, tip.id),
-                commits.stream().collect(Collectors.toMap(commit -> commit.id, commit -> commit.parent.id)),
-                base.id,
+                changes,
+                parentIds,
+                baseIds,
                 encodePack(commits.stream()
                         .flatMap(commit -> commit.newObjects.stream())
                         .toList()));
     }
 
     static Push ofDeletion(String refName, String oldId) {
+        return ofDeletions(Map.of(refName, oldId));
+    }
+
+    static Push ofDeletions(Map<String, String> oldRefs) {
         return new Push(
-                new RefChange(refName, oldId, RefChange.ZERO_ID),
+                oldRefs.entrySet().stream()
+                        .map(ref -> new RefChange(ref.getKey(), ref.getValue(), RefChange.ZERO_ID))
+                        .toList(),
                 Map.of(),
-                RefChange.ZERO_ID,
+                Set.of(),
                 new ByteArrayOutputStream());
     }
 
@@ -56,12 +82,12 @@ record Push(RefChange change, Map<String, String> parentIds, String baseId, Byte
             entries.append(HexFormat.of().toHexDigits(index), FileMode.REGULAR_FILE, objects.getLast().id);
         }
         objects.add(new RawObject(OBJ_TREE, entries.toByteArray()));
-        objects.add(GeneratedCommit.encodeCommit(objects.getLast(), GeneratedCommit.NONE));
+        objects.add(GeneratedCommit.encodeCommit(objects.getLast(), List.of(), GeneratedCommit.NONE.time));
         String commitId = objects.getLast().id.name();
         return new Push(
-                new RefChange(refName, RefChange.ZERO_ID, commitId),
-                Map.of(commitId, RefChange.ZERO_ID),
-                RefChange.ZERO_ID,
+                List.of(new RefChange(refName, RefChange.ZERO_ID, commitId)),
+                Map.of(commitId, List.of()),
+                Set.of(),
                 encodePack(objects.stream()
                         .map(object -> new GeneratedCommit.NewObject(object, null))
                         .toList()));
@@ -69,7 +95,7 @@ record Push(RefChange change, Map<String, String> parentIds, String baseId, Byte
 
     Request.UpdateRefs toRequest(String repository) {
         return new Request.UpdateRefs(
-                repository, List.of(change), parentIds, baseId, WorkloadState.allowsForcePush(repository));
+                repository, changes, parentIds, baseIds, WorkloadState.allowsForcePush(repository));
     }
 
     static ByteArrayOutputStream encodePack(List<GeneratedCommit.NewObject> objects) {

@@ -1,5 +1,7 @@
 package dev.packtable.chaos.workload;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -21,6 +23,7 @@ import dev.packtable.testkit.process.Parallel;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.URLEncoder;
 import java.nio.channels.Channels;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,6 +32,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -142,6 +146,24 @@ final class RecordingClient {
         });
     }
 
+    Response listRepositories(String prefix, int pageSize) {
+        return recordCall("rest", new Request.ListRepositories(prefix), () -> {
+            List<String> names = new ArrayList<>();
+            String firstPath = "/api/v1/repositories?prefix=" + prefix + "&page_size=" + pageSize;
+            for (String path = firstPath; ; ) {
+                JsonNode page = JSON.readTree(rest.sendRequest("GET", path, null));
+                page.required("repositories")
+                        .forEach(repository ->
+                                names.add(repository.required("name").asText()));
+                if (page.required("next_page_token").isNull()) {
+                    return Response.ofRepositoryNames(names);
+                }
+                path = firstPath + "&page_token="
+                        + URLEncoder.encode(page.required("next_page_token").asText(), UTF_8);
+            }
+        });
+    }
+
     /** Sends the request without a token with which git starts. Every repository of the workload is private. */
     void requestChallenge(String name) {
         Request request = new Request.Assertion(Invariant.TOKEN_REQUIRED, name + " answers 401 or 503 without a token");
@@ -168,14 +190,21 @@ final class RecordingClient {
     }
 
     Response sendPush(String name, Push push) {
-        RefChange change = push.change();
-        RefUpdate update =
-                new RefUpdate(change.name(), ObjectId.fromString(change.oldId()), ObjectId.fromString(change.newId()));
+        List<RefUpdate> updates = push.changes().stream()
+                .map(change -> new RefUpdate(
+                        change.name(), ObjectId.fromString(change.oldId()), ObjectId.fromString(change.newId())))
+                .toList();
+        byte[] pack = push.pack().toByteArray();
         return recordCall("push", push.toRequest(name), () -> {
             try (GitClient git = new GitClient(endpoint, name)) {
-                String reason =
-                        git.pushPack(List.of(update), push.pack().toByteArray()).get(change.name());
-                return reason == null ? Response.OK : ErrorClassifier.classifyMessage(reason);
+                Map<String, String> reasons =
+                        updates.size() == 1 ? git.pushPack(updates, pack) : git.pushPackAtomically(updates, pack);
+                if (reasons.isEmpty()) {
+                    return Response.OK;
+                }
+                return reasons.size() == updates.size()
+                        ? ErrorClassifier.classifyMessage(String.join("; ", new TreeSet<>(reasons.values())))
+                        : Response.of(Outcome.UNEXPECTED_ERROR, "an atomic push was rejected in part: " + reasons);
             }
         });
     }
@@ -183,12 +212,12 @@ final class RecordingClient {
     /** Sets refs through REST. All {@code changes} have the same new ID, which {@code source} must reach. */
     Response updateRefs(String name, List<RefChange> changes, String source) {
         boolean isLocal = source.equals(name);
-        String baseId = isLocal ? changes.getFirst().newId() : RefChange.ZERO_ID;
+        Set<String> baseIds = isLocal ? Set.of(changes.getFirst().newId()) : Set.of();
         ObjectNode body = JSON.createObjectNode().put("source", isLocal ? null : source);
         body.set("updates", JSON.valueToTree(changes));
         return recordCall(
                 "rest",
-                new Request.UpdateRefs(name, changes, Map.of(), baseId, WorkloadState.allowsForcePush(name)),
+                new Request.UpdateRefs(name, changes, Map.of(), baseIds, WorkloadState.allowsForcePush(name)),
                 () -> {
                     try {
                         rest.sendRequest("POST", getPath(name, "refs"), body);
@@ -223,17 +252,20 @@ final class RecordingClient {
 
     Response readFile(String name, GeneratedCommit commit, Map.Entry<String, RawObject> file) {
         return recordCall("rest", new Request.ReadObjects(name, Set.of(commit.id), false), () -> {
-            try (HttpConnection connection = new HttpConnection(endpoint)) {
-                String path = getPath(name, "raw?revision=" + commit.id + "&path=" + file.getKey());
-                byte[] content =
-                        connection.sendRequest("GET", path, Map.of(), null).readAllBytes();
-                return Arrays.equals(content, file.getValue().content)
-                        ? Response.OK
-                        : Response.of(
-                                Outcome.CORRUPT_OBJECTS,
-                                "wrong content for blob " + file.getValue().id.name());
-            }
+            byte[] content = readResource(name, "raw?revision=" + commit.id + "&path=" + file.getKey());
+            return Arrays.equals(content, file.getValue().content)
+                    ? Response.OK
+                    : Response.of(
+                            Outcome.CORRUPT_OBJECTS,
+                            "wrong content for blob " + file.getValue().id.name());
         });
+    }
+
+    Response browseCommit(String name, GeneratedCommit commit, BrowseQuery query) {
+        return recordCall(
+                "browse",
+                new Request.ReadObjects(name, Set.of(commit.id), false),
+                () -> query.checkAnswer(readResource(name, query.resource())));
     }
 
     Response readRefLog(String name) {
@@ -282,11 +314,19 @@ final class RecordingClient {
         rest.sendRequest(
                 "POST",
                 "/api/v1/repositories",
-                body.put("name", name).put("allow_force_push", WorkloadState.allowsForcePush(name)));
+                body.put("name", name).put("default_branch", "main").put("allow_force_push", WorkloadState.allowsForcePush(name)));
     }
 
     private JsonNode getJson(String name, String resource) throws IOException {
-        return JSON.readTree(rest.sendRequest("GET", getPath(name, resource), null));
+        return JSON.readTree(readResource(name, resource));
+    }
+
+    private byte[] readResource(String name, String resource) throws IOException {
+        try (HttpConnection connection = new HttpConnection(endpoint)) {
+            return connection
+                    .sendRequest("GET", getPath(name, resource), Map.of(), null)
+                    .readAllBytes();
+        }
     }
 
     private static String getPath(String name, String resource) {

@@ -97,7 +97,7 @@ final class StockGitClient implements AutoCloseable {
                             "push",
                             "--force-with-lease=" + MAIN + ":" + oldId,
                             url,
-                            push.change().newId() + ":" + MAIN));
+                            push.changes().getFirst().newId() + ":" + MAIN));
         }
     }
 
@@ -119,7 +119,7 @@ final class StockGitClient implements AutoCloseable {
 
     private Response inspectClone(CloneFilter filter) throws IOException {
         Set<ObjectId> receivedIds = listLocalObjects();
-        Map<String, String> refs = listLocalRefs();
+        Map<String, String> refs = listLocalRefs(git);
         Response response =
                 filter.checkObjects(refs.values().stream().map(state::getCommit).toList(), receivedIds);
         return response.hasSucceeded() ? Response.ofRefs(refs) : response;
@@ -132,7 +132,8 @@ final class StockGitClient implements AutoCloseable {
                 .collect(Collectors.toSet());
     }
 
-    private Map<String, String> listLocalRefs() throws IOException {
+    /** Returns the refs of the repository in which {@code git} runs. */
+    static Map<String, String> listLocalRefs(Subprocess git) throws IOException {
         return git.run("for-each-ref", "--format=%(refname) %(objectname)")
                 .lines()
                 .map(line -> line.split(" ", 2))
@@ -146,10 +147,12 @@ final class StockGitClient implements AutoCloseable {
             return Response.OK;
         } else if (CORRUPTION.matcher(error).find()) {
             return Response.of(Outcome.CORRUPT_OBJECTS, error);
-        } else if (result.exitCode() == TIMEOUT_EXIT_CODE
-                || TRANSPORT_FAILURE.matcher(error).find()) {
-            return Response.of(Outcome.UNKNOWN, error);
         }
-        return ErrorClassifier.classifyMessage(error);
+        Response response = ErrorClassifier.classifyMessage(error);
+        boolean isInterrupted = result.exitCode() == TIMEOUT_EXIT_CODE
+                || TRANSPORT_FAILURE.matcher(error).find();
+        return isInterrupted && response.outcome() != Outcome.INTERNAL_ERROR
+                ? Response.of(Outcome.UNKNOWN, error)
+                : response;
     }
 }

@@ -38,6 +38,7 @@ public final class Workload implements AutoCloseable {
         void runRound(RecordingClient client, RandomGenerator random) throws IOException;
     }
 
+    private final LocalCluster cluster;
     private final WorkloadState state;
     private final List<RecordingClient> clients;
     private final SplittableRandom seeds;
@@ -46,17 +47,18 @@ public final class Workload implements AutoCloseable {
     private final Queue<Exception> failures = new ConcurrentLinkedQueue<>();
     private volatile boolean isStopped;
 
-    public Workload(List<LocalCluster.Node> frontends, HistoryFile history, SplittableRandom seeds, int textBlobBytes) {
+    public Workload(LocalCluster cluster, HistoryFile history, SplittableRandom seeds, int textBlobBytes) {
+        this.cluster = cluster;
         state = new WorkloadState(textBlobBytes);
         this.seeds = seeds;
-        clients = frontends.stream()
+        clients = cluster.getFrontends().stream()
                 .map(node -> new RecordingClient(node.id(), node.endpoint().withTimeout(REQUEST_TIMEOUT), history))
                 .toList();
     }
 
     /** Returns requests for the thread that injects faults. */
     public Probes createProbes() {
-        return new Probes(clients, state, seeds.split());
+        return new Probes(clients, state, new Transfers(cluster), seeds.split());
     }
 
     /** Requires {@link Probes#createRepositories}. */
@@ -67,15 +69,24 @@ public final class Workload implements AutoCloseable {
     private void startClients(int clientsPerGroup, Round round) {
         for (List<RecordingClient> group : groupFrontends(clients)) {
             for (int index = 0; index < clientsPerGroup; index++) {
-                SplittableRandom random = seeds.split();
-                startTask(() -> {
-                    for (int roundIndex = 0; !isStopped; roundIndex++) {
-                        round.runRound(group.get(roundIndex % group.size()), random);
-                        Timing.sleep(Duration.ofMillis(random.nextInt(MAX_THINK_TIME_MILLIS)));
-                    }
-                });
+                startClient(group, round);
             }
         }
+    }
+
+    private void startClient(List<RecordingClient> group, Round round) {
+        SplittableRandom random = seeds.split();
+        startTask(() -> {
+            for (int roundIndex = 0; !isStopped; roundIndex++) {
+                round.runRound(group.get(roundIndex % group.size()), random);
+                Timing.sleep(Duration.ofMillis(random.nextInt(MAX_THINK_TIME_MILLIS)));
+            }
+        });
+    }
+
+    /** Adds one client that runs a {@link ForkNetworkRound} after another, through all front ends. */
+    public void startForkNetworkClient() {
+        startClient(clients, (_, random) -> new ForkNetworkRound(clients, new Transfers(cluster), random).runRound());
     }
 
     /** Adds one client per group that uses only stock git. Requires {@link Probes#createRepositories} and SSH. */
@@ -86,9 +97,9 @@ public final class Workload implements AutoCloseable {
     }
 
     /** Adds three clients per group that check access control. Requires SSH, and a {@link PreReceiveServer} as the callback. */
-    public void startAccessClients(Path clusterDirectory) throws IOException {
-        AccessTokens tokens = AccessTokens.createTokens(clusterDirectory);
-        Path keyDirectory = Files.createDirectory(clusterDirectory.resolve("ssh-client-keys"));
+    public void startAccessClients() throws IOException {
+        AccessTokens tokens = AccessTokens.createTokens(cluster);
+        Path keyDirectory = Files.createDirectory(cluster.getDirectory().resolve("ssh-client-keys"));
         startClients(2, (client, random) -> new AccessRound(clients, tokens, random).runRound(client));
         startClients(1, new KeyRevocationRound(state, clients, keyDirectory)::runRound);
     }

@@ -55,8 +55,13 @@ final class WorkloadState {
         return names.get(Math.min(random.nextInt(names.size()), random.nextInt(names.size())));
     }
 
-    synchronized GeneratedCommit createCommit(GeneratedCommit parent, RandomGenerator random) {
-        GeneratedCommit commit = new GeneratedCommit(parent, textBlobBytes, random);
+    GeneratedCommit createCommit(GeneratedCommit parent, RandomGenerator random) {
+        return createMerge(parent, GeneratedCommit.NONE, random);
+    }
+
+    synchronized GeneratedCommit createMerge(
+            GeneratedCommit parent, GeneratedCommit secondParent, RandomGenerator random) {
+        GeneratedCommit commit = new GeneratedCommit(parent, secondParent, textBlobBytes, random);
         commits.add(commit);
         commitsById.put(commit.id, commit);
         return commit;

@@ -31,10 +31,16 @@ final class HistoryBuilder {
     }
 
     HistoryBuilder addUpdate(long start, long end, RefChange change, String parentId, Outcome outcome) {
+        List<String> parentIds = parentId.equals(RefChange.ZERO_ID) ? List.of() : List.of(parentId);
+        return addUpdate(start, end, change, parentIds, outcome);
+    }
+
+    HistoryBuilder addUpdate(long start, long end, RefChange change, List<String> parentIds, Outcome outcome) {
         return addOperation(
                 start,
                 end,
-                new Request.UpdateRefs(NAME, List.of(change), Map.of(change.newId(), parentId), parentId, false),
+                new Request.UpdateRefs(
+                        NAME, List.of(change), Map.of(change.newId(), parentIds), Set.copyOf(parentIds), false),
                 outcome);
     }
 
@@ -44,6 +50,11 @@ final class HistoryBuilder {
 
     HistoryBuilder addListing(long start, long end, String repository, Map<String, String> refs) {
         return addOperation(start, end, new Request.ListRefs(repository), Response.ofRefs(refs));
+    }
+
+    HistoryBuilder addRepositoryListing(long start, long end, String prefix, String... names) {
+        return addOperation(
+                start, end, new Request.ListRepositories(prefix), Response.ofRepositoryNames(List.of(names)));
     }
 
     HistoryBuilder addFetch(long start, long end, String repository, String commitId, Outcome outcome) {

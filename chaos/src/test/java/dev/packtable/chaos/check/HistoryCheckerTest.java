@@ -21,6 +21,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryCheckerTest {
     private static final String COPY = "owner/copy";
@@ -38,7 +39,38 @@ class HistoryCheckerTest {
                 .addFetch(16, 17, NAME, "a", OK)
                 .assertViolations();
         assertThat(Coverage.measureHistory(history.operations))
-                .isEqualTo(new Coverage(8, 2, 1, 1, 0, 0, 0, 0, 0, 0, 0));
+                .isEqualTo(new Coverage(8, 2, 0, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
+    }
+
+    @Test
+    void mergeReachesItsSecondParent() {
+        history.addUpdate(10, 11, new RefChange(TOPIC, ZERO_ID, "b"), "a", OK)
+                .addUpdate(12, 13, new RefChange(MAIN, "a", "merge"), List.of("a", "b"), OK)
+                .addUpdate(14, 15, new RefChange(TOPIC, "b", ZERO_ID), ZERO_ID, OK)
+                .addFetch(16, 17, NAME, "b", OK)
+                .assertViolations();
+        history.addFetch(18, 19, NAME, "b", Outcome.UNREACHABLE).assertViolations(Invariant.REACHABLE_HISTORY_READABLE);
+    }
+
+    @Test
+    void repositoryListingsDuringCreation() {
+        history.addOperation(10, 20, new Request.CreateRepository(COPY), OK)
+                .addRepositoryListing(11, 12, "owner/", NAME)
+                .addRepositoryListing(13, 14, "owner/", COPY, NAME)
+                .addRepositoryListing(15, 16, "other/")
+                .assertViolations();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "owner/absent owner/name", "owner/name owner/name"})
+    void wrongRepositoryListing(String names) {
+        history.addRepositoryListing(10, 11, "owner/", names.isEmpty() ? new String[0] : names.split(" ", -1))
+                .assertViolations(Invariant.LISTINGS_COMPLETE);
+    }
+
+    @Test
+    void internalError() {
+        history.addPush(10, 11, "a", "b", Outcome.INTERNAL_ERROR).assertViolations(Invariant.NO_INTERNAL_ERROR);
     }
 
     @Test

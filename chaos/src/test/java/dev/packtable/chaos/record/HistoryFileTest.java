@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,7 +16,7 @@ class HistoryFileTest {
     void interruptedOperationIsUnknownAndHistoryContinues(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("history.jsonl");
         Request update = new Request.UpdateRefs(
-                "o/r", List.of(new RefChange("refs/heads/x", "a", "b")), Map.of("b", "a"), "a", true);
+                "o/r", List.of(new RefChange("refs/heads/x", "a", "b")), Map.of("b", List.of("a")), Set.of("a"), true);
         Response listing = Response.ofRefs(Map.of("refs/heads/x", "b"));
         try (HistoryFile history = new HistoryFile(file)) {
             assertThatThrownBy(() -> history.recordOperation("push", update, () -> {

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GitClient implements Closeable {
     private static final String AGENT = "git/packtable-bench";
+    private static final String PUSH_CAPABILITIES = "report-status side-band-64k quiet agent=" + AGENT;
     private static final Map<String, String> V2_HEADERS =
             Map.of("User-Agent", AGENT, "Accept-Encoding", "gzip", "Git-Protocol", "version=2");
     private static final Map<String, String> V0_HEADERS = Map.of("User-Agent", AGENT, "Accept-Encoding", "gzip");
@@ -99,11 +100,16 @@ public final class GitClient implements Closeable {
      * @return the server's reason for each rejected ref, by name; empty if the whole push was acknowledged
      */
     public Map<String, String> pushPack(List<RefUpdate> updates, byte[] pack) throws IOException {
-        return sendPush(updates, pack.length, output -> output.write(pack));
+        return sendPush(updates, PUSH_CAPABILITIES, pack.length, output -> output.write(pack));
     }
 
     public Map<String, String> pushPack(List<RefUpdate> updates, Path packFile) throws IOException {
-        return sendPush(updates, Files.size(packFile), output -> Files.copy(packFile, output));
+        return sendPush(updates, PUSH_CAPABILITIES, Files.size(packFile), output -> Files.copy(packFile, output));
+    }
+
+    /** Like {@link #pushPack(List, byte[])}, but the server must apply all {@code updates} or none. */
+    public Map<String, String> pushPackAtomically(List<RefUpdate> updates, byte[] pack) throws IOException {
+        return sendPush(updates, "atomic " + PUSH_CAPABILITIES, pack.length, output -> output.write(pack));
     }
 
     @Override
@@ -111,15 +117,15 @@ public final class GitClient implements Closeable {
         connection.close();
     }
 
-    private Map<String, String> sendPush(List<RefUpdate> updates, long packBytes, IOCallback<OutputStream> packWriter)
+    private Map<String, String> sendPush(
+            List<RefUpdate> updates, String capabilities, long packBytes, IOCallback<OutputStream> packWriter)
             throws IOException {
         ByteArrayOutputStream commands = new ByteArrayOutputStream();
         PacketLineOut packets = new PacketLineOut(commands);
-        String capabilities = "\0 report-status side-band-64k quiet agent=" + AGENT;
+        String suffix = "\0 " + capabilities;
         for (RefUpdate update : updates) {
-            packets.writeString(
-                    update.oldId().name() + " " + update.newId().name() + " " + update.name() + capabilities);
-            capabilities = "";
+            packets.writeString(update.oldId().name() + " " + update.newId().name() + " " + update.name() + suffix);
+            suffix = "";
         }
         packets.end();
         HttpEntity body = new EntityTemplate(commands.size() + packBytes, RECEIVE_PACK_REQUEST, null, output -> {

@@ -25,6 +25,7 @@ import javax.net.SocketFactory;
 public final class LocalCluster implements Closeable {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(10);
 
+    private final Path executable;
     private final Subprocess launcher;
     private final Path directory;
     private volatile List<Node> nodes = List.of();
@@ -38,9 +39,20 @@ public final class LocalCluster implements Closeable {
 
     /** Prepares to run the cluster in {@code directory} on the CPUs of {@code cpuList}; empty means all. */
     public LocalCluster(Path directory, String cpuList) {
+        this(getDefaultExecutable(), directory, cpuList);
+    }
+
+    /** The same with {@code executable}, the {@code bin/packtable} of any checkout or release. */
+    public LocalCluster(Path executable, Path directory, String cpuList) {
+        this.executable = executable;
         this.directory = directory;
+        launcher = Subprocess.of(executable, "cluster").withAffinity(cpuList);
+    }
+
+    /** Returns the {@code bin/packtable} of this checkout. */
+    public static Path getDefaultExecutable() {
         String home = requireNonNull(System.getProperty("packtable.home"), "bin/packtable-bench sets packtable.home");
-        launcher = Subprocess.of(Path.of(home, "bin/packtable"), "cluster").withAffinity(cpuList);
+        return Path.of(home, "bin", "packtable");
     }
 
     /** Creates or restarts the cluster with options of {@code packtable cluster start}, and waits until it is ready. */
@@ -51,13 +63,22 @@ public final class LocalCluster implements Closeable {
     }
 
     /** Runs a subcommand of {@code packtable cluster}, and returns its output. */
-    public synchronized String runLauncher(String subcommand, Object... arguments) throws IOException {
-        String output = launcher.withArguments(subcommand, "--dir", directory).run(arguments);
+    public String runLauncher(String subcommand, Object... arguments) throws IOException {
+        return runLauncher(launcher, subcommand, arguments);
+    }
+
+    private synchronized String runLauncher(Subprocess command, String subcommand, Object... arguments)
+            throws IOException {
+        String output = command.withArguments(subcommand, "--dir", directory).run(arguments);
         JsonNode manifest =
                 new ObjectMapper().readTree(directory.resolve("cluster.json").toFile());
         nodes = parseNodes(manifest);
         largeFrontendCount = manifest.path("large_frontend_count").asInt();
         return output;
+    }
+
+    public Path getExecutable() {
+        return executable;
     }
 
     public Path getDirectory() {
@@ -88,6 +109,11 @@ public final class LocalCluster implements Closeable {
     /** Restarts a dead node. Does not wait until it is ready. */
     public void startNode(String id) throws IOException {
         runLauncher("start-node", id);
+    }
+
+    /** Restarts a dead node with {@code jvmOption}, which does not apply to its later restarts. */
+    public void startNode(String id, String jvmOption) throws IOException {
+        runLauncher(launcher.withVariable("JAVA_TOOL_OPTIONS", '"' + jvmOption + '"'), "start-node", id);
     }
 
     /** Sends SIGKILL, and waits until the process is gone. */
