@@ -314,7 +314,9 @@ final class RecordingClient {
         rest.sendRequest(
                 "POST",
                 "/api/v1/repositories",
-                body.put("name", name).put("default_branch", "main").put("allow_force_push", WorkloadState.allowsForcePush(name)));
+                body.put("name", name)
+                        .put("default_branch", "main")
+                        .put("allow_force_push", WorkloadState.allowsForcePush(name)));
     }
 
     private JsonNode getJson(String name, String resource) throws IOException {
