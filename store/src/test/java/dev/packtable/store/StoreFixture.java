@@ -3,6 +3,7 @@ package dev.packtable.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.chunk.StoreCaches;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.Pools;
@@ -10,7 +11,6 @@ import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.store.support.ScratchSpace;
-import dev.packtable.store.support.StoreCaches;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.memory.InMemoryContentTable;

@@ -1,11 +1,12 @@
 package dev.packtable.cli.config;
 
-import dev.packtable.cli.support.CommandException;
+import com.sun.management.OperatingSystemMXBean;
 import dev.packtable.cluster.Address;
 import dev.packtable.cluster.TableClientConfig;
 import dev.packtable.frontend.FrontendConfig;
 import dev.packtable.frontend.FrontendLimits;
 import dev.packtable.store.StoreOptions;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,12 +25,16 @@ public record FrontendSettings(
         Optional<URI> preReceiveUrl,
         Optional<Duration> drainDelay,
         Optional<Duration> drainTimeout,
+        Optional<ByteSize> memoryLimit,
         Optional<ByteSize> cacheSize,
         Optional<ByteSize> maxPackSize,
         Optional<Boolean> automaticMaintenance,
         Optional<Duration> gracePeriod,
         Optional<Duration> sweepInterval,
         ClusterSettings cluster) {
+    /** The system property by which the local launcher gives each front end its share of the machine. */
+    public static final String MEMORY_SHARE_PROPERTY = "packtable.memoryShareBytes";
+
     private static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofMinutes(1);
 
     public record Tls(ReadableFile certificateFile, ReadableFile privateKeyFile) {}
@@ -61,16 +66,24 @@ public record FrontendSettings(
         return cluster.toClientConfig(Addresses.describeListener(listen), zone.orElse(""));
     }
 
+    public CacheSizes computeCacheSizes() {
+        long machineBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long memoryBytes = Math.min(
+                machineBytes,
+                memoryLimit.map(ByteSize::bytes).orElse(Long.getLong(MEMORY_SHARE_PROPERTY, machineBytes)));
+        long maxHeapBytes = Runtime.getRuntime().maxMemory();
+        return cacheSize
+                .map(size -> CacheSizes.divide(size, memoryBytes, maxHeapBytes))
+                .orElse(CacheSizes.computeDefault(memoryBytes, maxHeapBytes));
+    }
+
     public StoreOptions toStoreOptions() {
         StoreOptions defaults = StoreOptions.createDefault(scratchDir);
-        ByteSize heapSize = new ByteSize(Runtime.getRuntime().maxMemory());
-        if (cacheSize.isPresent() && cacheSize.get().bytes() > heapSize.bytes() / 4 * 3) {
-            throw new CommandException(
-                    "cache_size " + cacheSize.get() + " is over three quarters of the " + heapSize + " heap");
-        }
+
         return new StoreOptions(
                 scratchDir,
-                cacheSize.map(ByteSize::bytes).orElse(defaults.cacheBytes()),
+                computeCacheSizes().heapBytes(),
                 maxPackSize.map(ByteSize::bytes).orElse(defaults.maxPackBytes()),
                 automaticMaintenance.orElse(defaults.isMaintenanceAutomatic()),
                 gracePeriod.orElse(defaults.gracePeriod()),

@@ -1,6 +1,7 @@
 package dev.packtable.cli.launcher;
 
 import dev.packtable.cli.config.ByteSize;
+import dev.packtable.cli.config.FrontendSettings;
 import dev.packtable.cli.support.CommandException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,18 +37,22 @@ record JvmSizing(Jvm storageNode, Jvm frontend, Jvm largeFrontend) {
     private static final int MAX_CORE_OVERSUBSCRIPTION = 16;
 
     /** The resources of one process. {@code expectedHeapBytes} is its share, which it may exceed up to the limit. */
-    record Jvm(long expectedHeapBytes, long maxHeapBytes, int processorCount) {
+    record Jvm(long expectedHeapBytes, long maxHeapBytes, long memoryBytes, int processorCount) {
         List<String> listOptions() {
             List<String> options = new ArrayList<>(List.of(
                     "-Xmx" + maxHeapBytes / MIB + "m",
+                    "-D" + FrontendSettings.MEMORY_SHARE_PROPERTY + "=" + memoryBytes,
                     "-XX:ActiveProcessorCount=" + processorCount,
                     "-XX:+ExitOnOutOfMemoryError",
                     "-XX:-UsePerfData"));
             if (maxHeapBytes >= MIN_G1_HEAP_BYTES && processorCount > 2) {
+                // From a smaller heap, G1 marks concurrently all the time instead of growing it.
+                options.add("-Xms" + Math.max(MIN_G1_HEAP_BYTES, expectedHeapBytes / 2) / MIB + "m");
                 // An array of half a region or more is a humongous allocation, and a chunk must not be one.
-                options.addAll(List.of("-Xms" + expectedHeapBytes / 2 / MIB + "m", "-XX:G1HeapRegionSize=16m"));
+                options.add("-XX:G1HeapRegionSize=16m");
                 // With the default of 10%, evacuation failures cause full GCs: see journal/full-gc-pauses.md.
                 options.add("-XX:G1ReservePercent=25");
+                options.add("-XX:+ExplicitGCInvokesConcurrent");
             } else {
                 options.addAll(List.of(
                         "-Xms" + Math.min(expectedHeapBytes / 2 / MIB, 256) + "m",
@@ -95,9 +100,13 @@ record JvmSizing(Jvm storageNode, Jvm frontend, Jvm largeFrontend) {
         int processorCount =
                 Math.min(machine.coreCount(), Math.max(2, machine.coreCount() * MAX_CORE_OVERSUBSCRIPTION / nodeCount));
         return new JvmSizing(
-                new Jvm(storageHeapBytes, Math.max(storageHeapBytes, MIN_STORAGE_HEAP_LIMIT_BYTES), processorCount),
-                new Jvm(frontendHeapBytes, frontendHeapBytes, processorCount),
-                new Jvm(largeHeapBytes, largeHeapBytes, machine.coreCount()));
+                new Jvm(
+                        storageHeapBytes,
+                        Math.max(storageHeapBytes, MIN_STORAGE_HEAP_LIMIT_BYTES),
+                        storageNodeBytes,
+                        processorCount),
+                new Jvm(frontendHeapBytes, frontendHeapBytes, frontendBytes, processorCount),
+                new Jvm(largeHeapBytes, largeHeapBytes, largeHeapBytes, machine.coreCount()));
     }
 
     /** Returns the memory that the large front ends leave to the other {@code nodeCount} nodes, if that is enough. */

@@ -1,5 +1,6 @@
 package dev.packtable.cli.node;
 
+import dev.packtable.cli.config.CacheSizes;
 import dev.packtable.cli.config.ConfigReader;
 import dev.packtable.cli.config.FrontendSettings;
 import dev.packtable.cli.support.ClusterTables;
@@ -7,10 +8,14 @@ import dev.packtable.cluster.TableClient;
 import dev.packtable.frontend.FrontendConfig;
 import dev.packtable.frontend.FrontendServer;
 import dev.packtable.frontend.FrontendServices;
-import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
+import dev.packtable.store.chunk.OffHeapChunkCache;
+import dev.packtable.store.chunk.StoreCaches;
+import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.repository.TableRepositoryStore;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.SystemRuntime;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,7 +41,13 @@ public final class FrontendCommand implements Callable<Integer> {
         PrometheusMeterRegistry registry = NodeProcess.createRegistry();
         TableClient client = TableClient.connect(settings.toClientConfig(), registry);
         Tables tables = ClusterTables.getTables(client);
-        RepositoryStore store = new TableRepositoryStore(tables, storeOptions, registry);
+        StoreRuntime runtime = new SystemRuntime(registry);
+        CacheSizes cacheSizes = settings.computeCacheSizes();
+        StoreCaches caches = StoreCaches.create(runtime, cacheSizes.heapBytes(), cacheSizes.offHeapBytes());
+        registry.gauge("packtable.cache.off.heap.used.bytes", caches.offHeap(), OffHeapChunkCache::getUsedBytes);
+        registry.gauge("packtable.cache.off.heap.max.bytes", caches, StoreCaches::offHeapBytes);
+        TableRepositoryStore store =
+                new TableRepositoryStore(tables, storeOptions, runtime, caches, ObjectHasher.SHA_1);
         FrontendServer server = FrontendServer.start(
                 serverConfig,
                 new FrontendServices(
@@ -46,7 +57,7 @@ public final class FrontendCommand implements Callable<Integer> {
                         client::isReady,
                         () -> StatusTables.describeCluster(client.getStatus())));
         LoggerFactory.getLogger(FrontendCommand.class).info("front end listens on {}", settings.listen());
-        NodeProcess.serveUntilTerminated(server, store, client);
+        NodeProcess.serveUntilTerminated(server, store, caches, client);
         return 0;
     }
 }

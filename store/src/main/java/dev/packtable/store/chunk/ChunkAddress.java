@@ -39,6 +39,10 @@ public sealed interface ChunkAddress {
 
     /** A cell of the chunk table. */
     record Stored(CellKey key, int size) implements ChunkAddress, SharedCache.Key<byte[]> {
+        public PoolId getPool() {
+            return WriteId.parse(key.column()).pool();
+        }
+
         @Override
         public int getSizeBytes(byte[] value) {
             return value.length;

@@ -1,5 +1,7 @@
 package dev.packtable.store.chunk;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.proto.StoredValue;
@@ -15,8 +17,11 @@ import dev.packtable.table.UnavailableException;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -27,16 +32,23 @@ public final class ChunkStore {
     private final ContentTable table;
     private final StoreRuntime runtime;
     private final SharedCache cache;
+    private final OffHeapChunkCache offHeapCache;
     private final Predicate<WriteId> isReferenced;
     private final Counter readBytes;
     private final Counter writtenBytes;
 
     /** {@code isReferenced} tells a lost chunk from one that maintenance has replaced and deleted. */
-    public ChunkStore(ContentTable table, SharedCache cache, Predicate<WriteId> isReferenced, StoreRuntime runtime) {
+    public ChunkStore(
+            ContentTable table,
+            SharedCache cache,
+            OffHeapChunkCache offHeapCache,
+            Predicate<WriteId> isReferenced,
+            StoreRuntime runtime) {
         this.runtime = runtime;
         this.isReferenced = isReferenced;
         this.table = table;
         this.cache = cache;
+        this.offHeapCache = offHeapCache;
         readBytes = runtime.getMetrics().counter("packtable.chunk.read.bytes");
         writtenBytes = runtime.getMetrics().counter("packtable.chunk.written.bytes");
     }
@@ -53,22 +65,46 @@ public final class ChunkStore {
         return switch (address) {
             case ChunkAddress.Inline inline -> inline.content();
             case ChunkAddress.Stored stored ->
-                cache.get(stored, () -> readCells(List.of(stored)).getFirst());
+                cache.get(stored, () -> readThroughOffHeapCache(List.of(stored)).getFirst());
         };
     }
 
     /** Reads chunks, with one batch for those that are not cached. */
     public List<byte[]> readAll(List<ChunkAddress> addresses) {
-        return resolveAll(addresses, stored -> cache.getAll(stored, this::readCells));
+        return resolveAll(addresses, stored -> cache.getAll(stored, this::readThroughOffHeapCache));
     }
 
-    /** Like {@link #readAll}, uses cached chunks and shares running loads, but adds nothing to the cache. */
-    public List<byte[]> readAllWithoutCaching(List<ChunkAddress> addresses) {
-        return resolveAll(addresses, stored -> cache.getAllWithoutCaching(stored, this::readCells));
+    /** Like {@link #readAll}, but caches only off the heap. */
+    public List<byte[]> readAllForStreaming(List<ChunkAddress> addresses) {
+        return resolveAll(addresses, stored -> cache.getAllWithoutCaching(stored, this::readThroughOffHeapCache));
+    }
+
+    /**
+     * Like {@link #readAllForStreaming} for one chunk, without an allocation if it is cached. Returns an array that starts
+     * with the chunk: {@code buffer} or another one.
+     */
+    public byte[] readForStreaming(ChunkAddress address, byte[] buffer) {
+        return address instanceof ChunkAddress.Stored stored
+                        && stored.size() <= buffer.length
+                        && offHeapCache.tryRead(stored, buffer)
+                ? buffer
+                : readAllForStreaming(List.of(address)).getFirst();
     }
 
     public boolean isCached(ChunkAddress address) {
-        return !(address instanceof ChunkAddress.Stored stored) || cache.contains(stored);
+        return !(address instanceof ChunkAddress.Stored stored)
+                || offHeapCache.contains(stored)
+                || cache.contains(stored);
+    }
+
+    public boolean isOffHeapCacheFull() {
+        return offHeapCache.isFull();
+    }
+
+    /** Removes from the off-heap cache the chunks of {@code pool} that are not of {@code writeIds}. */
+    public void evictOtherWrites(PoolId pool, Set<ByteString> writeIds) {
+        offHeapCache.removeIf(address -> address.getPool().equals(pool)
+                && !writeIds.contains(address.key().column()));
     }
 
     /** Rewrites the missing and corrupt copies of chunks. */
@@ -130,6 +166,27 @@ public final class ChunkStore {
             contents.add(address instanceof ChunkAddress.Inline inline ? inline.content() : values.next());
         }
         return contents;
+    }
+
+    private List<byte[]> readThroughOffHeapCache(List<ChunkAddress.Stored> addresses) {
+        Map<ChunkAddress.Stored, byte[]> chunks = new HashMap<>();
+        List<ChunkAddress.Stored> missing = new ArrayList<>();
+        for (ChunkAddress.Stored address : addresses) {
+            byte[] copy = offHeapCache.contains(address) ? new byte[address.size()] : null;
+            if (copy != null && offHeapCache.tryRead(address, copy)) {
+                chunks.put(address, copy);
+            } else {
+                missing.add(address);
+            }
+        }
+        List<byte[]> cells = missing.isEmpty() ? List.of() : readCells(missing);
+        for (int i = 0; i < cells.size(); i++) {
+            offHeapCache.add(missing.get(i), cells.get(i));
+            chunks.put(missing.get(i), cells.get(i));
+        }
+        return addresses.stream()
+                .map(address -> requireNonNull(chunks.get(address)))
+                .toList();
     }
 
     private List<byte[]> readCells(List<ChunkAddress.Stored> addresses) {

@@ -2,6 +2,8 @@ package dev.packtable.store.pack;
 
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
+import dev.packtable.store.chunk.StoreCaches;
+import dev.packtable.store.pool.Pool;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.segment.ChunkSelection;
@@ -22,11 +24,20 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
 
     private static final int MAX_PREFETCHED_BATCH_COUNT = 6;
 
-    /** What a pack that far exceeds the cache leaves of it to other requests. */
-    private static final long PROTECTED_CACHE_BYTES = 256 << 20;
+    /** A larger pack would evict pages and re-encoded entries from the heap, which cost far more per byte to restore. */
+    private static final int HEAP_CACHE_BYTES_PER_PACK_BYTE = 32;
+
+    /** Scanning the keys of this much cache costs less than reading one byte from storage. */
+    private static final int SCANNED_CACHE_BYTES_PER_UNCACHED_BYTE = 64;
+
+    /** Writes consecutive chunks. It may have started to load them. */
+    private interface Batch {
+        void writeChunks() throws IOException;
+    }
 
     @Override
     public void writeTo(OutputStream output) throws IOException {
+        evictReplacedSegments();
         PackOutput pack = new PackOutput(output, plan);
         PackPlan currentPlan = plan;
         long lastFailurePosition = -1;
@@ -60,30 +71,65 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
     /** Returns the deferred entries. */
     private List<ChunkSelection> writePass(List<ChunkSelection> selections, PackOutput output) throws IOException {
         List<ChunkSelection> deferred = new ArrayList<>();
-        Queue<Supplier<List<ChunkSlicer>>> pending = new ArrayDeque<>();
-        long remainingCacheableBytes = computeCacheableBytes();
+        Queue<Batch> pending = new ArrayDeque<>();
+        byte[] buffer = new byte[bypassesHeapCache() ? ChunkStore.MAX_CHUNK_BYTES : 0];
         for (List<ChunkSelection> batch : splitIntoBatches(selections)) {
-            boolean isCacheable = remainingCacheableBytes > 0;
-            remainingCacheableBytes -= ChunkSelection.estimateTotalBytes(batch);
-            Supplier<List<ChunkSlicer>> loader = () -> loadChunks(batch, isCacheable, output);
-            pending.add(!pending.isEmpty() && needsPrefetch(batch) ? startPrefetch(loader) : loader);
+            // Re-encoding the entries of a sparse selection reads its chunk again.
+            boolean isStreamed = bypassesHeapCache() && batch.stream().noneMatch(ChunkSelection::isSparse);
+            if (!pending.isEmpty() && needsPrefetch(batch)) {
+                Supplier<List<ChunkSlicer>> slicers = startPrefetch(() -> loadChunks(batch, isStreamed, output));
+                pending.add(() -> writeChunks(slicers.get(), deferred));
+            } else if (isStreamed && isCached(batch)) {
+                pending.add(() -> streamCachedChunks(batch, buffer, output, deferred));
+            } else {
+                pending.add(() -> writeChunks(loadChunks(batch, isStreamed, output), deferred));
+            }
             if (pending.size() == MAX_PREFETCHED_BATCH_COUNT) {
-                writeChunks(pending.remove().get(), deferred);
+                pending.remove().writeChunks();
             }
         }
         while (!pending.isEmpty()) {
-            writeChunks(pending.remove().get(), deferred);
+            pending.remove().writeChunks();
         }
         return deferred;
     }
 
-    /**
-     * Returns how many leading bytes are added to the cache. They are the oldest, which most forks share. The others would
-     * evict pages and re-encoded entries, which cost far more per byte to restore.
-     */
-    private long computeCacheableBytes() {
-        long cacheBytes = plan.getPool().getCaches().totalBytes();
-        return plan.getEstimatedBytes() <= 2 * cacheBytes ? Long.MAX_VALUE : cacheBytes - PROTECTED_CACHE_BYTES;
+    /** Without a larger cache off the heap, only a pack that far exceeds the heap's cache bypasses it. */
+    private boolean bypassesHeapCache() {
+        StoreCaches caches = plan.getPool().getCaches();
+        long maxPackBytes = caches.offHeapBytes() >= caches.heapBytes()
+                ? caches.heapBytes() / HEAP_CACHE_BYTES_PER_PACK_BYTE
+                : 2 * caches.heapBytes();
+        return plan.getEstimatedBytes() > maxPackBytes;
+    }
+
+    /** The cache admits by frequency, so the once popular chunks of a compacted segment would keep the new ones out. */
+    private void evictReplacedSegments() {
+        Pool pool = plan.getPool();
+        if (!bypassesHeapCache() || !pool.getChunks().isOffHeapCacheFull()) {
+            return;
+        }
+        long uncachedBytes = plan.listSelections().stream()
+                .map(selection -> selection.chunk().data())
+                .filter(address -> !pool.getChunks().isCached(address))
+                .mapToLong(ChunkAddress::size)
+                .sum();
+        if (uncachedBytes * SCANNED_CACHE_BYTES_PER_UNCACHED_BYTE
+                > pool.getCaches().offHeapBytes()) {
+            pool.getChunks().evictOtherWrites(pool.getId(), pool.getManifest().listWriteIds());
+        }
+    }
+
+    /** Passes every chunk through {@code buffer}, which stays in the CPU's cache and makes no garbage. */
+    private void streamCachedChunks(
+            List<ChunkSelection> batch, byte[] buffer, PackOutput output, List<ChunkSelection> deferred)
+            throws IOException {
+        for (ChunkSelection selection : batch) {
+            ChunkAddress address = selection.chunk().data();
+            DataChunk chunk =
+                    new DataChunk(plan.getPool().getChunks().readForStreaming(address, buffer), address.size());
+            writeChunks(List.of(new ChunkSlicer(plan, selection, chunk, output)), deferred);
+        }
     }
 
     /** Starts with small batches for an early first byte, and continues with larger ones, which wake fewer threads. */
@@ -106,24 +152,26 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
 
     /** Waking a thread costs more than slicing a cached chunk, unless the selection is sparse and needs re-encoding. */
     private boolean needsPrefetch(List<ChunkSelection> batch) {
-        return batch.stream()
-                .anyMatch(selection -> (!plan.isThin() && selection.isSparse())
-                        || !plan.getPool()
-                                .getChunks()
-                                .isCached(selection.chunk().data()));
+        return (!plan.isThin() && batch.stream().anyMatch(ChunkSelection::isSparse)) || !isCached(batch);
     }
 
-    private List<ChunkSlicer> loadChunks(List<ChunkSelection> batch, boolean isCacheable, PackOutput output) {
+    private boolean isCached(List<ChunkSelection> batch) {
+        return batch.stream()
+                .allMatch(selection ->
+                        plan.getPool().getChunks().isCached(selection.chunk().data()));
+    }
+
+    private List<ChunkSlicer> loadChunks(List<ChunkSelection> batch, boolean isStreamed, PackOutput output) {
         ChunkStore store = plan.getPool().getChunks();
         List<ChunkAddress> addresses = new ArrayList<>();
         batch.forEach(selection -> addresses.add(selection.chunk().data()));
-        if (plan.isThin() && isCacheable) {
+        if (plan.isThin()) {
             // A delta against the client's object needs that object's ID, from the local index.
             batch.stream()
                     .filter(ChunkSelection::isSparse)
                     .forEach(selection -> addresses.add(selection.chunk().index()));
         }
-        List<byte[]> chunks = isCacheable ? store.readAll(addresses) : store.readAllWithoutCaching(addresses);
+        List<byte[]> chunks = isStreamed ? store.readAllForStreaming(addresses) : store.readAll(addresses);
         return IntStream.range(0, batch.size())
                 .mapToObj(i -> new ChunkSlicer(plan, batch.get(i), new DataChunk(chunks.get(i)), output))
                 .toList();

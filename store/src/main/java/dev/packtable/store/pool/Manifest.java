@@ -1,11 +1,14 @@
 package dev.packtable.store.pool;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.proto.EpochRecord;
 import dev.packtable.store.support.Search;
 import dev.packtable.table.VersionedCell;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A pool's epoch and live segments at one version of its metadata. Immutable. */
 public final class Manifest {
@@ -55,6 +58,10 @@ public final class Manifest {
     /** Returns the live segments by ascending rank. */
     public List<SegmentEntry> getSegments() {
         return segments.byRank();
+    }
+
+    public Set<ByteString> listWriteIds() {
+        return getSegments().stream().map(SegmentEntry::getWriteId).collect(Collectors.toSet());
     }
 
     /** Returns the segments that are not dense, by descending rank. They take precedence over dense ones. */

@@ -3,12 +3,12 @@ package dev.packtable.store.pool;
 import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.chunk.StoreCaches;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
-import dev.packtable.store.support.StoreCaches;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.RangeQuery;
@@ -44,7 +44,7 @@ public final class Pools {
         this.scratch = scratch;
         this.hasher = hasher;
         metadata = new PoolMetadata(tables.metadata());
-        chunks = new ChunkStore(tables.chunks(), caches.bulk(), metadata::isReferenced, runtime);
+        chunks = new ChunkStore(tables.chunks(), caches.bulk(), caches.offHeap(), metadata::isReferenced, runtime);
         index = new ObjectIndex(tables.objectIndex(), caches.derived(), runtime);
     }
 
@@ -53,7 +53,7 @@ public final class Pools {
         return new Pools(
                 tables,
                 runtime,
-                StoreCaches.create(runtime, Math.max(8 << 20, caches.totalBytes() / 4)),
+                StoreCaches.create(runtime, Math.max(8 << 20, caches.heapBytes() / 4)),
                 scratch,
                 hasher);
     }

@@ -27,7 +27,7 @@ final class ReadAhead {
     void prefetchFrom(int position) {
         int batch = position / BATCH_SIZE;
         long backgroundCount =
-                Math.min(MAX_BACKGROUND_BATCH_COUNT, objects.pool().getCaches().totalBytes() / CACHE_BYTES_PER_BATCH);
+                Math.min(MAX_BACKGROUND_BATCH_COUNT, objects.pool().getCaches().heapBytes() / CACHE_BYTES_PER_BATCH);
         for (int i = 1; i <= backgroundCount; i++) {
             List<Integer> uncached = claimBatch(batch + i);
             if (!uncached.isEmpty()) {

@@ -18,7 +18,12 @@ public final class DataChunk {
     private final RecordPage page;
 
     public DataChunk(byte[] bytes) {
-        page = new RecordPage(bytes);
+        this(bytes, bytes.length);
+    }
+
+    /** Views the first {@code sizeBytes} of {@code bytes}. */
+    public DataChunk(byte[] bytes, int sizeBytes) {
+        page = new RecordPage(bytes, sizeBytes);
     }
 
     /** Converts between an entry index and its form in the base column, which is below {@code NO_BASE}. */

@@ -25,10 +25,15 @@ public final class RecordPage {
     private final int tableOffset;
 
     public RecordPage(byte[] bytes) {
+        this(bytes, bytes.length);
+    }
+
+    /** Views the first {@code sizeBytes} of {@code bytes}. */
+    public RecordPage(byte[] bytes, int sizeBytes) {
         this.bytes = bytes;
-        rowCount = (int) INT_VIEW.get(bytes, bytes.length - TRAILER_BYTES);
-        columnCount = (int) INT_VIEW.get(bytes, bytes.length - Integer.BYTES);
-        tableOffset = bytes.length - TRAILER_BYTES - rowCount * columnCount * Integer.BYTES;
+        rowCount = (int) INT_VIEW.get(bytes, sizeBytes - TRAILER_BYTES);
+        columnCount = (int) INT_VIEW.get(bytes, sizeBytes - Integer.BYTES);
+        tableOffset = sizeBytes - TRAILER_BYTES - rowCount * columnCount * Integer.BYTES;
     }
 
     public byte[] getBytes() {

@@ -33,7 +33,11 @@ class ChunkStoreTest {
             }
         };
         ChunkStore store = new ChunkStore(
-                table, new SharedCache(StoreFixture.RUNTIME, 0), _ -> isReferenced, StoreFixture.RUNTIME);
+                table,
+                new SharedCache(StoreFixture.RUNTIME, 0),
+                new OffHeapChunkCache(0),
+                _ -> isReferenced,
+                StoreFixture.RUNTIME);
         StoredValue value =
                 store.createWriter(new WriteId(new PoolId(1), 2, 3)).writeValue(ByteString.copyFromUtf8("content"));
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.ChunkWriter;
+import dev.packtable.store.chunk.OffHeapChunkCache;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.DeltaSource;
@@ -149,6 +150,11 @@ public final class ChunkFuzzTest {
     }
 
     private static ChunkStore createChunkStore(InMemoryContentTable table) {
-        return new ChunkStore(table, new SharedCache(StoreFixture.RUNTIME, 32 << 20), _ -> true, StoreFixture.RUNTIME);
+        return new ChunkStore(
+                table,
+                new SharedCache(StoreFixture.RUNTIME, 32 << 20),
+                new OffHeapChunkCache(0),
+                _ -> true,
+                StoreFixture.RUNTIME);
     }
 }

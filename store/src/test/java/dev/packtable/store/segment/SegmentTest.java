@@ -9,6 +9,7 @@ import dev.packtable.store.StoreFixture;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.ChunkWriter;
+import dev.packtable.store.chunk.OffHeapChunkCache;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.DeltaSource;
@@ -35,8 +36,12 @@ class SegmentTest {
     private static final int OBJECT_COUNT = 4 * LocatorPage.MAX_ROW_COUNT;
 
     private final InMemoryContentTable table = new InMemoryContentTable();
-    private final ChunkStore chunks =
-            new ChunkStore(table, new SharedCache(StoreFixture.RUNTIME, 16 << 20), _ -> true, StoreFixture.RUNTIME);
+    private final ChunkStore chunks = new ChunkStore(
+            table,
+            new SharedCache(StoreFixture.RUNTIME, 16 << 20),
+            new OffHeapChunkCache(0),
+            _ -> true,
+            StoreFixture.RUNTIME);
     private final Segment segment = writeSegment();
 
     @ParameterizedTest

@@ -1,0 +1,106 @@
+package dev.packtable.store.pack;
+
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.StoreFixture;
+import dev.packtable.store.TestHistory;
+import dev.packtable.store.chunk.StoreCaches;
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.repository.TableRepositoryStore;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.SystemRuntime;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Clones that bypass the heap's cache. */
+class CachedCloneTest {
+    private static final int PACK_BYTES = 1_800_000;
+    private static final int HEAP_CACHE_BYTES = 256 << 10;
+
+    @TempDir
+    private Path directory;
+
+    private StoreFixture fixture;
+    private ObjectId tip;
+
+    @BeforeEach
+    void pushTwoSegments() throws IOException {
+        fixture = new StoreFixture(directory);
+        Random random = new Random(1);
+        for (int push = 0; push < 2; push++) {
+            Map<String, String> files = new HashMap<>();
+            for (int i = 0; i < 20; i++) {
+                files.put("file" + push + "-" + i, TestHistory.createRandomBytes(random, PACK_BYTES / 40));
+            }
+            tip = push == 0 ? fixture.history.createCommit(files) : fixture.history.createCommit(files, tip);
+            fixture.push(UPSTREAM, MAIN, tip);
+        }
+    }
+
+    @Test
+    void readsOnlyWhatDoesNotFitOffHeap() throws IOException {
+        for (int offHeapBytes : List.of(0, PACK_BYTES / 2, 2 * PACK_BYTES)) {
+            try (Frontend frontend = new Frontend(offHeapBytes)) {
+                assertThat(frontend.measureCloneReadBytes()).isGreaterThan(PACK_BYTES);
+
+                long uncacheableBytes = Math.max(0, PACK_BYTES - offHeapBytes);
+                assertThat(frontend.measureCloneReadBytes()).isBetween(uncacheableBytes, uncacheableBytes * 9 / 5);
+            }
+        }
+    }
+
+    @Test
+    void replacesPopularChunksOfCompactedSegments() throws IOException {
+        try (Frontend frontend = new Frontend(PACK_BYTES * 3 / 2)) {
+            for (int i = 0; i < 6; i++) {
+                frontend.measureCloneReadBytes();
+            }
+            fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+
+            assertThat(frontend.measureCloneReadBytes()).isGreaterThan(PACK_BYTES);
+            frontend.measureCloneReadBytes();
+            assertThat(frontend.measureCloneReadBytes()).isZero();
+        }
+    }
+
+    private final class Frontend implements AutoCloseable {
+        private final StoreRuntime runtime = new SystemRuntime(new SimpleMeterRegistry());
+        private final StoreCaches caches;
+        private final TableRepositoryStore store;
+
+        Frontend(long offHeapBytes) {
+            caches = StoreCaches.create(runtime, HEAP_CACHE_BYTES, offHeapBytes);
+            store = new TableRepositoryStore(
+                    fixture.tables, StoreFixture.createOptions(directory, false), runtime, caches, ObjectHasher.SHA_1);
+        }
+
+        /** Clones, compares the pack with one from the heap, and returns the chunk bytes that the clone read. */
+        long measureCloneReadBytes() throws IOException {
+            var readBytes = runtime.getMetrics().counter("packtable.chunk.read.bytes");
+            double earlierBytes = readBytes.count();
+            byte[] pack = StoreFixture.fetchPack(store.open(UPSTREAM), List.of(tip), List.of());
+            byte[] expected = StoreFixture.fetchPack(fixture.store.open(UPSTREAM), List.of(tip), List.of());
+            assertThat(Arrays.mismatch(pack, expected)).isEqualTo(-1);
+            return (long) (readBytes.count() - earlierBytes);
+        }
+
+        @Override
+        public void close() {
+            store.close();
+            caches.close();
+        }
+    }
+}
