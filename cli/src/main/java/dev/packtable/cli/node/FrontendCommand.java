@@ -13,6 +13,7 @@ import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.OffHeapChunkCache;
 import dev.packtable.store.chunk.StoreCaches;
 import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.pool.CacheRefill;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
@@ -20,7 +21,11 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,6 +33,9 @@ import picocli.CommandLine.Option;
 /** {@code packtable frontend}. */
 @Command(name = "frontend", description = "Run a front end until SIGTERM, which lets running requests finish.")
 public final class FrontendCommand implements Callable<Integer> {
+    /** After this time, the front end reports ready even if its cache is still being refilled. */
+    private static final Duration MAX_START_UP_TIME = Duration.ofSeconds(30);
+
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's YAML file.")
     private Path configFile;
 
@@ -48,16 +56,19 @@ public final class FrontendCommand implements Callable<Integer> {
         registry.gauge("packtable.cache.off.heap.max.bytes", caches, StoreCaches::offHeapBytes);
         TableRepositoryStore store =
                 new TableRepositoryStore(tables, storeOptions, runtime, caches, ObjectHasher.SHA_1);
+        CacheRefill cacheRefill = store.createCacheRefill(storeOptions.scratchDirectory());
+        Future<?> startUp = CompletableFuture.runAsync(cacheRefill::refillCache, runtime::startCpuTask)
+                .orTimeout(MAX_START_UP_TIME.toSeconds(), TimeUnit.SECONDS);
         FrontendServer server = FrontendServer.start(
                 serverConfig,
                 new FrontendServices(
                         store,
                         tables.metadata(),
                         registry,
-                        client::isReady,
+                        () -> client.isReady() && startUp.isDone(),
                         () -> StatusTables.describeCluster(client.getStatus())));
         LoggerFactory.getLogger(FrontendCommand.class).info("front end listens on {}", settings.listen());
-        NodeProcess.serveUntilTerminated(server, store, caches, client);
+        NodeProcess.serveUntilTerminated(server, cacheRefill, store, caches, client);
         return 0;
     }
 }

@@ -17,6 +17,7 @@ import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.pack.TrailerCache;
+import dev.packtable.store.pool.CacheRefill;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
@@ -38,6 +39,7 @@ import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -201,6 +203,10 @@ public final class TableRepositoryStore implements RepositoryStore {
             maintenance.runTasks(pool, Set.of(MaintenanceTask.GC), progress);
         }
         return maintenance.runTasks(newPool, tasks, progress);
+    }
+
+    public CacheRefill createCacheRefill(Path directory) {
+        return new CacheRefill(pools, directory);
     }
 
     public Salvager createSalvager() {

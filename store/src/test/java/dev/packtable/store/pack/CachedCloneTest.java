@@ -9,11 +9,13 @@ import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.chunk.StoreCaches;
 import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.pool.CacheRefill;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -76,6 +78,36 @@ class CachedCloneTest {
         }
     }
 
+    @Test
+    void refillsLiveChunksFromIntactListAfterRestart() throws IOException {
+        try (Frontend first = new Frontend(2 * PACK_BYTES);
+                var _ = first.refillCache()) {
+            first.measureCloneReadBytes();
+        }
+        try (Frontend restarted = new Frontend(2 * PACK_BYTES)) {
+            restarted.refillCache();
+            assertThat(restarted.measureCloneReadBytes())
+                    .as("only segment headers")
+                    .isLessThan(PACK_BYTES / 10);
+        }
+
+        Path file = directory.resolve("cached-chunks-v1.gz");
+        byte[] list = Files.readAllBytes(file);
+        Files.write(file, Arrays.copyOf(list, list.length - 1));
+        assertNothingIsRefilled();
+
+        Files.write(file, list);
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+        assertNothingIsRefilled();
+    }
+
+    private void assertNothingIsRefilled() {
+        try (Frontend restarted = new Frontend(2 * PACK_BYTES)) {
+            restarted.refillCache();
+            assertThat(restarted.caches.offHeap().getUsedBytes()).isZero();
+        }
+    }
+
     private final class Frontend implements AutoCloseable {
         private final StoreRuntime runtime = new SystemRuntime(new SimpleMeterRegistry());
         private final StoreCaches caches;
@@ -85,6 +117,12 @@ class CachedCloneTest {
             caches = StoreCaches.create(runtime, HEAP_CACHE_BYTES, offHeapBytes);
             store = new TableRepositoryStore(
                     fixture.tables, StoreFixture.createOptions(directory, false), runtime, caches, ObjectHasher.SHA_1);
+        }
+
+        CacheRefill refillCache() {
+            CacheRefill refill = store.createCacheRefill(directory);
+            refill.refillCache();
+            return refill;
         }
 
         /** Clones, compares the pack with one from the heap, and returns the chunk bytes that the clone read. */
