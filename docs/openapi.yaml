@@ -398,6 +398,14 @@ paths:
           content: {text/plain: {}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /cache:
+    delete:
+      operationId: clear_cache
+      summary: Empty this front end's store caches, to measure cold requests. Needs admin permission on *.
+      responses:
+        "204": {description: The caches are empty.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /status:
     get:
       operationId: get_status_page

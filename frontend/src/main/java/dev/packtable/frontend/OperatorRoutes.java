@@ -1,5 +1,6 @@
 package dev.packtable.frontend;
 
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,6 +10,7 @@ import dev.packtable.frontend.http.Route;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -41,7 +43,8 @@ final class OperatorRoutes {
                 new Route(GET, "/healthz", "get_health", exchange -> exchange.sendText("ok\n")),
                 new Route(GET, "/readyz", "get_readiness", this::serveReadiness),
                 new Route(GET, "/metrics", "get_metrics", this::serveMetrics),
-                new Route(GET, "/status", "get_status_page", this::serveStatusPage));
+                new Route(GET, "/status", "get_status_page", this::serveStatusPage),
+                new Route(DELETE, "/cache", "clear_cache", this::clearCache));
     }
 
     private Optional<String> findUnreadyReason() {
@@ -54,14 +57,24 @@ final class OperatorRoutes {
     }
 
     private void serveStatusPage(Exchange exchange) throws IOException {
-        authenticator
-                .authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION))
-                .requireClusterAdmin();
+        requireClusterAdmin(exchange);
         exchange.setHeader(
                 HttpHeaderNames.CONTENT_SECURITY_POLICY,
                 "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
         String html = statusPage.renderHtml(findUnreadyReason().orElse("ready"));
         exchange.openResponse("text/html; charset=utf-8").write(html.getBytes(UTF_8));
+    }
+
+    private void clearCache(Exchange exchange) {
+        requireClusterAdmin(exchange);
+        services.cacheClearer().run();
+        exchange.setStatus(HttpResponseStatus.NO_CONTENT.code());
+    }
+
+    private void requireClusterAdmin(Exchange exchange) {
+        authenticator
+                .authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION))
+                .requireClusterAdmin();
     }
 
     private void serveReadiness(Exchange exchange) throws IOException {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.table.UnavailableException;
+import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -50,6 +51,22 @@ final class OperatorRoutesTest extends FrontendTestBase {
             return Optional.empty();
         });
         frontend.sendGet(null, "/readyz").assertStatus(200);
+    }
+
+    @Test
+    void clearsCacheOnlyForClusterAdmin() throws Exception {
+        Counter readBytes = frontend.registry.counter("packtable.chunk.read.bytes");
+        frontend.callApi("GET", APP + "/-/tree", "").assertStatus(200);
+        double warmBytes = readBytes.count();
+
+        frontend.send(TestFrontend.createToken(Permission.ADMIN, "acme/*"), "DELETE", "/cache", new byte[0])
+                .assertStatus(403);
+        frontend.callApi("GET", APP + "/-/tree", "").assertStatus(200);
+        assertThat(readBytes.count()).isEqualTo(warmBytes);
+
+        frontend.send(ADMIN_TOKEN, "DELETE", "/cache", new byte[0]).assertStatus(204);
+        frontend.callApi("GET", APP + "/-/tree", "").assertStatus(200);
+        assertThat(readBytes.count()).isGreaterThan(warmBytes);
     }
 
     @Test

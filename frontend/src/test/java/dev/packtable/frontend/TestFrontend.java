@@ -15,7 +15,11 @@ import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
+import dev.packtable.store.chunk.StoreCaches;
+import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.repository.TableRepositoryStore;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.memory.InMemoryContentTable;
 import dev.packtable.table.memory.InMemoryMetadataTable;
@@ -87,8 +91,10 @@ final class TestFrontend implements AutoCloseable {
     /** Starts with the empty repository {@code acme/app}. */
     void start(Path scratchDirectory) throws IOException {
         Tables tables = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), new InMemoryMetadataTable());
-        store = new TableRepositoryStore(
-                tables, StoreOptions.createDefault(Files.createTempDirectory(scratchDirectory, "store")), registry);
+        StoreOptions options = StoreOptions.createDefault(Files.createTempDirectory(scratchDirectory, "store"));
+        StoreRuntime runtime = new SystemRuntime(registry);
+        StoreCaches caches = StoreCaches.create(runtime, options.cacheBytes());
+        store = new TableRepositoryStore(tables, options, runtime, caches, ObjectHasher.SHA_1);
         store.create(RepositorySettings.createDefault(new RepositoryName("acme/app")));
         FrontendLimits limits =
                 new FrontendLimits(1, maxConnections, clientTimeout, advertisementCacheBytes, admission);
@@ -106,6 +112,7 @@ final class TestFrontend implements AutoCloseable {
                         limits),
                 new FrontendServices(
                         interceptor.wrap(RepositoryStore.class, store),
+                        caches::clear,
                         interceptor.wrap(MetadataTable.class, tables.metadata()),
                         registry,
                         () -> isReady,

@@ -63,6 +63,7 @@ public final class FrontendCommand implements Callable<Integer> {
                 serverConfig,
                 new FrontendServices(
                         store,
+                        caches::clear,
                         tables.metadata(),
                         registry,
                         () -> client.isReady() && startUp.isDone(),
