@@ -1,6 +1,7 @@
 package dev.packtable.bench.host;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 
 /** A server that owns its repositories. */
@@ -14,6 +15,14 @@ public interface GitHost extends GitServer {
     /** Returns the servers that take imports and other large pushes. */
     default GitHost getImportHost() {
         return this;
+    }
+
+    /**
+     * Gives the empty repository {@code name} the refs and the pack of {@code gitDirectory} without a push, and returns
+     * whether this host can do that.
+     */
+    default boolean tryCopyRepository(Path gitDirectory, String name) throws IOException {
+        return false;
     }
 
     /** Does the least work after which a newly pushed repository clones at full speed. */

@@ -94,13 +94,9 @@ public record PacktableHost(LocalCluster cluster) implements GitHost {
         return byteCount;
     }
 
-    /** Restarts the front ends, which empties their caches and discards their compiled code. */
-    public void restartFrontends() throws IOException {
-        Parallel.forEach(cluster.getFrontends(), node -> {
-            cluster.killNode(node.id());
-            cluster.startNode(node.id());
-            cluster.waitUntilReady(node.id());
-        });
+    /** Makes the front ends cold. They keep their compiled code. */
+    public void clearFrontendCaches() throws IOException {
+        Parallel.forEach(getEndpoints(), endpoint -> new RestClient(endpoint).sendRequest("DELETE", "/cache", null));
     }
 
     /** Runs {@code task} with one storage node killed, then restarts the node and waits until it has caught up. */

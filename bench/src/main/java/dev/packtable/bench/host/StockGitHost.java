@@ -200,6 +200,12 @@ public final class StockGitHost implements GitHost, Closeable {
     }
 
     @Override
+    public boolean tryCopyRepository(Path gitDirectory, String name) throws IOException {
+        repositories.copyRepository(gitDirectory, name);
+        return true;
+    }
+
+    @Override
     public void finishImport(String name) throws IOException {
         repositories.writeBitmaps(name);
     }

@@ -32,6 +32,16 @@ record StockGitRepositories(Subprocess stockGit, Path root) {
         initializeDirectory(getGitDirectory(name), "ref: " + defaultRefName + "\n");
     }
 
+    void copyRepository(Path source, String name) throws IOException {
+        Path copy = getGitDirectory(name);
+        Files.copy(source.resolve("packed-refs"), copy.resolve("packed-refs"));
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(source.resolve("objects/pack"), "pack-*")) {
+            for (Path file : files) {
+                Files.createLink(copy.resolve("objects/pack").resolve(file.getFileName()), file);
+            }
+        }
+    }
+
     synchronized void forkRepository(String parentName, String name) throws IOException {
         Path parent = getGitDirectory(parentName);
         Path fork = getGitDirectory(name);

@@ -57,7 +57,7 @@ record CloneScenarios(Testbed testbed) {
                 testbed.addJGitTarget(testbed.loadTargetPerHost()),
                 target -> cloneConcurrently(
                         "12 concurrent clones",
-                        Goal.atMostTimesPeer(0.25),
+                        Goal.atMostTimesPeer(0.2),
                         target,
                         moveTips(target, OpenLoop.CLONES_PER_BURST)));
     }
@@ -81,16 +81,15 @@ record CloneScenarios(Testbed testbed) {
 
     /** Only packtable's front ends are made cold. The peer keeps its page cache, as the storage nodes do. */
     void measureColdClones() throws IOException {
-        List<Target> targets = Testbed.selectTargetPerHost(testbed.loadTargets());
-        ColdFrontends coldFrontends = ColdFrontends.prepareRestarts(testbed);
+        List<Target> targets = testbed.loadTargetPerHost();
         testbed.runAlternately(targets, target -> {
             List<HostedRepository> forks = moveTips(target, OpenLoop.CLONES_PER_BURST);
-            Parallel.Task clones = () -> cloneConcurrently("12 cold clones", Goal.atMostTimesPeer(0.5), target, forks);
+            Parallel.Task clones = () -> cloneConcurrently("12 cold clones", Goal.atMostTimesPeer(0.4), target, forks);
             if (!(target.server() instanceof PacktableHost packtable)) {
                 clones.run();
                 return;
             }
-            coldFrontends.restartFrontends();
+            packtable.clearFrontendCaches();
             double keysBefore = readIndexKeyCount(testbed);
             clones.run();
             reportIndexKeys(
@@ -98,7 +97,11 @@ record CloneScenarios(Testbed testbed) {
                     "12 cold clones",
                     keysBefore,
                     (long) forks.size()
-                            * forks.getFirst().getBase().expected().full().count());
+                            * forks.getFirst()
+                                    .getBase()
+                                    .awaitExpectedObjects()
+                                    .full()
+                                    .count());
             testbed.getReport()
                     .addValue(
                             "12 cold clones: largest front-end peak RSS, MiB",

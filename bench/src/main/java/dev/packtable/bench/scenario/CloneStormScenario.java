@@ -32,11 +32,10 @@ record CloneStormScenario(Testbed testbed) {
             .toList();
 
     void measureCloneStorm() throws IOException {
-        List<Target> targets = testbed.loadTargets();
-        ColdFrontends coldFrontends = ColdFrontends.prepareRestarts(testbed);
+        List<Target> targets = testbed.loadWarmTargets();
         testbed.runAlternately(targets, target -> {
-            if (target.server() instanceof PacktableHost) {
-                coldFrontends.restartFrontends();
+            if (target.server() instanceof PacktableHost packtable) {
+                packtable.clearFrontendCaches();
             }
             CompletableFuture<Boolean> clonesEnded = new CompletableFuture<>();
             Parallel.runAll(() -> offerSmallRequests(target, clonesEnded::isDone), () -> {

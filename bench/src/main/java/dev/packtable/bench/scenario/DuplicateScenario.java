@@ -135,7 +135,7 @@ final class DuplicateScenario {
 
     private void verifyColdClone(PacktableHost packtable, String fork, ObjectId tip) throws IOException {
         int expectedCount = ObjectSet.listObjects(git, tip.name()).count();
-        packtable.restartFrontends();
+        packtable.clearFrontendCaches();
         double keysBefore = CloneScenarios.readIndexKeyCount(testbed);
         try (GitClient client = packtable.connect(fork)) {
             WrongAnswerException.checkEqual(
@@ -150,7 +150,7 @@ final class DuplicateScenario {
     private ObjectId findStaleTip() throws IOException {
         List<String> ancestors =
                 git.run("rev-list", "--first-parent", "HEAD").lines().toList();
-        int totalCount = history.expected().singleBranch().count();
+        int totalCount = history.awaitExpectedObjects().singleBranch().count();
         double targetCount = Math.min(DUPLICATE_COUNT, totalCount * 0.75);
         double distance = ancestors.size() * targetCount / totalCount;
         while (distance < ancestors.size() - 1) {

@@ -54,7 +54,7 @@ record MixScenarios(Testbed testbed) {
             testbed.getReport()
                     .addValue(
                             SUSTAINED_RATE_METRIC,
-                            Goal.atLeastTimesPeer(4),
+                            Goal.atLeastTimesPeer(10),
                             target.getName(),
                             result.map(MixResult::unitsPerSecond).orElse(0.0));
             result.ifPresent(sustained -> {
@@ -107,7 +107,7 @@ record MixScenarios(Testbed testbed) {
 
     private void reportRun(String prefix, MixResult result) {
         Report.Section section = testbed.getReport().getSection(prefix, result.system());
-        section.addValue("CPU per unit, s", result.getCpuSecondsPerUnit());
+        section.addValue("CPU per unit, s", Goal.atMostTimesPeer(1 / 6.0), result.getCpuSecondsPerUnit());
         for (RequestKind kind : MixResult.KINDS) {
             for (int percentile : List.of(50, 99)) {
                 section.addValue(
@@ -159,7 +159,7 @@ record MixScenarios(Testbed testbed) {
         testbed.getReport()
                 .addValue(
                         "hosting mix: closed-loop units per second, no latency limit",
-                        Goal.atLeastTimesPeer(4),
+                        Goal.atLeastTimesPeer(10),
                         target.getName(),
                         rate);
         return rate;

@@ -27,6 +27,7 @@ public enum Scenario {
     SAMPLE_PACKS,
     COLD_CLONES,
     CLONE_STORM,
+    REPLAY,
     FIXED_RATES,
     OVERLOAD,
     GC,
@@ -41,9 +42,9 @@ public enum Scenario {
     public void runScenario(Testbed testbed) throws IOException {
         switch (this) {
             case SET_UP -> testbed.loadTargets();
-            case ROUND_TRIP -> new StockClientScenarios(testbed).verifyRoundTrip();
-            case IMPORT -> new ImportScenarios(testbed).measureImport();
-            case DUPLICATES -> new DuplicateScenario(testbed).measureDuplicatePushes();
+            case ROUND_TRIP -> testbed.runWithImportHeap(new StockClientScenarios(testbed)::verifyRoundTrip);
+            case IMPORT -> testbed.runWithImportHeap(new ImportScenarios(testbed)::measureImport);
+            case DUPLICATES -> testbed.runWithImportHeap(new DuplicateScenario(testbed)::measureDuplicatePushes);
             case FORK -> new ImportScenarios(testbed).measureFork();
             case REQUESTS -> new RequestScenarios(testbed).measureSmallRequests();
             case SMALL_REPOSITORIES -> new RequestScenarios(testbed).measureSmallRepositories();
@@ -51,7 +52,7 @@ public enum Scenario {
             case CONCURRENT_CLONES -> new CloneScenarios(testbed).measureConcurrentClones();
             case REPEATED_CLONE -> new CloneScenarios(testbed).measureRepeatedClone();
             case GIT_CLONE -> new StockClientScenarios(testbed).measureGitClone();
-            case AGEING -> new MaintenanceScenarios(testbed).compareAgedWithFresh();
+            case AGEING -> testbed.runWithImportHeap(new MaintenanceScenarios(testbed)::compareAgedWithFresh);
             case MIX -> new MixScenarios(testbed).measureSustainedRates();
             case LONG_MIX -> new MixScenarios(testbed).confirmSustainedRate();
             case FAULTS -> new FaultScenarios(testbed).measureFaults();
@@ -59,13 +60,15 @@ public enum Scenario {
             case SAMPLE_PACKS -> new StockClientScenarios(testbed).verifySamplePacks();
             case COLD_CLONES -> new CloneScenarios(testbed).measureColdClones();
             case CLONE_STORM -> new CloneStormScenario(testbed).measureCloneStorm();
+            case REPLAY -> new ReplayScenario(testbed).measureReplay();
             case FIXED_RATES -> new MixScenarios(testbed).measureFixedRates();
             case OVERLOAD -> new FaultScenarios(testbed).measureOverload();
             case GC -> new MaintenanceScenarios(testbed).measureGarbageCollection();
             case SCALE -> new ScaleScenarios(testbed).measureAtScale();
             case STEADY_MIX -> new ScaleScenarios(testbed).offerSteadyMix();
-            case REQUEST_COST -> new RequestCostScenario(testbed).measureRequestCosts();
-            case CONCURRENT_DUPLICATES -> new DuplicateScenario(testbed).measureConcurrentPushes();
+            case REQUEST_COST -> testbed.runWithImportHeap(new RequestCostScenario(testbed)::measureRequestCosts);
+            case CONCURRENT_DUPLICATES ->
+                testbed.runWithImportHeap(new DuplicateScenario(testbed)::measureConcurrentPushes);
         }
     }
 

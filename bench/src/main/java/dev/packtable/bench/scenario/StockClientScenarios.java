@@ -34,7 +34,7 @@ record StockClientScenarios(Testbed testbed) {
         Endpoint writer = host.getEndpoints().getFirst();
         String owner = Testbed.createOwnerName("round-trip");
         Path source = cloneRepository(history.gitDirectory().toString());
-        Subprocess git = createGit(source);
+        Subprocess git = testbed.createGit(source);
         host.createRepository(owner + "/upstream", history.defaultBranch());
         double pushSeconds = Timing.measureSeconds(
                 () -> git.run("push", "--quiet", "--mirror", writer.getGitUrl(owner + "/upstream")));
@@ -57,7 +57,7 @@ record StockClientScenarios(Testbed testbed) {
                 .getBytes(UTF_8));
         git.run("push", "--quiet", writer.getGitUrl(owner + "/fork"), history.defaultBranch());
 
-        host.restartFrontends();
+        host.clearFrontendCaches();
         host.runWithNodeDown(() -> {
             double keysBefore = CloneScenarios.readIndexKeyCount(testbed);
             long startNanos = System.nanoTime();
@@ -65,7 +65,10 @@ record StockClientScenarios(Testbed testbed) {
             testbed.getReport()
                     .addValue("round trip: git clone --bare, s", host.getName(), Timing.getSecondsSince(startNanos));
             CloneScenarios.reportIndexKeys(
-                    testbed, "round trip", keysBefore, history.expected().full().count());
+                    testbed,
+                    "round trip",
+                    keysBefore,
+                    history.awaitExpectedObjects().full().count());
             compareRepositories(source, clone);
             Directories.deleteRecursively(clone);
         });
@@ -105,8 +108,8 @@ record StockClientScenarios(Testbed testbed) {
     }
 
     private void compareRepositories(Path source, Path clone) throws IOException {
-        Map<String, ObjectId> refs = BaseHistory.readRefs(createGit(source));
-        WrongAnswerException.checkEqual("refs of the clone", refs, BaseHistory.readRefs(createGit(clone)));
+        Map<String, ObjectId> refs = BaseHistory.readRefs(testbed.createGit(source));
+        WrongAnswerException.checkEqual("refs of the clone", refs, BaseHistory.readRefs(testbed.createGit(clone)));
         Set<String> sourceFindings = new TreeSet<>();
         Set<String> cloneFindings = new TreeSet<>();
         Parallel.runAll(() -> sourceFindings.addAll(runFsck(source)), () -> cloneFindings.addAll(runFsck(clone)));
@@ -118,7 +121,7 @@ record StockClientScenarios(Testbed testbed) {
     }
 
     private List<String> runFsck(Path gitDirectory) throws IOException {
-        Subprocess.Result result = createGit(gitDirectory)
+        Subprocess.Result result = testbed.createGit(gitDirectory)
                 .withArguments("fsck", "--full", "--unreachable")
                 .runUnchecked(new byte[0]);
         return ("exit code " + result.exitCode() + "\n" + new String(result.output(), UTF_8) + result.error())
@@ -128,12 +131,7 @@ record StockClientScenarios(Testbed testbed) {
 
     private Path cloneRepository(String url) throws IOException {
         Path directory = Files.createTempDirectory(testbed.getScratchDirectory(), "clone");
-        createGit(directory).run("clone", "--quiet", "--bare", url, ".");
+        testbed.createGit(directory).run("clone", "--quiet", "--bare", url, ".");
         return directory;
-    }
-
-    private Subprocess createGit(Path directory) {
-        // With --tls, the servers on loopback have certificates that this run signed itself.
-        return testbed.getSettings().getStockGit().withArguments("-C", directory, "-c", "http.sslVerify=false");
     }
 }

@@ -18,7 +18,7 @@ import java.time.Duration;
 import java.util.List;
 
 /** Creates, diverges and ages the repositories of one host, or finds that an earlier run did. */
-record HostSetUp(Settings settings, Report report, GitHost host) {
+record HostSetUp(Testbed testbed, Settings settings, GitHost host) {
     private static final String INCOMPLETE = "an incomplete set-up";
     private static final Duration MAX_MAINTENANCE_WAIT = Duration.ofMinutes(1);
 
@@ -41,10 +41,15 @@ record HostSetUp(Settings settings, Report report, GitHost host) {
                 "%s: creating %,d repositories",
                 host.getName(), population.getRepositories().size());
         List<Pool> pools = population.getPools();
-        Parallel.forEachIndex(
+        Parallel.Task creation = () -> Parallel.forEachIndex(
                 4,
                 pools.size(),
                 index -> pools.get(index).createRepositories(host.getImportHost(), settings.forkCommitCount));
+        if (host instanceof PacktableHost) {
+            testbed.runWithImportHeap(creation);
+        } else {
+            creation.run();
+        }
         if (settings.ageingPushCount > 0) {
             agePool(population.getBigPool());
         }
@@ -60,7 +65,7 @@ record HostSetUp(Settings settings, Report report, GitHost host) {
             ageing.pushInBatches(host);
             return;
         }
-        Report.Section section = report.getSubjectSection("ageing");
+        Report.Section section = testbed.getReport().getSubjectSection("ageing");
         double chunkBytesBefore = packtable.readFrontendMetric(PacktableHost.WRITTEN_BYTES_METRIC);
         long diskBytesBefore = packtable.readDiskWrittenBytes();
         long startNanos = System.nanoTime();

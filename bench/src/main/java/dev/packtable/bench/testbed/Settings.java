@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The options of {@code packtable-bench run}. The defaults are the conditions of the goal table. */
+/** The options of {@code packtable-bench run}. The defaults are the production configuration. */
 public final class Settings {
     public enum SystemName {
         PACKTABLE(Report.SUBJECT),
@@ -65,7 +65,7 @@ public final class Settings {
     Path source;
 
     @Option(names = "--objects", paramLabel = "N", description = "The size of the generated history.")
-    int objectCount = 2_000_000;
+    int objectCount = 8_000_000;
 
     @Option(names = "--seed", description = "The seed of the histories and of the pushed commits.")
     public long seed = 1;
@@ -117,8 +117,31 @@ public final class Settings {
                     "An option of 'packtable cluster start', such as --frontend-cache=128MiB. The cluster keeps it for later runs.")
     List<String> clusterOptions = new ArrayList<>();
 
-    @Option(names = "--tls", description = "Serve HTTPS from packtable and from git.")
-    boolean useTls;
+    @Option(
+            names = "--frontend-mebibytes",
+            paramLabel = "N",
+            description = "The memory of each front end, which sizes itself as on a machine with that much.")
+    int frontendMebibytes = 4096;
+
+    @Option(
+            names = "--tls",
+            negatable = true,
+            defaultValue = "true",
+            fallbackValue = "true",
+            description = "Serve HTTPS from packtable and from git, and use mutual TLS between packtable's nodes.")
+    boolean useTls = true;
+
+    @Option(
+            names = "--round-trip-millis",
+            paramLabel = "N",
+            description = "Add this round-trip time to every connection between packtable's nodes.")
+    int roundTripMillis = 0;
+
+    @Option(names = "--replay-source", paramLabel = "GIT_DIR", description = "The repository of the replay scenario.")
+    public @Nullable Path replaySource;
+
+    @Option(names = "--replay-commits", paramLabel = "N", description = "The commits that the replay scenario pushes.")
+    public int replayCommitCount = 1000;
 
     @Option(
             names = "--git",

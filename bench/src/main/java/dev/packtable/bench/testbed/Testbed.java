@@ -42,6 +42,10 @@ public final class Testbed implements Closeable {
     private static final int PEER_PORT_COUNT = 100;
 
     private static final Duration MAX_IDLE_WAIT = Duration.ofSeconds(10);
+    private static final Duration MAX_COMPACTION_WAIT = Duration.ofMinutes(3);
+
+    /** What a push needs, plus the caches on the heap. */
+    private static final long IMPORT_HEAP_BYTES_PER_OBJECT = 500;
 
     private final Settings settings;
     private final Report report;
@@ -52,6 +56,8 @@ public final class Testbed implements Closeable {
     private final List<Target> targets = new ArrayList<>();
     private final Set<String> warmSystems = new HashSet<>();
     private @Nullable Target jgitTarget;
+    private @Nullable ClusterStarter starter;
+    private boolean hasImportHeap;
 
     public Testbed(Settings settings, Report report) throws IOException {
         this.settings = settings;
@@ -63,16 +69,19 @@ public final class Testbed implements Closeable {
 
     public void startHosts() throws IOException {
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
-        report.addNote("%s; %d storage nodes, %d front ends %s; %s; servers on CPUs %s, clients on %s%s"
-                .formatted(
-                        settings.describeDataset(),
-                        settings.storageNodeCount,
-                        settings.frontendCount,
-                        settings.clusterOptions,
-                        settings.getStockGit().run("version").strip(),
-                        settings.serverCpus,
-                        settings.clientCpus,
-                        settings.useTls ? "; TLS" : ""));
+        report.addNote(
+                "%s; %d storage nodes, %d front ends of %d MiB %s, %d ms apart; %s; servers on CPUs %s, clients on %s%s"
+                        .formatted(
+                                settings.describeDataset(),
+                                settings.storageNodeCount,
+                                settings.frontendCount,
+                                settings.frontendMebibytes,
+                                settings.clusterOptions,
+                                settings.roundTripMillis,
+                                settings.getStockGit().run("version").strip(),
+                                settings.serverCpus,
+                                settings.clientCpus,
+                                settings.useTls ? "; TLS" : ""));
         histories.loadBigHistory();
         pinProcesses(settings.serverCpus, settings.clientCpus);
         if (settings.systems.contains(SystemName.PACKTABLE)) {
@@ -120,7 +129,7 @@ public final class Testbed implements Closeable {
             }
             runOnAllCpus(() -> Parallel.forEach(
                     hosts,
-                    host -> new HostSetUp(settings, report, host).populateHost(requireNonNull(populations.get(host)))));
+                    host -> new HostSetUp(this, settings, host).populateHost(requireNonNull(populations.get(host)))));
             for (Map.Entry<GitHost, Population> entry : populations.entrySet()) {
                 addTargets(entry.getKey(), entry.getValue());
             }
@@ -193,6 +202,36 @@ public final class Testbed implements Closeable {
         }
     }
 
+    /** Runs {@code task} with front ends that can import the big history, and restarts the cluster twice if it must. */
+    public void runWithImportHeap(Parallel.Task task) throws IOException {
+        int heapMebibytes =
+                Math.toIntExact((histories.loadBigHistory().readObjectCount() * IMPORT_HEAP_BYTES_PER_OBJECT) >> 20);
+        if (starter == null
+                || hasImportHeap
+                || heapMebibytes <= starter.getDefaultHeapMebibytes()
+                || getPacktable().cluster().getLargeFrontendCount() > 0) {
+            task.run();
+            return;
+        }
+        ClusterStarter cluster = starter;
+        cluster.restartCluster(heapMebibytes);
+        hasImportHeap = true;
+        warmSystems.remove(Report.SUBJECT);
+        try {
+            task.run();
+            ProcessUsage.waitUntilIdle(getPacktable().getProcessIds(), MAX_COMPACTION_WAIT);
+        } finally {
+            cluster.restartCluster(cluster.getDefaultHeapMebibytes());
+            hasImportHeap = false;
+            warmSystems.remove(Report.SUBJECT);
+        }
+    }
+
+    /** Returns stock git in {@code directory}. It accepts the certificates that this run signed for its own servers. */
+    public Subprocess createGit(Path directory) {
+        return settings.getStockGit().withArguments("-C", directory, "-c", "http.sslVerify=false");
+    }
+
     /** Waits a bounded time for the background work of earlier load, so that it is not charged to the next load. */
     public void waitUntilIdle() throws IOException {
         ProcessUsage.waitUntilIdle(
@@ -259,17 +298,9 @@ public final class Testbed implements Closeable {
 
     private PacktableHost startPacktable() throws IOException {
         LocalCluster cluster = new LocalCluster(settings.resolvePath(Report.SUBJECT), settings.serverCpus);
-        List<String> options = new ArrayList<>(List.of(
-                "--storage-nodes=" + settings.storageNodeCount,
-                "--frontends=" + settings.frontendCount,
-                "--base-port=" + (settings.basePort + PEER_PORT_COUNT),
-                settings.useTls ? "--tls" : "--no-tls",
-                "--frontend-setting=grace_period=" + settings.graceSeconds + "s",
-                // A killed node must stay a missing replica for the whole measurement.
-                "--storage-setting=dead_node_timeout=24h"));
-        options.addAll(settings.clusterOptions);
-        resources.push(cluster);
-        cluster.startCluster(options.toArray());
+        starter = new ClusterStarter(settings, cluster, settings.basePort + PEER_PORT_COUNT);
+        resources.push(starter);
+        starter.startCluster();
         return new PacktableHost(cluster);
     }
 

@@ -6,18 +6,22 @@ import dev.packtable.testkit.client.RefUpdate;
 import dev.packtable.testkit.process.Parallel;
 import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.eclipse.jgit.internal.storage.file.PackIndex;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * The imported history that all members of a pool share.
  *
  * @param defaultBranch the full name of the ref that HEAD points to
+ * @param expectedObjects computed in the background, since a walk of 8 million objects takes minutes
  * @param recentCommits the default branch's newest commits, tip first
  */
 public record BaseHistory(
@@ -25,7 +29,7 @@ public record BaseHistory(
         Map<String, ObjectId> refs,
         String defaultBranch,
         List<ObjectId> recentCommits,
-        ExpectedObjects expected,
+        CompletableFuture<ExpectedObjects> expectedObjects,
         Snapshot snapshot) {
     /** The number of haves in the first round of stock git's negotiation. */
     static final int HAVE_COUNT = 16;
@@ -36,11 +40,9 @@ public record BaseHistory(
     /** Loads a bare repository of one pack, and caches in it the object sets that take a full walk to compute. */
     public static BaseHistory loadHistory(Subprocess stockGit, Path gitDirectory) throws IOException {
         Subprocess git = stockGit.withArguments("--git-dir", gitDirectory);
-        Path cacheFile = gitDirectory.resolve("expected-objects-v1.json");
-        ObjectMapper json = new ObjectMapper();
-        if (!Files.exists(cacheFile)) {
-            Files.write(cacheFile, json.writeValueAsBytes(listExpectedObjects(git)));
-        }
+        CompletableFuture<ExpectedObjects> expected = CompletableFuture.supplyAsync(
+                () -> loadExpectedObjects(git, gitDirectory.resolve("expected-objects-v1.json")),
+                Thread::startVirtualThread);
         List<ObjectId> recentCommits = git.run("rev-list", "-" + HAVE_COUNT, "HEAD")
                 .lines()
                 .map(ObjectId::fromString)
@@ -50,7 +52,7 @@ public record BaseHistory(
                 readRefs(git),
                 git.run("symbolic-ref", "HEAD").strip(),
                 recentCommits,
-                json.readValue(cacheFile.toFile(), ExpectedObjects.class),
+                expected,
                 Snapshot.loadSnapshot(gitDirectory, recentCommits.getFirst()));
     }
 
@@ -59,6 +61,20 @@ public record BaseHistory(
                 .lines()
                 .map(line -> line.split(" ", 2))
                 .collect(Collectors.toMap(fields -> fields[0], fields -> ObjectId.fromString(fields[1])));
+    }
+
+    public ExpectedObjects awaitExpectedObjects() {
+        return expectedObjects.join();
+    }
+
+    public long readObjectCount() throws IOException {
+        return PackIndex.open(findPackFile("*.idx").toFile()).getObjectCount();
+    }
+
+    private Path findPackFile(String glob) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(gitDirectory.resolve("objects/pack"), glob)) {
+            return files.iterator().next();
+        }
     }
 
     public ObjectId getTip() {
@@ -70,8 +86,18 @@ public record BaseHistory(
         List<RefUpdate> updates = refs.entrySet().stream()
                 .map(ref -> new RefUpdate(ref.getKey(), ObjectId.zeroId(), ref.getValue()))
                 .toList();
-        try (DirectoryStream<Path> packs = Files.newDirectoryStream(gitDirectory.resolve("objects/pack"), "*.pack")) {
-            server.pushPackFile(repository, updates, packs.iterator().next());
+        server.pushPackFile(repository, updates, findPackFile("*.pack"));
+    }
+
+    private static ExpectedObjects loadExpectedObjects(Subprocess git, Path cacheFile) {
+        ObjectMapper json = new ObjectMapper();
+        try {
+            if (!Files.exists(cacheFile)) {
+                Files.write(cacheFile, json.writeValueAsBytes(listExpectedObjects(git)));
+            }
+            return json.readValue(cacheFile.toFile(), ExpectedObjects.class);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

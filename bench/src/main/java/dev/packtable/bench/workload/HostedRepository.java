@@ -174,7 +174,7 @@ public final class HostedRepository {
 
     private FetchPlan planFetch(RequestKind kind, Advertisement advertisement, int commitsBehind) {
         Revision tip = advertisement.defaultTip();
-        BaseHistory.ExpectedObjects objects = base.expected();
+        BaseHistory.ExpectedObjects objects = base.awaitExpectedObjects();
         Collection<ObjectId> allTips = advertisement.refs().values();
         return switch (kind) {
             case CLONE ->

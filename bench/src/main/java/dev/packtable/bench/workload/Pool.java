@@ -29,7 +29,9 @@ public record Pool(List<HostedRepository> members) {
     public void createRepositories(GitHost host, int commitCount) throws IOException {
         String upstream = getUpstream().getName();
         host.createRepository(upstream, getUpstream().getBase().defaultBranch());
-        Retry.runUntilAccepted(() -> getUpstream().getBase().pushAllRefs(host, upstream));
+        if (!host.tryCopyRepository(getUpstream().getBase().gitDirectory(), upstream)) {
+            Retry.runUntilAccepted(() -> getUpstream().getBase().pushAllRefs(host, upstream));
+        }
         Parallel.forEach(
                 members.subList(1, members.size()),
                 fork -> Retry.runUntilAccepted(() -> host.forkRepository(upstream, fork.getName())));

@@ -45,7 +45,7 @@ class BranchTest {
             assertThat(ObjectSet.listObjects(git, "--filter=blob:none", range))
                     .isEqualTo(tip.added().minus(tip.addedBlobs()));
             assertThat(ObjectSet.listObjects(git, "--no-walk", tip.id().name()))
-                    .isEqualTo(base.expected().depthOne().plus(tip.snapshotChange()));
+                    .isEqualTo(base.awaitExpectedObjects().depthOne().plus(tip.snapshotChange()));
         }
     }
 
