@@ -119,7 +119,9 @@ public final class FrontendServer implements AutoCloseable {
         waitUntil(() -> System.nanoTime() - startNanos >= config.drainDelay().toNanos(), startNanos + timeoutNanos);
         httpServer.stopAccepting();
         Optional.ofNullable(sshServer).ifPresent(GitSshServer::stopAccepting);
-        waitUntil(() -> tracker.getActiveCount() == 0, startNanos + timeoutNanos);
+        waitUntil(
+                () -> tracker.getActiveCount() == 0 && (sshServer == null || !sshServer.hasClients()),
+                startNanos + timeoutNanos);
         httpServer.close();
         Optional.ofNullable(sshServer).ifPresent(GitSshServer::close);
         pushAuthorizer.close();
