@@ -8,7 +8,10 @@ import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.ssh.HostKeys;
 import dev.packtable.table.UnavailableException;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -94,6 +97,23 @@ final class SshTransportTest extends TransportTestBase {
                 keyRead.complete(Optional.empty());
             }
             assertThat(outputs).allSatisfy(output -> assertThat(output.get()).contains("Permission denied"));
+        }
+    }
+
+    @Test
+    void moreIdleConnectionsThanTheLimitKeepNobodyOut() throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            while (sockets.size() < frontend.maxConnections / 8) {
+                sockets.add(new Socket(
+                        InetAddress.getLoopbackAddress(),
+                        frontend.server.getSshPort().orElseThrow()));
+            }
+            runGit("ls-remote " + getUrl("acme/app"));
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
         }
     }
 

@@ -40,7 +40,7 @@ final class ObjectReferences {
         synchronized (this) {
             return externalHandles.computeIfAbsent(new Reference(id, expectedType), reference -> {
                 externalReferences.add(reference);
-                packIndex.getPack().checkObjectCount(externalReferences.size());
+                packIndex.getPack().getMemory().checkLimit(externalReferences.size());
                 return -externalReferences.size();
             });
         }

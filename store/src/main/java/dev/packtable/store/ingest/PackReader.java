@@ -28,10 +28,8 @@ final class PackReader implements AutoCloseable {
     private static final int READ_AHEAD_BLOCK_BYTES = 500 << 10;
     private static final int BLOCK_BYTES = 16 << 10;
 
-    /** Bounds the memory of the blocks. One reader already uses every core. */
-    private static final Semaphore READ_AHEAD_PERMITS = new Semaphore(2);
-
     private final StoreRuntime runtime;
+    private final Semaphore readAheadPermits;
     private final PackReceiver receiver;
     private final boolean isReadingAhead;
     private final ZlibScanner zlib = new ZlibScanner();
@@ -39,11 +37,12 @@ final class PackReader implements AutoCloseable {
     private Block block = new Block(ByteBuffer.allocate(0), Int2ObjectMaps.emptyMap());
     private long blockOffset;
 
-    PackReader(StoreRuntime runtime, PackReceiver receiver, long objectCount) {
+    PackReader(StoreRuntime runtime, Semaphore readAheadPermits, PackReceiver receiver, long objectCount) {
+        this.readAheadPermits = readAheadPermits;
         this.runtime = runtime;
         this.receiver = receiver;
         isReadingAhead =
-                runtime.exceeds(Threshold.SERIAL_SCAN_OBJECT_COUNT, objectCount) && READ_AHEAD_PERMITS.tryAcquire();
+                runtime.exceeds(Threshold.SERIAL_SCAN_OBJECT_COUNT, objectCount) && readAheadPermits.tryAcquire();
     }
 
     /** Returns the offset of the next byte in the spool. */
@@ -85,7 +84,7 @@ final class PackReader implements AutoCloseable {
     public void close() {
         zlib.close();
         if (isReadingAhead) {
-            READ_AHEAD_PERMITS.release();
+            readAheadPermits.release();
         }
     }
 

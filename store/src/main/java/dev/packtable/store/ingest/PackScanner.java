@@ -51,7 +51,8 @@ final class PackScanner {
         PackReceiver receiver = new PackReceiver(header, stream, pack.getSpool()::append, maxPackBytes);
         try (Spool records = pack.getSpool().createSibling()) {
             PackScanner scanner = new PackScanner(pack, records);
-            try (PackReader input = new PackReader(pack.getRuntime(), receiver, header.objectCount())) {
+            try (PackReader input = new PackReader(
+                    pack.getRuntime(), pack.getMemory().getReadAheadPermits(), receiver, header.objectCount())) {
                 for (long i = 0; i < header.objectCount(); i++) {
                     scanner.scanEntry(input);
                 }

@@ -87,9 +87,8 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
         return poolObjects.pool().getRuntime();
     }
 
-    /** Throws if the heap cannot track {@code objectCount} objects. */
-    public void checkObjectCount(long objectCount) {
-        memory.checkLimit(objectCount);
+    public MemoryBudget getMemory() {
+        return memory;
     }
 
     public Spool getSpool() {

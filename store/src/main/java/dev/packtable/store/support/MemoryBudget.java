@@ -19,6 +19,7 @@ public final class MemoryBudget {
 
     private final int maxObjectCount;
     private final Semaphore permits;
+    private final Semaphore readAheadPermits = new Semaphore(2);
 
     public MemoryBudget(long heapBytes) {
         maxObjectCount = (int) Math.min(100_000_000, heapBytes / HEAP_BYTES_PER_OBJECT);
@@ -46,6 +47,11 @@ public final class MemoryBudget {
                     objectCount + " objects, with commits and refs weighted, exceed the limit of " + maxObjectCount
                             + " that this server's heap allows at once");
         }
+    }
+
+    /** Bounds the packs whose blocks are searched ahead of their reader. One such pack already uses every core. */
+    public Semaphore getReadAheadPermits() {
+        return readAheadPermits;
     }
 
     public Reservation createReservation() {

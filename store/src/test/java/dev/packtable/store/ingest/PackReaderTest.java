@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +104,7 @@ class PackReaderTest {
         };
         return new PackReader(
                 StoreFixture.RUNTIME,
+                new Semaphore(1),
                 new PackReceiver(new PackHeader(2, streamCount), openConnection, _ -> {}, Long.MAX_VALUE),
                 streamCount);
     }
