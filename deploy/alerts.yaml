@@ -12,12 +12,12 @@ groups:
 
       - alert: PacktableRequestsFailing
         expr: >
-          sum(rate(packtable_requests_seconds_count{status=~"5.."}[5m]))
-          / sum(rate(packtable_requests_seconds_count[5m])) > 0.01
+          sum by (kind) (rate(packtable_requests_seconds_count{status=~"5.."}[5m]))
+          / sum by (kind) (rate(packtable_requests_seconds_count[5m])) > 0.01
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Over 1% of requests fail or are refused.
+          summary: "Over 1% of {{ $labels.kind }} requests fail or are refused."
           runbook: Requests are slow or get 503
 
       - alert: PacktableRequestsQueueing
@@ -57,3 +57,56 @@ groups:
         annotations:
           summary: "Maintenance on {{ $labels.instance }} keeps failing."
           runbook: Requests are slow or get 503
+
+      - alert: PacktableNodeNotReady
+        expr: packtable_node_ready == 0 or packtable_frontend_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is running but not ready."
+          runbook: A storage node is down
+
+      - alert: PacktableStoreFailed
+        expr: packtable_node_store_failed == 1 or increase(packtable_node_store_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The local store of {{ $labels.instance }} has failed."
+          runbook: Data is corrupt
+
+      - alert: PacktableTabletsDegraded
+        expr: max(packtable_cluster_degraded_tablets) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some tablets have had fewer than 3 healthy replicas for 30 minutes."
+          runbook: A storage node is down
+
+      - alert: PacktableQuorumLost
+        expr: max(packtable_cluster_tablets_without_quorum) > 0 or max(packtable_cluster_placement_leader) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A tablet has no quorum, so its requests fail."
+          runbook: Requests are slow or get 503
+
+      - alert: PacktablePoolInconsistent
+        expr: increase(packtable_maintenance_inconsistent_pools_total[12h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found an inconsistent pool. Its log names the repository."
+          runbook: A pool is inconsistent
+
+      - alert: PacktableCertificateExpiring
+        expr: packtable_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 14 days."
+          runbook: Rotate a secret
+
+      - alert: PacktableSweepStalled
+        expr: sum(increase(packtable_maintenance_sweeps_total[12h])) == 0
+        for: 12h
+        labels: {severity: warning}
+        annotations:
+          summary: "No front end has completed a sweep for a day."
+          runbook: A disk is filling up

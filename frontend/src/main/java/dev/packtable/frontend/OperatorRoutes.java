@@ -9,6 +9,7 @@ import dev.packtable.frontend.http.Exchange;
 import dev.packtable.frontend.http.Route;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
+import io.micrometer.core.instrument.Gauge;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -36,6 +37,8 @@ final class OperatorRoutes {
         this.statusPage = new StatusPage(services, requests);
         this.storageProbe = new StorageProbe(services.metadata());
         this.isDraining = isDraining;
+        Gauge.builder("packtable.frontend.ready", () -> findUnreadyReason().isEmpty() ? 1 : 0)
+                .register(services.registry());
     }
 
     List<Route> listRoutes() {
@@ -61,7 +64,7 @@ final class OperatorRoutes {
         exchange.setHeader(
                 HttpHeaderNames.CONTENT_SECURITY_POLICY,
                 "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
-        String html = statusPage.renderHtml(findUnreadyReason().orElse("ready"));
+        String html = statusPage.renderHtml(findUnreadyReason());
         exchange.openResponse("text/html; charset=utf-8").write(html.getBytes(UTF_8));
     }
 

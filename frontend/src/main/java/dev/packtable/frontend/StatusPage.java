@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -29,10 +30,12 @@ final class StatusPage {
         this.requests = requests;
     }
 
-    String renderHtml(String state) {
-        List<StatusTable> tables =
-                new ArrayList<>(List.of(requests.createTable(), createAdmissionTable(), createMaintenanceTable()));
-        tables.addAll(readClusterTables());
+    String renderHtml(Optional<String> unreadyReason) {
+        List<StatusTable> tables = new ArrayList<>(readClusterTables());
+        tables.addAll(List.of(requests.createTable(), createAdmissionTable(), createMaintenanceTable()));
+        List<String> problems = Stream.concat(
+                        unreadyReason.stream(), tables.stream().flatMap(table -> table.problems().stream()))
+                .toList();
         StringWriter html = new StringWriter();
         new DefaultMustacheFactory()
                 .compile(TEMPLATE)
@@ -40,7 +43,9 @@ final class StatusPage {
                         html,
                         Map.of(
                                 "state",
-                                state,
+                                problems.isEmpty() ? "healthy" : "not healthy",
+                                "problems",
+                                problems,
                                 "time",
                                 Instant.now().truncatedTo(ChronoUnit.SECONDS),
                                 "tables",
@@ -53,7 +58,11 @@ final class StatusPage {
         try {
             return services.clusterStatus().get();
         } catch (RuntimeException e) {
-            return List.of(new StatusTable("Storage", List.of("Error"), List.of(List.of(e.toString()))));
+            return List.of(new StatusTable(
+                    "Storage",
+                    List.of("Error"),
+                    List.of(List.of(e.toString())),
+                    List.of("the status of storage cannot be read")));
         }
     }
 

@@ -79,7 +79,7 @@ final class OperatorRoutesTest extends FrontendTestBase {
         frontend.sendGet(TestFrontend.createToken(Permission.ADMIN, "acme/*"), "/status")
                 .assertStatus(403);
         assertThat(frontend.sendGet(ADMIN_TOKEN, "/status").assertStatus(200).getText())
-                .contains("&lt;no quorum&gt;", "<td>push</td>");
+                .contains("<h1>packtable: not healthy</h1>", "&lt;no quorum&gt;", "<td>push</td>");
     }
 
     @Test
@@ -96,7 +96,7 @@ final class OperatorRoutesTest extends FrontendTestBase {
                         + "/status");
 
         assertThat(document)
-                .contains("<h1>packtable: ready</h1>", "<td>&lt;b&gt;storage-0&lt;/b&gt;</td><td>up</td>")
+                .contains("<h1>packtable: healthy</h1>", "<td>&lt;b&gt;storage-0&lt;/b&gt;</td><td>up</td>")
                 .containsPattern("<td>push</td><td>[0-9.]+</td><td>≤ [0-9]+ ms</td>");
     }
 

@@ -13,8 +13,6 @@ import dev.packtable.cli.support.Subprocess;
 import dev.packtable.store.runtime.SystemRuntime;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The dependency rules between modules. */
 class ArchitectureTest {
@@ -120,16 +118,7 @@ class ArchitectureTest {
     }
 
     @Test
-    void packagesOfCliFormNoCycle() {
-        slices().matching("dev.packtable.cli.(*)..").should().beFreeOfCycles().check(CLASSES);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"testkit", "chaos", "bench"})
-    void packagesOfTestToolsFormNoCycle(String module) {
-        slices().matching("dev.packtable.(**)")
-                .should()
-                .beFreeOfCycles()
-                .check(CLASSES.that(resideInAPackage("dev.packtable." + module + "..")));
+    void packagesFormNoCycle() {
+        slices().matching("dev.packtable.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 }

@@ -5,6 +5,7 @@ import dev.packtable.cluster.ClusterStatus;
 import dev.packtable.cluster.ClusterStatus.NodeStatus;
 import dev.packtable.cluster.ClusterStatus.TabletStatus;
 import dev.packtable.frontend.StatusTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -15,10 +16,41 @@ public final class StatusTables {
 
     static List<StatusTable> describeCluster(ClusterStatus status) {
         return List.of(
+                new StatusTable(
+                        "Cluster",
+                        List.of("ID", "Cluster version"),
+                        List.of(List.of(status.clusterId(), String.valueOf(status.clusterVersion()))),
+                        listProblems(status)),
                 describeNodes(status),
                 describeRepairBacklog(status),
                 describeFrontends(status),
                 describeTablets("Tablets", status.tablets().stream()));
+    }
+
+    private static List<String> listProblems(ClusterStatus status) {
+        List<String> problems = new ArrayList<>();
+        long withoutQuorumCount = status.tablets().stream()
+                .filter(tablet ->
+                        tablet.healthyReplicaCount() <= tablet.replicas().size() / 2)
+                .count();
+        long degradedCount = status.tablets().stream()
+                .filter(tablet ->
+                        tablet.healthyReplicaCount() < tablet.replicas().size())
+                .count();
+        List<String> unreadyIds = status.nodes().stream()
+                .filter(node -> !node.ready())
+                .map(node -> node.member().id())
+                .toList();
+        if (withoutQuorumCount > 0) {
+            problems.add("tablets without a quorum: " + withoutQuorumCount);
+        }
+        if (degradedCount > 0) {
+            problems.add("degraded tablets: " + degradedCount);
+        }
+        if (!unreadyIds.isEmpty()) {
+            problems.add("storage nodes that are down or not ready: " + String.join(", ", unreadyIds));
+        }
+        return problems;
     }
 
     public static StatusTable describeNodes(ClusterStatus status) {

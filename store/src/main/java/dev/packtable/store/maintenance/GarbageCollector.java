@@ -26,7 +26,7 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * Declares dead the objects that no member of a pool reaches, while pushes and forks go on. Not thread-safe.
  *
- * <p>An object goes from live to condemned, and from there back to live or to dead. Dead is final: if the object is
+ * <p>An object goes from live to condemned, and from there back to live or to dead. Only a repair by verify undoes that: if the object is
  * pushed again it gets a new number. A compaction later drops its bytes.
  *
  * <ol>

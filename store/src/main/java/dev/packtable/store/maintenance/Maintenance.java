@@ -22,6 +22,7 @@ import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.UnavailableException;
+import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +50,7 @@ public final class Maintenance {
     private final BiConsumer<RepositoryName, ProgressListener> detacher;
     private final BackgroundTasks tasks;
     private final Compactor compactor;
+    private final Counter completedSweeps;
     private final Set<PoolId> compactingPools = ConcurrentHashMap.newKeySet();
 
     /** The sweep passes each pool to {@code interruptedWorkResolver}, for the work that other packages do on it. */
@@ -68,6 +70,7 @@ public final class Maintenance {
         this.interruptedWorkResolver = interruptedWorkResolver;
         tasks = new BackgroundTasks(runtime);
         runtime.getMetrics().counter(ConsistencyCheck.FAILURE_METRIC);
+        completedSweeps = runtime.getMetrics().counter("packtable.maintenance.sweeps");
         compactor = new Compactor(
                 memory, new DeletionQueue(tables.chunks(), options.gracePeriod(), tasks, runtime.getHeapBytes()));
         if (options.isMaintenanceAutomatic()) {
@@ -192,7 +195,10 @@ public final class Maintenance {
         Sweeper sweeper = new Sweeper(tables, pools, runtime);
         if (sweeper.tryClaimPass(options.sweepInterval())) {
             Set<PoolId> pools = sweeper.findGarbage();
-            tasks.schedule("sweep", sweeper, options.gracePeriod(), sweeper::deleteGarbage);
+            tasks.schedule("sweep", sweeper, options.gracePeriod(), () -> {
+                sweeper.deleteGarbage();
+                completedSweeps.increment();
+            });
             // Repeats what a crashed front end had scheduled.
             pools.forEach(pool -> tasks.runNow("catch up", pool, () -> {
                 interruptedWorkResolver.accept(pool);
