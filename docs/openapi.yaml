@@ -200,6 +200,9 @@ paths:
       operationId: list_commits
       summary: List a commit and its ancestors.
       parameters:
+        - {name: exclude, in: query, description: A revision whose history is left out., schema: {type: string}}
+        - $ref: "#/components/parameters/Path"
+        - $ref: "#/components/parameters/Source"
         - $ref: "#/components/parameters/Revision"
         - $ref: "#/components/parameters/PageSize"
         - $ref: "#/components/parameters/PageToken"
@@ -222,6 +225,8 @@ paths:
       operationId: list_tree
       summary: List one directory.
       parameters:
+        - {name: last_commit, in: query, schema: {type: boolean}}
+        - {name: size, in: query, schema: {type: boolean}}
         - $ref: "#/components/parameters/Revision"
         - $ref: "#/components/parameters/Path"
         - $ref: "#/components/parameters/PageSize"
@@ -275,6 +280,7 @@ paths:
       operationId: get_diff
       summary: Compare two commits.
       parameters:
+        - $ref: "#/components/parameters/Source"
         - $ref: "#/components/parameters/Revision"
         - {name: base, in: query, description: "A revision; the first parent by default.", schema: {type: string}}
       responses:
@@ -289,6 +295,106 @@ paths:
                   commit_id: {$ref: "#/components/schemas/ObjectId"}
                   truncated: {type: boolean}
                   files: {type: array, items: {$ref: "#/components/schemas/FileChange"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/repositories/{repository}/-/compare:
+    parameters:
+      - $ref: "#/components/parameters/Repository"
+    get:
+      operationId: compare_commits
+      summary: Find the merge base, and count the commits on each side.
+      parameters:
+        - $ref: "#/components/parameters/Revision"
+        - $ref: "#/components/parameters/Source"
+        - {name: base, in: query, schema: {type: string, default: HEAD}}
+      responses:
+        "200":
+          description: The comparison.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  merge_base_id: {type: [string, "null"]}
+                  ahead_count: {type: integer, description: The commits that only revision reaches.}
+                  behind_count: {type: integer, description: The commits that only base reaches.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/repositories/{repository}/-/blame:
+    parameters:
+      - $ref: "#/components/parameters/Repository"
+    get:
+      operationId: get_blame
+      summary: Find the commit that last changed each line.
+      parameters:
+        - $ref: "#/components/parameters/Revision"
+        - $ref: "#/components/parameters/Path"
+      responses:
+        "200":
+          description: The ranges in line order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  ranges:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        start_line: {type: integer, minimum: 1}
+                        line_count: {type: integer}
+                        commit_id: {$ref: "#/components/schemas/ObjectId"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/repositories/{repository}/-/commits:
+    parameters:
+      - $ref: "#/components/parameters/Repository"
+    post:
+      operationId: create_commit
+      summary: Commit file changes to a ref. Needs write permission.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/CommitRequest"
+              required: [message, changes]
+              properties:
+                changes:
+                  type: array
+                  items:
+                    type: object
+                    properties:
+                      path: {type: string}
+                      path_base64: {type: string, description: Instead of path.}
+                      content_base64: {type: string}
+                      mode: {enum: ["100644", "100755", "120000"]}
+                      delete: {type: boolean, description: Instead of content_base64.}
+      responses:
+        "201": {$ref: "#/components/responses/NewTip"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/repositories/{repository}/-/merge:
+    parameters:
+      - $ref: "#/components/parameters/Repository"
+    post:
+      operationId: merge_revision
+      summary: Merge, squash or rebase a revision into a ref. Needs write permission. A conflict is 409.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/CommitRequest"
+              required: [revision]
+              properties:
+                revision: {type: string}
+                source: {type: string, description: A readable repository of the same pool that has revision.}
+                method: {enum: [merge, squash, rebase], default: merge}
+                dry_run: {type: boolean}
+      responses:
+        "200": {$ref: "#/components/responses/NewTip"}
         default: {$ref: "#/components/responses/Problem"}
 
   /api/v1/repositories/{repository}/-/archive:
@@ -431,10 +537,20 @@ components:
     Prefix: {name: prefix, in: query, schema: {type: string}}
     PageSize: {name: page_size, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     PageToken: {name: page_token, in: query, schema: {type: string}}
-    Revision: {name: revision, in: query, description: A ref name or a full ID., schema: {type: string, default: HEAD}}
+    Revision: {name: revision, in: query, description: A ref name or an ID., schema: {type: string, default: HEAD}}
     Path: {name: path, in: query, description: Relative to the root., schema: {type: string}}
+    Source: {name: source, in: query, description: The pool member that has revision., schema: {type: string}}
 
   responses:
+    NewTip:
+      description: The commit that the ref now has, or would have after a dry run.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              commit_id: {$ref: "#/components/schemas/ObjectId"}
+              tree_id: {$ref: "#/components/schemas/ObjectId"}
     Repository:
       description: The repository.
       content:
@@ -460,9 +576,21 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string}
+        conflicts: {type: array, items: {type: string}, description: The paths at which a merge failed.}
+        conflicts_base64: {type: array, items: {type: [string, "null"]}}
+    CommitRequest:
+      type: object
+      required: [ref, old_id, author]
+      properties:
+        ref: {type: string, examples: [refs/heads/main]}
+        old_id: {$ref: "#/components/schemas/ObjectId"}
+        message: {type: string}
+        author: {$ref: "#/components/schemas/Person"}
+        committer: {$ref: "#/components/schemas/Person"}
     Settings:
       type: object
       properties:
+        id: {type: string, description: "Immutable. Only a restore, by an admin of *, sets it on creation."}
         name: {type: string, examples: [acme/app]}
         default_branch: {type: string}
         public: {type: boolean}
@@ -491,6 +619,7 @@ components:
         lost_object_count: {type: integer}
         lost_object_ids: {type: array, items: {$ref: "#/components/schemas/ObjectId"}}
         affected_repositories: {type: array, items: {type: string}}
+        repaired_repositories: {type: array, items: {type: string}}
     Ref:
       type: object
       required: [name, id]
@@ -506,6 +635,7 @@ components:
         name: {type: string}
         old_id: {$ref: "#/components/schemas/ObjectId"}
         new_id: {$ref: "#/components/schemas/ObjectId"}
+        force: {type: boolean, writeOnly: true, description: Allows a non-fast-forward. Needs admin permission.}
     RefLogEntry:
       type: object
       properties:
@@ -518,7 +648,7 @@ components:
       properties:
         name: {type: string}
         email: {type: string}
-        time: {type: string, format: date-time}
+        time: {readOnly: true, type: string, format: date-time}
     Commit:
       type: object
       properties:
@@ -534,20 +664,28 @@ components:
         name: {type: string}
         mode: {type: string}
         type: {enum: [blob, tree, commit]}
+        name_base64: {type: string, description: Only if name is not UTF-8.}
+        size_bytes: {type: integer}
+        last_commit_id: {$ref: "#/components/schemas/ObjectId"}
         id: {$ref: "#/components/schemas/ObjectId"}
     FileVersion:
       type: [object, "null"]
       properties:
         path: {type: string}
+        path_base64: {type: string, description: Only if path is not UTF-8.}
+        size_bytes: {type: integer}
         mode: {type: string}
         id: {$ref: "#/components/schemas/ObjectId"}
     FileChange:
       type: object
       properties:
-        change: {enum: [add, modify, delete, rename, copy]}
+        change: {enum: [add, modify, delete, rename]}
         old_file: {$ref: "#/components/schemas/FileVersion"}
         new_file: {$ref: "#/components/schemas/FileVersion"}
         patch: {type: string}
+        patch_base64: {type: string, description: Only if patch is not UTF-8.}
+        added_line_count: {type: [integer, "null"]}
+        deleted_line_count: {type: [integer, "null"]}
     Grant:
       type: object
       properties:

@@ -28,6 +28,8 @@ final class AccessTest extends FrontendTestBase {
                                     "/-/tree",
                                     "/-/raw?path=README",
                                     "/-/diff",
+                                    "/-/compare",
+                                    "/-/blame?path=README",
                                     "/-/archive")
                             .map(suffix -> "/api/v1" + APP + suffix))
             .toList();

@@ -96,10 +96,10 @@ final class ContentApiTest extends FrontendTestBase {
                 for file in tests/a src/tests/a src/keep.bat src/a.bat raw.bat a.auto src/y.c src/deep/er/x.c \\
                   src/deep/a.c docs/a/b 'a b' file only/a.tmp wide; do printf 'a\\n$Id$\\n' > "$file"; done
                 printf 'a\\0\\n' > binary.auto
-                echo '$Format:%H %h %T %t %P %p%n%an <%ae> %ad|%aD|%at|%ai|%aI|%cs %s|%b|%B%d %D %% %x41 %z$ $' > version
+                echo '$Format:%H %h %T %t %P %p%n%an <%ae> %ad|%aD|%at|%ai|%aI|%cs %s|%b|%B%d %D %% %x41 %z %(describe:match=v*)$ $' > version
                 git add -A; echo 'wide working-tree-encoding=UTF-16LE' >> .gitattributes; git add .gitattributes
                 git update-ref HEAD $(git commit-tree -p HEAD -m $'two\\nlines' -m body $(git write-tree))
-                git tag -am v1 v1; git branch topic
+                git tag -am v1 v1/a main~; git tag -am other other; git branch topic
                 """);
         pushAll();
 

@@ -110,10 +110,10 @@ final class ReadApiTest extends FrontendTestBase {
 
     @Test
     void refusesQueryParameterThatItWouldIgnore() throws Exception {
-        assertThat(frontend.callApi("GET", APP + "/-/log?path=README", "")
+        assertThat(frontend.callApi("GET", APP + "/-/log?author=me", "")
                         .assertStatus(400)
                         .getText())
-                .contains("unknown query parameter 'path'");
+                .contains("unknown query parameter 'author'");
     }
 
     @ParameterizedTest

@@ -109,8 +109,25 @@ final class RefApiTest extends FrontendTestBase {
                 "raw?path=private&revision=",
                 "diff?revision=",
                 "diff?base=",
-                "archive?revision=")) {
-            frontend.callApi("GET", APP + "/-/" + path + forkTipId, "").assertStatus(404);
+                "archive?revision=",
+                "compare?revision=",
+                "compare?source=user/app&base=",
+                "log?exclude=",
+                "blame?path=private&revision=",
+                "objects/")) {
+            for (int length : List.of(7, 40)) {
+                String actual = frontend.callApi("GET", APP + "/-/" + path + forkTipId.substring(0, length), "")
+                        .assertStatus(404)
+                        .getText();
+                String unknownId = UNKNOWN_ID.substring(0, length);
+                assertThat(actual.replace(forkTipId.substring(0, length), unknownId))
+                        .isEqualTo(frontend.callApi("GET", APP + "/-/" + path + unknownId, "")
+                                .getText());
+            }
+        }
+        for (String path : List.of("compare", "log", "diff")) {
+            frontend.callApi(writeToken, "GET", APP + "/-/" + path + "?source=user/app", "")
+                    .assertStatus(404);
         }
 
         updateRef(ADMIN_TOKEN, "refs/pull/1/head", ZERO_ID, forkTipId, "").assertStatus(409);

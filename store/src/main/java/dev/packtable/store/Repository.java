@@ -84,8 +84,12 @@ public interface Repository {
         return Optional.ofNullable(findObjects(List.of(id)).get(id));
     }
 
-    /** Returns a page of a commit and its ancestors in the order of {@code git log}; empty for any other object. */
-    List<ObjectId> listAncestors(ObjectId commitId, int skipCount, int limit);
+    /**
+     * Starts a query of the history that this repository or {@code source} reaches. Reads nothing.
+     *
+     * @param source this repository, or another member of its pool
+     */
+    History openHistory(Repository source, QueryBudget budget);
 
     /**
      * Returns, in order, up to {@code limit} entries of the ref log that follow {@code afterSequence}. Only an empty result

@@ -6,14 +6,18 @@ import org.eclipse.jgit.lib.ObjectId;
 /**
  * What a tree has under one name.
  *
- * @param mode in canonical form, as git reads it: an old tree's 100664 is 100644
+ * @param mode in canonical form, as git reads it: an old tree's 100664 is 100644, and an unknown type is a submodule
  */
 public record TreeEntry(int mode, ObjectId id) {
     public static final TreeEntry ABSENT = new TreeEntry(FileMode.TYPE_MISSING, ObjectId.zeroId());
 
     public TreeEntry {
         int type = mode & FileMode.TYPE_MASK;
-        mode = type == FileMode.TYPE_FILE ? type | ((mode & 0100) == 0 ? 0644 : 0755) : type;
+        mode = switch (type) {
+            case FileMode.TYPE_FILE -> type | ((mode & 0100) == 0 ? 0644 : 0755);
+            case FileMode.TYPE_TREE, FileMode.TYPE_SYMLINK -> type;
+            default -> mode == FileMode.TYPE_MISSING && id.equals(ObjectId.zeroId()) ? mode : FileMode.TYPE_GITLINK;
+        };
     }
 
     public static TreeEntry ofTree(ObjectId id) {

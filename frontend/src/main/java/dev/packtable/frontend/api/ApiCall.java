@@ -11,11 +11,15 @@ import dev.packtable.store.QueryBudget;
 import dev.packtable.store.RepositoryName;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
+import java.io.InputStream;
+import org.apache.commons.io.input.ProxyInputStream;
+import org.eclipse.jgit.lib.Constants;
 
 /** One authenticated and admitted API request. */
 record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authenticator authenticator) {
     private static final int DEFAULT_PAGE_SIZE = 100;
     private static final int MAX_PAGE_SIZE = 1_000;
+    private static final int MAX_LARGE_BODY_BYTES = 16 << 20;
 
     RepositoryName getRepositoryName() {
         return new RepositoryName(exchange.getPathParameter("repository"));
@@ -43,7 +47,22 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
     }
 
     <T> T readBody(Class<T> type) throws IOException {
-        T body = Json.read(exchange.getRequestBody(), type);
+        return readBody(exchange.getRequestBody(), type, Json.MAX_DOCUMENT_BYTES);
+    }
+
+    /** Reads a body with file content. It reserves memory as the bytes arrive, also for their parsed copies. */
+    <T> T readLargeBody(Class<T> type) throws IOException {
+        InputStream input = new ProxyInputStream(exchange.getRequestBody()) {
+            @Override
+            protected void afterRead(int byteCount) {
+                permit.reserveMemory(4 * Math.max(0, byteCount));
+            }
+        };
+        return readBody(input, type, MAX_LARGE_BODY_BYTES);
+    }
+
+    private <T> T readBody(InputStream input, Class<T> type, int maxBytes) throws IOException {
+        T body = Json.read(input, type, maxBytes);
         // A client could otherwise delay its body until long after its token has expired.
         authenticator
                 .authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION))
@@ -65,5 +84,9 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
 
     QueryBudget createBudget() {
         return new PermitBudget(permit, exchange.getRequest().getConnection());
+    }
+
+    String getRevision() {
+        return exchange.getQueryParameter("revision", Constants.HEAD);
     }
 }

@@ -53,6 +53,7 @@ public final class ApiRoutes {
         RepositoryEndpoints repositories = new RepositoryEndpoints(store, access);
         MaintenanceEndpoint maintenance = new MaintenanceEndpoint(store, heartbeats);
         RefEndpoints refs = new RefEndpoints(access, pushAuthorizer);
+        CommitEndpoints commits = new CommitEndpoints(access, pushAuthorizer);
         BrowseEndpoints browse = new BrowseEndpoints(access);
         SshKeyEndpoints keys = new SshKeyEndpoints(keyStore);
         return List.of(
@@ -73,13 +74,26 @@ public final class ApiRoutes {
                 createRoute(GET, REPOSITORY + "/-/commit?revision", "get_commit", browse::getCommit),
                 createRoute(
                         GET,
-                        REPOSITORY + "/-/log?revision&" + PAGING,
+                        REPOSITORY + "/-/log?revision&exclude&path&source&" + PAGING,
                         "list_commits",
                         makePreemptible(browse::listCommits)),
-                createRoute(GET, REPOSITORY + "/-/tree?revision&path&size&" + PAGING, "list_tree", browse::listTree),
+                createRoute(
+                        GET,
+                        REPOSITORY + "/-/tree?revision&path&size&last_commit&" + PAGING,
+                        "list_tree",
+                        browse::listTree),
                 createRoute(GET, REPOSITORY + "/-/raw?revision&path", "get_blob", makePreemptible(browse::getBlob)),
                 createRoute(GET, REPOSITORY + "/-/objects/{id}", "get_object", makePreemptible(browse::getObject)),
-                createRoute(GET, REPOSITORY + "/-/diff?revision&base", "get_diff", makePreemptible(browse::getDiff)),
+                createRoute(
+                        GET, REPOSITORY + "/-/diff?revision&base&source", "get_diff", makePreemptible(browse::getDiff)),
+                createRoute(
+                        GET,
+                        REPOSITORY + "/-/compare?revision&base&source",
+                        "compare_commits",
+                        makePreemptible(browse::compareCommits)),
+                createRoute(GET, REPOSITORY + "/-/blame?revision&path", "get_blame", makePreemptible(browse::getBlame)),
+                createRoute(POST, REPOSITORY + "/-/commits", "create_commit", makePreemptible(commits::createCommit)),
+                createRoute(POST, REPOSITORY + "/-/merge", "merge_revision", makePreemptible(commits::mergeRevision)),
                 createRoute(
                         GET,
                         REPOSITORY + "/-/archive?revision&format",

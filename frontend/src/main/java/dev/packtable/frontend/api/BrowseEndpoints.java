@@ -6,29 +6,33 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.browse.ArchiveFormat;
+import dev.packtable.frontend.browse.Blame;
 import dev.packtable.frontend.browse.RepositoryBrowser;
+import dev.packtable.frontend.request.IoTask;
 import dev.packtable.frontend.request.Latin1Strings;
+import dev.packtable.frontend.request.PreemptibleThreads;
+import dev.packtable.store.History;
 import dev.packtable.store.TreeEntry;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.jspecify.annotations.Nullable;
 
-/** The read API: commits, log, trees, blobs, diffs and archives. */
+/** The read API: commits, logs, comparisons, trees, objects, diffs, blame and archives. */
 final class BrowseEndpoints {
 
-    private static final Pattern POSITION_SYNTAX = Pattern.compile("([0-9a-f]{40}):([0-9]{1,9})");
+    record ComparisonJson(@Nullable String mergeBaseId, int aheadCount, int behindCount) {}
 
     record DiffJson(@Nullable String baseId, String commitId, boolean truncated, Iterator<FileChangeJson> files) {}
 
@@ -39,23 +43,8 @@ final class BrowseEndpoints {
             String mode,
             String type,
             String id,
-            @Nullable Long sizeBytes) {
-        static TreeEntryJson from(String name, TreeEntry entry, @Nullable Long sizeBytes) {
-            return new TreeEntryJson(
-                    Latin1Strings.toText(name),
-                    Latin1Strings.toBase64UnlessUtf8(name),
-                    entry.formatMode(),
-                    Constants.typeString(FileMode.fromBits(entry.mode()).getObjectType()),
-                    entry.id().name(),
-                    sizeBytes);
-        }
-    }
-
-    /** Reads a part of a listing that depends on one commit alone. */
-    @FunctionalInterface
-    private interface Listing {
-        List<?> readItems(RevCommit commit, int skipCount, int limit) throws IOException;
-    }
+            @Nullable Long sizeBytes,
+            @Nullable String lastCommitId) {}
 
     private final RepositoryAccess access;
 
@@ -65,39 +54,59 @@ final class BrowseEndpoints {
 
     void getCommit(ApiCall call) throws IOException {
         RepositoryBrowser browser = openBrowser(call);
-        RevCommit commit = browser.resolveCommit(getRevision(call));
+        RevCommit commit = browser.resolveCommit(call.getRevision());
         if (!ConditionalResponses.trySendNotModified(call, commit)) {
             call.sendJson(browser.describeCommit(commit));
         }
     }
 
     void listCommits(ApiCall call) throws IOException {
+        BrowserPair browsers = openBrowsers(call);
+        String path = getPath(call).replaceFirst("/$", "");
+        CommitPage.sendPage(
+                call,
+                browsers,
+                "commits",
+                (page, limit) ->
+                        browsers.combined().listCommits(page.commit(), page.excluded(), path, page.skipCount(), limit));
+    }
+
+    void compareCommits(ApiCall call) throws IOException {
+        BrowserPair browsers = openBrowsers(call);
+        RevCommit base = browsers.target().resolveCommit(call.exchange().getQueryParameter("base", Constants.HEAD));
+        RevCommit commit = browsers.source().resolveCommit(call.getRevision());
+        if (!ConditionalResponses.trySendNotModified(call, commit, base)) {
+            History history = browsers.combined().getHistory();
+            List<ObjectId> mergeBases = history.findMergeBases(commit, List.of(base));
+            call.sendJson(new ComparisonJson(
+                    mergeBases.isEmpty() ? null : mergeBases.getFirst().name(),
+                    history.countCommits(commit, base),
+                    history.countCommits(base, commit)));
+        }
+    }
+
+    void getBlame(ApiCall call) throws IOException {
         RepositoryBrowser browser = openBrowser(call);
-        sendPage(call, browser, "commits", browser::listCommits);
+        RevCommit commit = browser.resolveCommit(call.getRevision());
+        if (!ConditionalResponses.trySendNotModified(call, commit)) {
+            call.sendJson(Map.of("ranges", new Blame(browser).computeRanges(commit, getPath(call))));
+        }
     }
 
     void listTree(ApiCall call) throws IOException {
-        RepositoryBrowser browser = openBrowser(call);
-        boolean includesSize = call.getFlag("size");
-        sendPage(call, browser, "entries", (commit, skipCount, limit) -> {
-            var entries = browser.listTree(commit, getPath(call), skipCount, limit);
-            Predicate<TreeEntry> hasSize = entry -> includesSize && entry.isBlob();
-            browser.prefetchObjects(
-                    entries.stream().map(Map.Entry::getValue).filter(hasSize).map(TreeEntry::id));
-            return entries.stream()
-                    .map(entry -> TreeEntryJson.from(
-                            entry.getKey(),
-                            entry.getValue(),
-                            hasSize.test(entry.getValue())
-                                    ? browser.getObject(entry.getValue().id()).getSize()
-                                    : null))
-                    .toList();
-        });
+        BrowserPair browsers = openBrowsers(call);
+        IoTask task = () -> CommitPage.sendPage(
+                call, browsers, "entries", (page, limit) -> readEntries(call, browsers.target(), page, limit));
+        if (call.getFlag("last_commit")) {
+            PreemptibleThreads.runTask(task);
+        } else {
+            task.run();
+        }
     }
 
     void getBlob(ApiCall call) throws IOException {
         RepositoryBrowser browser = openBrowser(call);
-        ObjectId id = browser.resolveBlob(browser.resolveCommit(getRevision(call)), getPath(call));
+        ObjectId id = browser.resolveBlob(browser.resolveCommit(call.getRevision()), getPath(call));
         ConditionalResponses.sendObject(call, id, browser.getObject(id));
     }
 
@@ -108,19 +117,19 @@ final class BrowseEndpoints {
     }
 
     void getDiff(ApiCall call) throws IOException {
-        RepositoryBrowser browser = openBrowser(call);
-        RevCommit commit = browser.resolveCommit(getRevision(call));
+        BrowserPair browsers = openBrowsers(call);
+        RevCommit commit = browsers.source().resolveCommit(call.getRevision());
         String baseRevision = call.exchange().getQueryParameter("base", "");
         ObjectId firstParent = commit.getParentCount() == 0 ? null : commit.getParent(0);
-        ObjectId base = baseRevision.isEmpty() ? firstParent : browser.resolveCommit(baseRevision);
+        ObjectId base = baseRevision.isEmpty() ? firstParent : browsers.target().resolveCommit(baseRevision);
         if (!ConditionalResponses.trySendNotModified(call, commit, requireNonNullElse(base, ObjectId.zeroId()))) {
-            RepositoryBrowser.Diff diff = browser.computeDiff(base, commit);
+            RepositoryBrowser.Diff diff = browsers.combined().computeDiff(base, commit);
             call.sendJson(new DiffJson(
                     base == null ? null : base.name(),
                     commit.name(),
                     diff.isTruncated(),
                     diff.patches()
-                            .map(patch -> FileChangeJson.from(patch, browser))
+                            .map(patch -> FileChangeJson.from(patch, browsers.combined()))
                             .iterator()));
         }
     }
@@ -129,7 +138,7 @@ final class BrowseEndpoints {
         RepositoryBrowser browser = openBrowser(call);
         String extension = call.exchange().getQueryParameter("format", "tar.gz");
         ArchiveFormat format = ArchiveFormat.fromExtension(extension);
-        RevCommit commit = browser.resolveCommit(getRevision(call));
+        RevCommit commit = browser.resolveCommit(call.getRevision());
         if (ConditionalResponses.trySendNotModified(call, commit)) {
             return;
         }
@@ -150,32 +159,34 @@ final class BrowseEndpoints {
         }
     }
 
-    /** The page token names the commit, so that later pages are unaffected when the branch moves. */
-    private static void sendPage(ApiCall call, RepositoryBrowser browser, String itemsField, Listing listing)
-            throws IOException {
-        Matcher position = POSITION_SYNTAX.matcher(call.getPagePosition());
-        boolean isFirstPage = call.getPagePosition().isEmpty();
-        if (!isFirstPage && !position.matches()) {
-            throw Page.createTokenError();
-        }
-        RevCommit commit = browser.resolveCommit(isFirstPage ? getRevision(call) : position.group(1));
-        int skipCount = isFirstPage ? 0 : Integer.parseInt(position.group(2));
-        int pageSize = call.getPageSize();
-        if (ConditionalResponses.trySendNotModified(call, commit)) {
-            return;
-        }
-        List<?> items = listing.readItems(commit, skipCount, pageSize + 1);
-        call.sendJson(Page.collect(items.stream(), pageSize, _ -> commit.name() + ":" + (skipCount + pageSize))
-                .toJson(itemsField, item -> item));
+    private static List<TreeEntryJson> readEntries(
+            ApiCall call, RepositoryBrowser browser, CommitPage page, int limit) {
+        Map<String, TreeEntry> entries = new LinkedHashMap<>();
+        browser.listTree(page.commit(), getPath(call), page.skipCount(), limit)
+                .forEach(entry -> entries.put(entry.getKey(), entry.getValue()));
+        Map<String, ObjectId> lastCommits = call.getFlag("last_commit")
+                ? browser.getHistory().findLastCommits(page.commit(), getPath(call), entries)
+                : Map.of();
+        Predicate<TreeEntry> hasSize = call.getFlag("size") ? TreeEntry::isBlob : _ -> false;
+        browser.prefetchObjects(entries.values().stream().filter(hasSize).map(TreeEntry::id));
+        List<TreeEntryJson> items = new ArrayList<>();
+        entries.forEach((name, entry) -> items.add(new TreeEntryJson(
+                Latin1Strings.toText(name),
+                Latin1Strings.toBase64UnlessUtf8(name),
+                entry.formatMode(),
+                Constants.typeString(FileMode.fromBits(entry.mode()).getObjectType()),
+                entry.id().name(),
+                hasSize.test(entry) ? browser.getObject(entry.id()).getSize() : null,
+                lastCommits.containsKey(name) ? lastCommits.get(name).name() : null)));
+        return items;
+    }
+
+    private BrowserPair openBrowsers(ApiCall call) {
+        return BrowserPair.open(call, access, call.exchange().getQueryParameter("source", ""));
     }
 
     private RepositoryBrowser openBrowser(ApiCall call) {
-        return new RepositoryBrowser(
-                access.openReadable(call.grant(), call.getRepositoryName()), call.grant(), call.createBudget());
-    }
-
-    private static String getRevision(ApiCall call) {
-        return call.exchange().getQueryParameter("revision", Constants.HEAD);
+        return openBrowsers(call).target();
     }
 
     private static String getPath(ApiCall call) {

@@ -135,7 +135,7 @@ final class RefEndpoints {
         call.exchange().setStatus(HttpResponseStatus.NO_CONTENT.code());
     }
 
-    private static void requireUpdated(List<RefCommand> commands, List<RefResult> results) {
+    static void requireUpdated(List<RefCommand> commands, List<RefResult> results) {
         List<String> rejections = new ArrayList<>();
         for (int i = 0; i < results.size(); i++) {
             if (results.get(i) instanceof RefResult.Rejected(String reason)) {

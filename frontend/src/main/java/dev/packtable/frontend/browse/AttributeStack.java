@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
 import org.eclipse.jgit.attributes.Attribute;
 import org.eclipse.jgit.attributes.Attributes;
 import org.eclipse.jgit.attributes.AttributesRule;
@@ -85,11 +84,7 @@ final class AttributeStack {
             String glob = pattern.startsWith("\"")
                     ? Latin1Strings.fromText(QuotedString.GIT_PATH.dequote(Latin1Strings.toText(pattern)))
                     : pattern;
-            try {
-                rules.add(new Rule(new GlobPattern(glob), attributes));
-            } catch (PatternSyntaxException _) {
-                // An invalid pattern matches nothing.
-            }
+            rules.add(new Rule(new GlobPattern(glob), attributes));
         } else if (isRoot) {
             macros.put(pattern.substring(MACRO_PREFIX.length()), attributes);
         }

@@ -36,6 +36,9 @@ final class CommitFormat {
     private final QueryBudget budget;
     private final Map<String, String> expansions = new HashMap<>();
 
+    /** As in git, only the first {@code %(describe)} of an archive is expanded, since it walks history. */
+    private int descriptionCount;
+
     CommitFormat(RepositoryBrowser browser, CommitInfo commit, QueryBudget budget) {
         this.browser = browser;
         this.commit = commit;
@@ -49,6 +52,9 @@ final class CommitFormat {
 
     private String expandFormat(String format) {
         return PLACEHOLDER.matcher(format).replaceAll(placeholder -> {
+            if (placeholder.group(1).startsWith("(") && descriptionCount++ > 0) {
+                return Matcher.quoteReplacement(placeholder.group());
+            }
             String value = expansions.computeIfAbsent(placeholder.group(1), this::expandPlaceholder);
             budget.reserveMemory(4L * value.length());
             return Matcher.quoteReplacement(value);
@@ -73,6 +79,7 @@ final class CommitFormat {
             case 'b' -> paragraphs.length > 1 ? paragraphs[1] : "";
             case 'D' -> formatDecorations("", "");
             case 'd' -> formatDecorations(" (", ")");
+            case '(' -> new TagDescription(browser, name).describeCommit(ObjectId.fromString(commit.id()));
             case 'a' -> formatPerson(commit.author(), name);
             case 'c' -> formatPerson(commit.committer(), name);
             default -> "%" + name;
@@ -80,7 +87,7 @@ final class CommitFormat {
     }
 
     private String abbreviateId(String id) {
-        return id.substring(0, Constants.OBJECT_ID_ABBREV_STRING_LENGTH);
+        return browser.getHistory().abbreviateId(ObjectId.fromString(id));
     }
 
     private String formatDecorations(String prefix, String suffix) {

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Map;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.diff.Edit;
 import org.eclipse.jgit.diff.EditList;
@@ -23,15 +23,14 @@ final class DiffSide {
     private final int[] lineIds;
     private final BitSet changed = new BitSet();
 
-    /** Equal lines get the same ID from {@code idsByContent}, which both sides share. */
-    DiffSide(RawText text, Map<String, Integer> idsByContent) {
+    /** Equal lines get the same ID from {@code getLineId}, which both sides share. */
+    DiffSide(RawText text, ToIntFunction<String> getLineId) {
         this.text = text;
         lineIds = new int[text.size()];
         byte[] content = text.getRawContent();
         for (int line = 0, start = 0; line < lineIds.length; line++) {
             int end = RawParseUtils.nextLF(content, start);
-            lineIds[line] = idsByContent.computeIfAbsent(
-                    new String(content, start, end - start, ISO_8859_1), _ -> idsByContent.size());
+            lineIds[line] = getLineId.applyAsInt(new String(content, start, end - start, ISO_8859_1));
             start = end;
         }
     }
@@ -64,11 +63,11 @@ final class DiffSide {
         return IntStream.range(start, end).filter(line -> !changed.get(line)).toArray();
     }
 
-    /** Moves each run of changed lines that can slide: next to a change of {@code other}, or else by indentation. */
-    void alignRuns(DiffSide other) {
+    /** Moves each run of changed lines that can slide: next to a change of {@code other}, by indentation, or else down. */
+    void alignRuns(DiffSide other, boolean usesIndentation) {
         for (Run run = new Run(), opposite = other.new Run(); run.exists(); run.moveToNext(), opposite.moveToNext()) {
             if (run.getLength() > 0) {
-                alignRun(run, opposite);
+                alignRun(run, opposite, usesIndentation);
             }
         }
     }
@@ -83,7 +82,7 @@ final class DiffSide {
         return edits;
     }
 
-    private void alignRun(Run run, Run opposite) {
+    private void alignRun(Run run, Run opposite, boolean usesIndentation) {
         int length;
         int minEnd;
         int pairedEnd;
@@ -100,7 +99,7 @@ final class DiffSide {
                 pairedEnd = opposite.getLength() > 0 ? run.end : pairedEnd;
             }
         } while (length != run.getLength());
-        if (minEnd < run.end) {
+        if (minEnd < run.end && (pairedEnd >= 0 || usesIndentation)) {
             int end = pairedEnd >= 0 ? pairedEnd : new IndentHeuristic(text).selectEnd(minEnd, run.end, length);
             while (run.end > end && run.trySlideUp()) {
                 opposite.moveToPrevious();

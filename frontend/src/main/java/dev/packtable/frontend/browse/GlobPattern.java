@@ -3,6 +3,7 @@ package dev.packtable.frontend.browse;
 import dev.packtable.store.InvalidRequestException;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
 
 /** A pattern of a {@code .gitattributes} file. JGit's matcher can backtrack without bound; this one cannot. */
@@ -16,17 +17,14 @@ final class GlobPattern {
     private final boolean isDirectoryOnly;
     private final boolean isNameOnly;
 
-    /** Throws {@code PatternSyntaxException} if {@code glob} has an invalid character class. */
     GlobPattern(String glob) {
         isDirectoryOnly = glob.endsWith("/");
         String path = isDirectoryOnly ? glob.substring(0, glob.length() - 1) : glob;
         isNameOnly = !path.contains("/");
-        regex = Pattern.compile(
-                TOKEN.matcher(path.startsWith("/") ? path.substring(1) : path)
-                        .results()
-                        .map(token -> translateToken(token.group()))
-                        .collect(Collectors.joining()),
-                Pattern.DOTALL);
+        regex = compileRegex(TOKEN.matcher(path.startsWith("/") ? path.substring(1) : path)
+                .results()
+                .map(token -> translateToken(token.group()))
+                .collect(Collectors.joining()));
     }
 
     /** {@code path} is relative to the directory of the {@code .gitattributes} file. */
@@ -34,6 +32,24 @@ final class GlobPattern {
         return (isDirectory || !isDirectoryOnly)
                 && regex.matcher(new CountedText(isNameOnly ? TreePaths.getName(path) : path))
                         .matches();
+    }
+
+    /** In a ref name a wildcard also matches a slash, so slashes become a character that no ref name has. */
+    static GlobPattern forRefName(String glob) {
+        return new GlobPattern(glob.replace('/', '~'));
+    }
+
+    boolean matchesRefName(String name) {
+        return matches(name.replace('/', '~'), false);
+    }
+
+    /** As in git, a pattern with an invalid character class matches nothing. */
+    private static Pattern compileRegex(String regex) {
+        try {
+            return Pattern.compile(regex, Pattern.DOTALL);
+        } catch (PatternSyntaxException _) {
+            return Pattern.compile("(?!)");
+        }
     }
 
     private static String translateToken(String token) {

@@ -9,27 +9,33 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.eclipse.jgit.diff.DiffAlgorithm;
 import org.eclipse.jgit.diff.Edit;
 import org.eclipse.jgit.diff.EditList;
+import org.eclipse.jgit.diff.HistogramDiff;
 import org.eclipse.jgit.diff.MyersDiff;
 import org.eclipse.jgit.diff.RawText;
 import org.eclipse.jgit.diff.Sequence;
 import org.eclipse.jgit.diff.SequenceComparator;
 
 /**
- * Compares texts for one request, with JGit's Myers algorithm and a bound on its quadratic cost. Past the bound, all lines
+ * Compares texts for one request, with JGit's algorithms and a bound on their quadratic cost. Past the bound, all lines
  * between the first and the last difference count as changed, which is correct but not minimal. Not thread-safe.
  */
 final class LineDiffer {
     private static final long MAX_FILE_COMPARISON_COUNT = 50_000_000;
     private static final long MAX_REQUEST_COMPARISON_COUNT = 10 * MAX_FILE_COMPARISON_COUNT;
-    private static final int COMPARISONS_PER_CANCELLATION_CHECK = 1 << 20;
+    private static final int COMPARISONS_PER_CANCELLATION_CHECK = 1 << 14;
     private static final int LINE_OVERHEAD_BYTES = 16;
+    private static final int DISTINCT_LINE_OVERHEAD_BYTES = 100;
     private static final int BINARY_PROBE_BYTES = 8_000;
+    private static final LineComparator LINE_COMPARATOR = new LineComparator();
 
     private final StoreObjectReader reader;
     private long comparisonCount;
+    private long comparisonLimit;
 
     LineDiffer(StoreObjectReader reader) {
         this.reader = reader;
@@ -49,40 +55,84 @@ final class LineDiffer {
         return comparisonCount > MAX_REQUEST_COMPARISON_COUNT;
     }
 
+    RawText readText(GitObject blob) {
+        // Each byte can be a line, and JGit's index of lines grows by copying.
+        reader.reserveWorkingMemory(10 * blob.getSize());
+        return new RawText(reader.readContent(blob));
+    }
+
+    /** Compares as {@code git diff} and {@code git blame} do: with the Myers algorithm and the indent heuristic. */
     EditList compareTexts(RawText oldText, RawText newText) {
-        reader.reserveWorkingMemory(2L * (oldText.getRawContent().length + newText.getRawContent().length)
-                + (long) LINE_OVERHEAD_BYTES * (oldText.size() + newText.size()));
+        return computeEdits(oldText, newText, /* isForMerge= */ false);
+    }
+
+    /** Returns the comparison of {@code git merge}, which is the histogram algorithm. It takes only {@link RawText}. */
+    DiffAlgorithm createMergeAlgorithm() {
+        return new DiffAlgorithm() {
+            @Override
+            public <S extends Sequence> EditList diff(SequenceComparator<? super S> comparator, S oldText, S newText) {
+                return computeEdits((RawText) oldText, (RawText) newText, /* isForMerge= */ true);
+            }
+
+            @Override
+            public <S extends Sequence> EditList diffNonCommon(
+                    SequenceComparator<? super S> comparator, S oldText, S newText) {
+                return diff(comparator, oldText, newText);
+            }
+        };
+    }
+
+    private EditList computeEdits(RawText oldText, RawText newText, boolean isForMerge) {
+        comparisonLimit = Math.min(MAX_REQUEST_COMPARISON_COUNT, comparisonCount + MAX_FILE_COMPARISON_COUNT);
         Map<String, Integer> lineIds = new HashMap<>();
-        DiffSide oldSide = new DiffSide(oldText, lineIds);
-        DiffSide newSide = new DiffSide(newText, lineIds);
-        Edit region = new CountingComparator(Long.MAX_VALUE)
-                .reduceCommonStartEnd(
-                        new Lines(oldSide, IntStream.range(0, oldText.size()).toArray()),
-                        new Lines(newSide, IntStream.range(0, newText.size()).toArray()),
-                        new Edit(0, oldText.size(), 0, newText.size()));
-        Lines oldLines = new Lines(
-                oldSide, oldSide.selectCandidates(region.getBeginA(), region.getEndA(), newSide, lineIds.size()));
-        Lines newLines = new Lines(
-                newSide, newSide.selectCandidates(region.getBeginB(), region.getEndB(), oldSide, lineIds.size()));
-        for (Edit edit : runMyers(oldLines, newLines)) {
-            oldLines.markChanged(edit.getBeginA(), edit.getEndA());
-            newLines.markChanged(edit.getBeginB(), edit.getEndB());
+        ToIntFunction<String> getLineId = line -> lineIds.computeIfAbsent(line, _ -> {
+            reader.reserveWorkingMemory((long) DISTINCT_LINE_OVERHEAD_BYTES * lineIds.size());
+            return lineIds.size();
+        });
+        reader.reserveWorkingMemory((long) LINE_OVERHEAD_BYTES * (oldText.size() + newText.size()));
+        DiffSide oldSide = new DiffSide(oldText, getLineId);
+        DiffSide newSide = new DiffSide(newText, getLineId);
+        Lines oldLines = new Lines(oldSide, IntStream.range(0, oldText.size()).toArray());
+        Lines newLines = new Lines(newSide, IntStream.range(0, newText.size()).toArray());
+        if (isForMerge) {
+            HistogramDiff histogram = new HistogramDiff();
+            histogram.setFallbackAlgorithm(new CountedMyers());
+            markChanges(
+                    histogram,
+                    new CountingComparator<>(LINE_COMPARATOR, /* usesHashes= */ true),
+                    oldLines.addSentinels(-1),
+                    newLines.addSentinels(-2));
+        } else {
+            Edit region = LINE_COMPARATOR.reduceCommonStartEnd(
+                    oldLines, newLines, new Edit(0, oldText.size(), 0, newText.size()));
+            markChanges(
+                    new CountedMyers(),
+                    LINE_COMPARATOR,
+                    new Lines(
+                            oldSide,
+                            oldSide.selectCandidates(region.getBeginA(), region.getEndA(), newSide, lineIds.size())),
+                    new Lines(
+                            newSide,
+                            newSide.selectCandidates(region.getBeginB(), region.getEndB(), oldSide, lineIds.size())));
         }
-        oldSide.alignRuns(newSide);
-        newSide.alignRuns(oldSide);
+        oldSide.alignRuns(newSide, !isForMerge);
+        newSide.alignRuns(oldSide, !isForMerge);
         return oldSide.listEdits(newSide);
     }
 
-    private EditList runMyers(Lines oldLines, Lines newLines) {
-        EditList replacement = EditList.singleton(new Edit(0, oldLines.size(), 0, newLines.size()));
-        if (oldLines.size() == 0 || newLines.size() == 0) {
-            return replacement;
-        }
-        long limit = Math.min(MAX_REQUEST_COMPARISON_COUNT, comparisonCount + MAX_FILE_COMPARISON_COUNT);
+    private static void markChanges(
+            DiffAlgorithm algorithm, SequenceComparator<Lines> comparator, Lines oldLines, Lines newLines) {
+        EditList edits = EditList.singleton(new Edit(0, oldLines.size(), 0, newLines.size()));
         try {
-            return MyersDiff.INSTANCE.diffNonCommon(new CountingComparator(limit), oldLines, newLines);
+            if (oldLines.size() > 0 && newLines.size() > 0) {
+                edits = algorithm.diffNonCommon(comparator, oldLines, newLines);
+            }
         } catch (CostLimitException _) {
-            return replacement;
+            // Every line stays changed.
+        }
+        for (Edit edit : edits) {
+            oldLines.markChanged(edit.getBeginA(), edit.getEndA());
+            newLines.markChanged(edit.getBeginB(), edit.getEndB());
         }
     }
 
@@ -101,37 +151,68 @@ final class LineDiffer {
             return lines.length;
         }
 
+        /** JGit's histogram algorithm needs texts with different ends, and git's does not trim the common ones. */
+        Lines addSentinels(int negativeId) {
+            int[] padded = new int[lines.length + 2];
+            Arrays.fill(padded, negativeId);
+            System.arraycopy(lines, 0, padded, 1, lines.length);
+            return new Lines(side, padded);
+        }
+
         int getLineId(int index) {
-            return side.getLineId(lines[index]);
+            return lines[index] < 0 ? lines[index] : side.getLineId(lines[index]);
         }
 
         void markChanged(int start, int end) {
-            Arrays.stream(lines, start, end).forEach(side::markChanged);
+            Arrays.stream(lines, start, end).filter(line -> line >= 0).forEach(side::markChanged);
         }
     }
 
-    private final class CountingComparator extends SequenceComparator<Lines> {
-        private final long limit;
-
-        CountingComparator(long limit) {
-            this.limit = limit;
+    private static final class LineComparator extends SequenceComparator<Lines> {
+        @Override
+        public boolean equals(Lines first, int firstIndex, Lines second, int secondIndex) {
+            return first.getLineId(firstIndex) == second.getLineId(secondIndex);
         }
 
         @Override
-        public boolean equals(Lines first, int firstIndex, Lines second, int secondIndex) {
-            if (++comparisonCount > limit) {
+        public int hash(Lines lines, int index) {
+            return lines.getLineId(index);
+        }
+    }
+
+    /** JGit compares only lines with equal hashes. Without hashes, every step of the search is counted. */
+    private final class CountedMyers extends DiffAlgorithm {
+        @Override
+        public <S extends Sequence> EditList diffNonCommon(
+                SequenceComparator<? super S> comparator, S oldLines, S newLines) {
+            return MyersDiff.INSTANCE.diffNonCommon(
+                    new CountingComparator<S>(comparator, /* usesHashes= */ false), oldLines, newLines);
+        }
+    }
+
+    private final class CountingComparator<S extends Sequence> extends SequenceComparator<S> {
+        private final SequenceComparator<? super S> comparator;
+        private final boolean usesHashes;
+
+        CountingComparator(SequenceComparator<? super S> comparator, boolean usesHashes) {
+            this.comparator = comparator;
+            this.usesHashes = usesHashes;
+        }
+
+        @Override
+        public boolean equals(S first, int firstIndex, S second, int secondIndex) {
+            if (++comparisonCount > comparisonLimit) {
                 throw new CostLimitException();
             }
             if (comparisonCount % COMPARISONS_PER_CANCELLATION_CHECK == 0) {
                 reader.getBudget().checkCancelled();
             }
-            return first.getLineId(firstIndex) == second.getLineId(secondIndex);
+            return comparator.equals(first, firstIndex, second, secondIndex);
         }
 
-        /** JGit compares only lines with equal hashes, so a constant makes every step count. */
         @Override
-        public int hash(Lines lines, int index) {
-            return 0;
+        public int hash(S lines, int index) {
+            return usesHashes ? comparator.hash(lines, index) : 0;
         }
     }
 

@@ -29,9 +29,9 @@ final class PatchFormatter {
     private final StoreObjectReader reader;
     private final LineDiffer differ;
 
-    PatchFormatter(StoreObjectReader reader) {
+    PatchFormatter(StoreObjectReader reader, LineDiffer differ) {
         this.reader = reader;
-        differ = new LineDiffer(reader);
+        this.differ = differ;
     }
 
     FilePatch formatPatch(PathChange change) {
@@ -78,9 +78,7 @@ final class PatchFormatter {
                             "Subproject commit " + entry.id().name() + "\n"));
         }
         GitObject blob = reader.getObject(entry.id());
-        return blob.getSize() > MAX_TEXT_BYTES || LineDiffer.isBinary(blob)
-                ? null
-                : new RawText(reader.readContent(blob));
+        return blob.getSize() > MAX_TEXT_BYTES || LineDiffer.isBinary(blob) ? null : differ.readText(blob);
     }
 
     private static String formatHeader(PathChange change) {

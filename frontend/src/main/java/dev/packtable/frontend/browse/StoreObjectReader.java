@@ -2,6 +2,7 @@ package dev.packtable.frontend.browse;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.QueryBudget;
 import dev.packtable.store.Repository;
@@ -10,6 +11,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,20 +19,27 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.eclipse.jgit.errors.IncorrectObjectTypeException;
 import org.eclipse.jgit.errors.MissingObjectException;
+import org.eclipse.jgit.internal.storage.pack.PackWriter;
 import org.eclipse.jgit.lib.AbbreviatedObjectId;
 import org.eclipse.jgit.lib.AnyObjectId;
+import org.eclipse.jgit.lib.NullProgressMonitor;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectInserter;
 import org.eclipse.jgit.lib.ObjectLoader;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.lib.ObjectStream;
+import org.eclipse.jgit.revwalk.RevWalk;
+import org.eclipse.jgit.storage.pack.PackConfig;
 
 /** Presents the objects that some repositories reach to JGit, for one request. Holds no resources. Not thread-safe. */
 final class StoreObjectReader extends ObjectReader {
     private static final int MAX_KNOWN_OBJECT_COUNT = 50_000;
+    private static final long OBJECT_OVERHEAD_BYTES = 300;
 
     private final List<Repository> repositories;
     private final QueryBudget budget;
     private final Map<ObjectId, GitObject> knownObjects = new HashMap<>();
+    private final Map<ObjectId, GitObject> createdObjects = new LinkedHashMap<>();
     private long workingBytes;
 
     StoreObjectReader(List<Repository> repositories, QueryBudget budget) {
@@ -43,14 +52,16 @@ final class StoreObjectReader extends ObjectReader {
         if (knownObjects.size() > MAX_KNOWN_OBJECT_COUNT) {
             knownObjects.clear();
         }
-        knownObjects.putAll(findObjects(ids.filter(id -> !knownObjects.containsKey(id) && !id.equals(ObjectId.zeroId()))
+        knownObjects.putAll(findObjects(ids.filter(id -> !knownObjects.containsKey(id)
+                        && !createdObjects.containsKey(id)
+                        && !id.equals(ObjectId.zeroId()))
                 .limit(MAX_KNOWN_OBJECT_COUNT / 2)
                 .toList()));
     }
 
     Optional<GitObject> findObject(ObjectId id) {
         prefetchObjects(Stream.of(id));
-        return Optional.ofNullable(knownObjects.get(id));
+        return Optional.ofNullable(createdObjects.getOrDefault(id, knownObjects.get(id)));
     }
 
     /** Passes plain IDs, because the store's caches would keep a JGit subclass and all that it refers to. */
@@ -84,6 +95,32 @@ final class StoreObjectReader extends ObjectReader {
         if (byteCount > workingBytes) {
             budget.reserveMemory(byteCount - workingBytes);
             workingBytes = byteCount;
+        }
+    }
+
+    /** Makes a new object readable within this request. Nothing is stored. */
+    ObjectId createObject(int type, byte[] content) {
+        budget.reserveMemory(content.length + OBJECT_OVERHEAD_BYTES);
+        ObjectId id = new ObjectInserter.Formatter().idFor(type, content);
+        createdObjects.put(id, new CreatedObject(type, ByteString.copyFrom(content)));
+        return id;
+    }
+
+    /** Returns a pack of the created objects. A push drops those that its refs do not reach. */
+    InputStream createPack() throws IOException {
+        budget.reserveMemory(
+                createdObjects.values().stream().mapToLong(GitObject::getSize).sum());
+        PackConfig config = new PackConfig();
+        config.setDeltaCompress(false);
+        try (PackWriter writer = new PackWriter(config, this);
+                RevWalk walk = new RevWalk(this);
+                ByteString.Output pack = ByteString.newOutput()) {
+            writer.preparePack(createdObjects.entrySet().stream()
+                    .map(object ->
+                            walk.lookupAny(object.getKey(), object.getValue().getType()))
+                    .iterator());
+            writer.writePack(NullProgressMonitor.INSTANCE, NullProgressMonitor.INSTANCE, pack);
+            return pack.toByteString().newInput();
         }
     }
 
@@ -157,6 +194,23 @@ final class StoreObjectReader extends ObjectReader {
         @Override
         public ObjectStream openStream() {
             return new ObjectStream.Filter(getType(), getSize(), object.openStream());
+        }
+    }
+
+    private record CreatedObject(int type, ByteString content) implements GitObject {
+        @Override
+        public int getType() {
+            return type;
+        }
+
+        @Override
+        public long getSize() {
+            return content.size();
+        }
+
+        @Override
+        public InputStream openStream() {
+            return content.newInput();
         }
     }
 }

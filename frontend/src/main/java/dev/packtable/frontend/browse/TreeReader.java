@@ -21,7 +21,7 @@ import org.eclipse.jgit.treewalk.CanonicalTreeParser;
 /** Reads trees with one batched lookup per level, where a depth-first walk makes one per tree. Not thread-safe. */
 final class TreeReader {
     private static final int BATCH_SIZE = 512;
-    private static final int PATH_OVERHEAD_BYTES = 200;
+    static final int PATH_OVERHEAD_BYTES = 200;
 
     private final StoreObjectReader reader;
 

@@ -40,9 +40,13 @@ public final class Json {
 
     /** Parses one JSON object of at most {@link #MAX_DOCUMENT_BYTES}. */
     public static <T> T read(InputStream input, Class<T> type) throws IOException {
-        byte[] document = input.readNBytes(MAX_DOCUMENT_BYTES + 1);
-        if (document.length > MAX_DOCUMENT_BYTES) {
-            throw new ProblemException(Problem.CONTENT_TOO_LARGE, "the body exceeds " + MAX_DOCUMENT_BYTES + " bytes");
+        return read(input, type, MAX_DOCUMENT_BYTES);
+    }
+
+    public static <T> T read(InputStream input, Class<T> type, int maxBytes) throws IOException {
+        byte[] document = input.readNBytes(maxBytes + 1);
+        if (document.length > maxBytes) {
+            throw new ProblemException(Problem.CONTENT_TOO_LARGE, "the body exceeds " + maxBytes + " bytes");
         }
         try {
             return requireField(MAPPER.readValue(document, type), "a JSON object");

@@ -2,6 +2,7 @@ package dev.packtable.store.format;
 
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
+import dev.packtable.store.TreeEntry;
 import java.util.Arrays;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.util.Paths;
@@ -58,6 +59,14 @@ public final class TreeCursor {
 
     public byte[] getName() {
         return Arrays.copyOfRange(tree, nameStart, nameEnd);
+    }
+
+    public boolean hasName(byte[] name) {
+        return Arrays.equals(tree, nameStart, nameEnd, name, 0, name.length);
+    }
+
+    public TreeEntry getEntry() {
+        return new TreeEntry(mode, getId());
     }
 
     public ObjectId getId() {

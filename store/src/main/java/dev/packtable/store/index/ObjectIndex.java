@@ -5,6 +5,7 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.KeyScan;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.Cell;
@@ -15,6 +16,7 @@ import dev.packtable.table.RepairReport;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
+import org.eclipse.jgit.lib.AbbreviatedObjectId;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -72,6 +75,23 @@ public final class ObjectIndex {
                 collectValid(pool, missingIds, table::readRows, isValid, found);
             }
         });
+        return found;
+    }
+
+    /** Like {@link #find}, for all IDs that start with {@code prefix}. */
+    public Map<ObjectId, NumberedObject> findByPrefix(PoolId pool, AbbreviatedObjectId prefix, IntPredicate isValid) {
+        ByteString wholeBytes = ByteString.fromHex(prefix.name().substring(0, prefix.length() / 2 * 2));
+        Map<ObjectId, NumberedObject> found = new HashMap<>();
+        KeyScan.readPages(table, KeyRange.ofPrefix(pool.toBytes().concat(wholeBytes)))
+                .flatMap(List::stream)
+                .forEach(key -> {
+                    ObjectId id = Codecs.decodeId(key.row().substring(Long.BYTES));
+                    NumberedObject object = IndexCell.parse(pool, key).object();
+                    if (id.startsWith(prefix) && isValid.test(object.number())) {
+                        found.put(id, object);
+                        addToCache(pool, id, object);
+                    }
+                });
         return found;
     }
 

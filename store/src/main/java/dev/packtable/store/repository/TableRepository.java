@@ -1,14 +1,14 @@
 package dev.packtable.store.repository;
 
-import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
-
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.GitObject;
+import dev.packtable.store.History;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.PoolStatistics;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
+import dev.packtable.store.QueryBudget;
 import dev.packtable.store.Ref;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.RefResult;
@@ -16,9 +16,7 @@ import dev.packtable.store.Repository;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryVersion;
 import dev.packtable.store.ShallowUpdate;
-import dev.packtable.store.graph.CommitLog;
-import dev.packtable.store.graph.Graph;
-import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.history.GraphHistory;
 import dev.packtable.store.ingest.PushOutcome;
 import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.maintenance.Maintenance;
@@ -31,7 +29,6 @@ import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
-import dev.packtable.store.support.Codecs;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collection;
@@ -122,16 +119,11 @@ record TableRepository(RepositoryState state, PushProcessor pushes, TrailerCache
     public List<RefResult> pushFrom(
             Repository source, PushRequest request, @Nullable InputStream pack, ProgressListener progress)
             throws IOException {
-        if (!(source instanceof TableRepository other)
-                || !other.state.getId().pool().equals(state.getId().pool())) {
-            throw new InvalidRequestException(
-                    "source repository " + source.getSettings().name() + " is not in the pool of "
-                            + getSettings().name());
-        }
+        RepositoryState sourceState = getSourceState(source);
         if (pack != null) {
             maintenance.throttlePush(state.getPool());
         }
-        return finishPush(pushes.push(state, other.state, request, pack, progress));
+        return finishPush(pushes.push(state, sourceState, request, pack, progress));
     }
 
     @Override
@@ -140,17 +132,8 @@ record TableRepository(RepositoryState state, PushProcessor pushes, TrailerCache
     }
 
     @Override
-    public List<ObjectId> listAncestors(ObjectId commitId, int skipCount, int limit) {
-        NumberedObject commit = state.findReachable(List.of(commitId)).get(commitId);
-        if (commit == null || commit.type() != OBJ_COMMIT) {
-            return List.of();
-        }
-        return new CommitLog(new Graph(state.getPool()), commit.number())
-                .stream()
-                        .skip(skipCount)
-                        .limit(limit)
-                        .map(node -> Codecs.decodeId(node.getId()))
-                        .toList();
+    public History openHistory(Repository source, QueryBudget budget) {
+        return new GraphHistory(List.of(state, getSourceState(source)), budget);
     }
 
     @Override
@@ -185,5 +168,15 @@ record TableRepository(RepositoryState state, PushProcessor pushes, TrailerCache
             maintenance.onPush(priorState, outcome.hasDroppedHistory());
         }
         return outcome.results();
+    }
+
+    private RepositoryState getSourceState(Repository source) {
+        if (!(source instanceof TableRepository other)
+                || !other.state.getId().pool().equals(state.getId().pool())) {
+            throw new InvalidRequestException(
+                    "source repository " + source.getSettings().name() + " is not in the pool of "
+                            + getSettings().name());
+        }
+        return other.state;
     }
 }

@@ -1,0 +1,22 @@
+package dev.packtable.frontend.api;
+
+import dev.packtable.frontend.access.RepositoryAccess;
+import dev.packtable.frontend.browse.RepositoryBrowser;
+import dev.packtable.store.RepositoryName;
+
+/** The repository of a request, and the {@code source} in which its {@code revision} is resolved: by default the same. */
+record BrowserPair(RepositoryBrowser target, RepositoryBrowser source, RepositoryBrowser combined) {
+    /** {@code sourceName} is empty for no source. The caller must be able to read both repositories. */
+    static BrowserPair open(ApiCall call, RepositoryAccess access, String sourceName) {
+        RepositoryBrowser target = openBrowser(call, access, call.getRepositoryName());
+        if (sourceName.isEmpty()) {
+            return new BrowserPair(target, target, target);
+        }
+        RepositoryBrowser source = openBrowser(call, access, new RepositoryName(sourceName));
+        return new BrowserPair(target, source, target.combineWith(source));
+    }
+
+    private static RepositoryBrowser openBrowser(ApiCall call, RepositoryAccess access, RepositoryName name) {
+        return new RepositoryBrowser(access.openReadable(call.grant(), name), call.grant(), call.createBudget());
+    }
+}

@@ -1,0 +1,114 @@
+package dev.packtable.store.history;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.QueryBudget;
+import dev.packtable.store.format.TreeCursor;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.DanglingReferenceException;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.segment.ObjectInfo;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.ScratchSpace;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Reads the commits and trees that one query may see, by number. Not thread-safe. */
+final class HistoryReader {
+    static final int NO_NUMBER = -1;
+
+    private final Pool pool;
+    private final Graph graph;
+    private final PoolObjects objects;
+    private final IntPredicate isReachable;
+    private final QueryBudget budget;
+
+    HistoryReader(Pool pool, IntPredicate isReachable, QueryBudget budget) {
+        this.pool = pool;
+        this.isReachable = isReachable;
+        this.budget = budget;
+        graph = new Graph(pool);
+        objects = new PoolObjects(pool);
+    }
+
+    QueryBudget getBudget() {
+        return budget;
+    }
+
+    GraphNode getCommit(int number) {
+        budget.checkCancelled();
+        return graph.getNode(number);
+    }
+
+    GraphNode getCommit(ObjectId id) {
+        NumberedObject commit = findObjects(List.of(id.copy())).get(id);
+        if (commit == null || commit.type() != OBJ_COMMIT) {
+            throw new InvalidRequestException("commit " + id.name() + " not found");
+        }
+        return getCommit(commit.number());
+    }
+
+    /** Returns the ID of a commit that the caller is about to look up again, which then reads no index. */
+    ObjectId exportId(GraphNode commit) {
+        ObjectId id = Codecs.decodeId(commit.getId());
+        pool.getIndex().addToCache(pool.getId(), id, new NumberedObject(commit.getNumber(), OBJ_COMMIT));
+        return id;
+    }
+
+    Map<ObjectId, NumberedObject> findObjects(Collection<ObjectId> ids) {
+        return pool.getIndex().find(pool.getId(), ids, isReachable);
+    }
+
+    /**
+     * Returns the number of an object that a reachable tree names. The versions of a path mostly share a chunk, so the
+     * local index of {@code neighbor}, another version, saves a round trip to the object index for each.
+     */
+    int resolveNumber(ObjectId id, int neighbor) {
+        if (neighbor != NO_NUMBER && !pool.getIndex().isCached(pool.getId(), id)) {
+            byte[] localIndex =
+                    pool.getChunks().read(pool.locate(neighbor).chunk().index());
+            ObjectInfo.findByIdPrefix(localIndex, IntSet.of(ObjectInfo.getIdPrefix(id)))
+                    .filter(object -> isReachable.test(object.number()))
+                    .forEach(object -> pool.getIndex()
+                            .addToCache(pool.getId(), object.id(), new NumberedObject(object.number(), object.type())));
+        }
+        NumberedObject object = findObjects(List.of(id)).get(id);
+        if (object == null) {
+            throw new DanglingReferenceException(
+                    "the object index of pool " + pool.getId() + " lacks " + id.name() + "; run verify");
+        }
+        return object.number();
+    }
+
+    /** Returns an empty cursor for {@link #NO_NUMBER}. */
+    TreeCursor readTree(int number) {
+        return new TreeCursor(number == NO_NUMBER ? new byte[0] : ScratchSpace.toArray(objects.readContent(number)));
+    }
+
+    /** Adds what {@code commit} reaches to {@code closure}. */
+    void addReachable(RoaringBitmap closure, GraphNode commit) {
+        long oldBytes = closure.getLongSizeInBytes();
+        graph.addReachable(closure, commit);
+        budget.reserveMemory(Math.max(0, closure.getLongSizeInBytes() - oldBytes));
+    }
+
+    /**
+     * Returns true only if {@code commit} has one parent, whose root tree shares the entries that name {@code numbers}.
+     * It reads no tree. The same test is not sound below the root: a push compares a directory that a commit has twice
+     * with only one of its earlier versions.
+     */
+    static boolean inheritsRootEntries(GraphNode commit, RoaringBitmap numbers) {
+        return commit.getParentsCount() == 1
+                && !numbers.contains(NO_NUMBER)
+                && !RoaringBitmap.intersects(numbers, Codecs.decodeBitmap(commit.getIntroduced()));
+    }
+}
