@@ -595,11 +595,13 @@ components:
         default_branch: {type: string}
         public: {type: boolean}
         allow_force_push: {type: boolean}
+        max_size_bytes: {type: [integer, "null"], description: The limit of size_bytes. Null or 0 sets none.}
         hidden_ref_prefixes: {type: array, items: {type: string}}
         protected_ref_prefixes: {type: array, items: {type: string}}
     Repository:
       $ref: "#/components/schemas/Settings"
       properties:
+        size_bytes: {type: integer, description: The uncompressed size of all that the refs reach.}
         pool: {$ref: "#/components/schemas/Pool"}
     Pool:
       description: The live segments of the pool, on one replica. Every field but id needs admin permission on *.

@@ -1,5 +1,6 @@
 package dev.packtable.store;
 
+import java.util.OptionalLong;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collection;
@@ -29,6 +30,9 @@ public interface Repository {
     RepositoryVersion getVersion();
 
     PoolStatistics getPoolStatistics();
+
+/** Returns the total uncompressed size of the objects that the refs reach, or nothing if it cannot be read now. */
+OptionalLong findSizeBytes();
 
     Optional<Ref> findRef(String name);
 

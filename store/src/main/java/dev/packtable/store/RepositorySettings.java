@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     first push of a branch choose it
  * @param hiddenRefPrefixes the store leaves these refs out of forks; the front end hides them from clients
  * @param protectedRefPrefixes only an admin may update these refs, or hidden ones
+ * @param maxSizeBytes the limit of {@link Repository#findSizeBytes}, or 0 for none
  */
 public record RepositorySettings(
         RepositoryName name,
@@ -21,7 +22,11 @@ public record RepositorySettings(
         boolean isPublic,
         boolean allowForcePush,
         List<String> hiddenRefPrefixes,
-        List<String> protectedRefPrefixes) {
+        List<String> protectedRefPrefixes, long maxSizeBytes) {
+public RepositorySettings(RepositoryName name, @Nullable String chosenDefaultBranch, boolean isPublic, boolean allowForcePush, List<String> hiddenRefPrefixes, List<String> protectedRefPrefixes) {
+this(name, chosenDefaultBranch, isPublic, allowForcePush, hiddenRefPrefixes, protectedRefPrefixes, 0);
+}
+
     public static RepositorySettings createDefault(RepositoryName name) {
         return new RepositorySettings(name, null, false, false, List.of(), List.of());
     }

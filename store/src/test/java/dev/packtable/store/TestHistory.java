@@ -111,7 +111,15 @@ public final class TestHistory {
         return inserter.insert(tag);
     }
 
-    public ObjectId getTree(ObjectId commit) throws IOException {
+    public long sumReachableSizes(Collection<ObjectId> tips) throws IOException {
+long sizeBytes = 0;
+for (ObjectId id : listReachable(tips)) {
+sizeBytes += repository.open(id).getSize();
+}
+return sizeBytes;
+}
+
+public ObjectId getTree(ObjectId commit) throws IOException {
         try (ObjectWalk walk = createWalk()) {
             return walk.parseCommit(commit).getTree().copy();
         }

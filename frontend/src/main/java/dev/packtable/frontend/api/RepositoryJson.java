@@ -1,5 +1,6 @@
 package dev.packtable.frontend.api;
 
+import java.util.OptionalLong;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.packtable.frontend.access.Grant;
@@ -11,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A repository in a response. A listing omits {@code pool}, which would cost a read per repository. */
+/** A repository in a response. A listing omits {@code sizeBytes} and {@code pool}, which would cost a read per repository. */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record RepositoryJson(
         String id,
@@ -20,19 +21,18 @@ record RepositoryJson(
         @JsonProperty("public") boolean isPublic,
         boolean allowForcePush,
         List<String> hiddenRefPrefixes,
-        List<String> protectedRefPrefixes,
-        @Nullable Object pool) {
+        List<String> protectedRefPrefixes, @JsonInclude @Nullable Long maxSizeBytes, @Nullable Long sizeBytes, @Nullable Object pool) {
     /** The size of a pool depends on its private members, so only an admin of all repositories gets more than its ID. */
     static RepositoryJson from(Repository repository, Grant grant) {
         PoolStatistics pool = repository.getPoolStatistics();
-        return create(repository, grant.isClusterAdmin() ? pool : Map.of("id", pool.id()));
+        return create(repository, repository.findSizeBytes(), grant.isClusterAdmin() ? pool : Map.of("id", pool.id()));
     }
 
     static RepositoryJson fromListed(Repository repository) {
-        return create(repository, null);
+        return create(repository, OptionalLong.empty(), null);
     }
 
-    private static RepositoryJson create(Repository repository, @Nullable Object pool) {
+    private static RepositoryJson create(Repository repository, OptionalLong sizeBytes, @Nullable Object pool) {
         RepositorySettings settings = repository.getSettings();
         return new RepositoryJson(
                 repository.getId(),
@@ -43,7 +43,6 @@ record RepositoryJson(
                 settings.hiddenRefPrefixes().stream().map(Latin1Strings::toText).toList(),
                 settings.protectedRefPrefixes().stream()
                         .map(Latin1Strings::toText)
-                        .toList(),
-                pool);
+                        .toList(), settings.maxSizeBytes() == 0 ? null : settings.maxSizeBytes(), sizeBytes.isPresent() ? sizeBytes.getAsLong() : null, pool);
     }
 }

@@ -87,7 +87,12 @@ final class NumberedHistory {
         return numberedEntries;
     }
 
-    NumberedObject getObject(int handle) {
+    /** Returns the number of each entry, or {@link SegmentContent#NO_NUMBER}. The caller must not modify it. */
+int[] getNumbers() {
+return numbers;
+}
+
+NumberedObject getObject(int handle) {
         return handle >= 0
                 ? new NumberedObject(numbers[handle], pack.getType(handle))
                 : requireNonNull(history.getReferences().findExternal(handle));

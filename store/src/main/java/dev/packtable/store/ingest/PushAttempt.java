@@ -39,6 +39,7 @@ record PushAttempt(
         StagedPush earlier = retry.staged();
         if (earlier != null) {
             commands.rejectNonFastForwards(state, earlier.nonFastForwardRefs());
+new SizeLimit(state, packIndex.getPack()).check(commands, earlier);
             if (commands.getPending().equals(earlier.commands()) && earlier.isPublishable(pool)) {
                 pool.getRuntime().recordPath(RarePath.PUSH_REUSES_STAGED_WORK);
                 return commit(commands, earlier, retry.refs());
@@ -53,7 +54,7 @@ record PushAttempt(
         }
         // Most small pushes have no duplicate, and staging reads the index rows anyway, so they try without a lookup.
         boolean assumesAllNew =
-                retry.isFirst() && !hasOldTip(commands) && PoolMatch.isLikelyAllNew(pool, packIndex.getPack());
+                retry.isFirst() && !hasOldTip(commands) && !SizeLimit.isSet(state) && PoolMatch.isLikelyAllNew(pool, packIndex.getPack());
         PoolMatch match = assumesAllNew ? PoolMatch.assumeAllNew(packIndex) : PoolMatch.compute(pool, packIndex);
         // Counts of new objects would tell the client which of its objects a sibling fork has.
         ProgressListener progress = pool.getManifest().getSegments().isEmpty() ? listener : ProgressListener.NONE;

@@ -27,30 +27,36 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
                 "a branch must point to a commit");
         Set<String> nonFastForwardRefs = findNonFastForwards(history);
         commands.rejectNonFastForwards(snapshot.state(), nonFastForwardRefs);
-        commands.applyPolicy();
+        checkSizeLimit(history);
+commands.applyPolicy();
         if (commands.hasRejections()) {
-            // A creation can depend on a rejected deletion.
-            commands.checkAgainst(snapshot.state());
+            // A creation can depend on a rejected deletion, for its name or its space.
+commands.checkAgainst(snapshot.state());
+checkSizeLimit(history);
         }
         return new ValidatedPush(
                 snapshot, packIndex, match, history, commands.getPending(), listTipIds(), nonFastForwardRefs);
     }
 
-    private Set<String> findNonFastForwards(PushedHistory history) {
+    private void checkSizeLimit(PushedHistory history) {
+if (SizeLimit.isSet(snapshot.state()) && !listTipIds().isEmpty()) {
+new SizeLimit(snapshot.state(), packIndex.getPack()).check(commands, numberProvisionally(history, listTipIds()));
+}
+}
+
+/** Provisional numbers keep a rejected push from using up those of the pool. */
+private NumberedHistory numberProvisionally(PushedHistory history, List<ObjectId> tipIds) {
+return NumberedHistory.compute(snapshot.state(), packIndex.getPack(), match, history, tipIds, _ -> NumberAllocator.MAX_NUMBER);
+}
+
+private Set<String> findNonFastForwards(PushedHistory history) {
         List<RefCommand> updates = commands.getPending().stream()
                 .filter(command -> !command.isCreate() && !command.isDelete())
                 .toList();
         if (updates.isEmpty()) {
             return Set.of();
         }
-        // Provisional numbers keep a rejected push from using up those of the pool.
-        NumberedHistory numbered = NumberedHistory.compute(
-                snapshot.state(),
-                packIndex.getPack(),
-                match,
-                history,
-                updates.stream().map(RefCommand::newId).toList(),
-                _ -> NumberAllocator.MAX_NUMBER);
+NumberedHistory numbered = numberProvisionally(history, updates.stream().map(RefCommand::newId).toList());
         RefSet refs = snapshot.state().getRefs();
         return updates.stream()
                 .filter(command -> !numbered.isReachableFrom(

@@ -1,5 +1,6 @@
 package dev.packtable.store.pool;
 
+import dev.packtable.store.proto.SizeCheckpoint;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -77,7 +78,10 @@ public final class PoolCell<T> {
             RefLogArchive.parser(),
             archive -> archive.getPagesList().stream().map(RefLogArchive.Page::getRecords));
 
-    /** By nonce: condemned objects that a push or fork needs. */
+    /** By member and scope: the size of what it reached at some time. Disposable. */
+public static final PoolCell<SizeCheckpoint> SIZE = defineRecord('z', SizeCheckpoint.parser(), checkpoint -> Stream.of(checkpoint.getObjects()));
+
+/** By nonce: condemned objects that a push or fork needs. */
     public static final PoolCell<RoaringBitmap> RESCUE = define('u', Codecs::decodeBitmap, Codecs::encodeBitmap, null);
 
     /** Present if a ref has lost history since the last GC. */
@@ -94,7 +98,7 @@ public final class PoolCell<T> {
 
     /** The kinds whose suffix starts with a member. */
     public static final List<PoolCell<?>> MEMBER_KINDS =
-            List.of(REPOSITORY, REF, REF_LOG, LARGE_REF_LOG, REF_LOG_ARCHIVE);
+            List.of(REPOSITORY, REF, REF_LOG, LARGE_REF_LOG, REF_LOG_ARCHIVE, SIZE);
 
     private final ByteString prefix;
     private final Function<ByteString, T> decoder;

@@ -129,9 +129,7 @@ public final class RepositoryState {
                 record.getHiddenRefPrefixesList().stream()
                         .map(Codecs::decodeRefName)
                         .toList(),
-                record.getProtectedRefPrefixesList().stream()
-                        .map(Codecs::decodeRefName)
-                        .toList());
+                record.getProtectedRefPrefixesList().stream().map(Codecs::decodeRefName).toList(), record.getMaxSizeBytes());
     }
 
     public RepositoryVersion getVersion() {
@@ -181,7 +179,7 @@ public final class RepositoryState {
     public RoaringBitmap getReachable() {
         RoaringBitmap result = reachable;
         if (result == null) {
-            result = pool.getCaches().derived().get(new ReachableKey(getVersion()), this::computeReachable);
+            result = pool.getCaches().derived().get(new ReachableKey(getVersion()), () -> computeReachable(List.of(), new Graph(pool)));
             reachable = result;
         }
         return result;
@@ -234,12 +232,17 @@ public final class RepositoryState {
                 pool, isShared ? record.getSharedRefs() : record.getPrivateRefs(), List.copyOf(changes.values()));
     }
 
-    private RoaringBitmap computeReachable() {
-        Graph graph = new Graph(pool);
-        RoaringBitmap result = getSharedNamespace(List.of()).computeReachable(graph);
-        result.or(getPrivateNamespace(List.of()).computeReachable(graph));
-        return result;
-    }
+/** Returns what the refs would reach after {@code updates}. */
+public RoaringBitmap computeReachable(List<RefEntry> updates, Graph graph) {
+RoaringBitmap result = getSharedNamespace(updates).computeReachable(graph);
+result.or(getPrivateNamespace(updates).computeReachable(graph));
+return result;
+}
+
+/** Returns what a new fork would reach. */
+public RoaringBitmap computeInheritedReachable() {
+return getSharedNamespace(List.of()).computeReachable(new Graph(pool));
+}
 
     private record ReachableKey(RepositoryVersion version) implements BitmapCacheKey {}
 }

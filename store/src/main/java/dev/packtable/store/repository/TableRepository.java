@@ -1,5 +1,10 @@
 package dev.packtable.store.repository;
 
+import dev.packtable.store.refs.RepositorySize;
+import java.util.OptionalLong;
+import dev.packtable.store.pool.DanglingReferenceException;
+import dev.packtable.table.DataLossException;
+import dev.packtable.table.UnavailableException;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.History;
@@ -80,7 +85,16 @@ record TableRepository(RepositoryState state, PushProcessor pushes, TrailerCache
     }
 
     @Override
-    public Optional<Ref> findRef(String name) {
+public OptionalLong findSizeBytes() {
+try {
+return OptionalLong.of(new RepositorySize(state).computeSize());
+} catch (UnavailableException | DataLossException | DanglingReferenceException _) {
+return OptionalLong.empty();
+}
+}
+
+@Override
+public Optional<Ref> findRef(String name) {
         return state.getRefs().find(name).map(RefEntry::toRef);
     }
 

@@ -1,5 +1,6 @@
 package dev.packtable.store.repository;
 
+import dev.packtable.store.refs.RepositorySize;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.MaintenanceReport;
@@ -138,7 +139,8 @@ public final class TableRepositoryStore implements RepositoryStore {
                     .require(Condition.requireAbsent(PoolCell.REPOSITORY.getKey(id.member())))
                     .rescue(parent::getReachable)
                     .add(PoolCell.REPOSITORY.createPut(record, id.member()));
-            for (RefEntry ref : refs.overlay()) {
+            new RepositorySize(parent).addToFork(write, id);
+for (RefEntry ref : refs.overlay()) {
                 write.put(
                         RepositoryState.getRefKey(id, ref.name()), ref.record().toByteString());
             }
@@ -260,7 +262,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                 .setDefaultBranch(Codecs.encodeRefName(settings.defaultBranch()))
                 .setIsDefaultBranchImplicit(settings.chosenDefaultBranch() == null)
                 .setIsPublic(settings.isPublic())
-                .setAllowForcePush(settings.allowForcePush())
+                .setAllowForcePush(settings.allowForcePush()).setMaxSizeBytes(settings.maxSizeBytes())
                 .clearHiddenRefPrefixes()
                 .addAllHiddenRefPrefixes(settings.hiddenRefPrefixes().stream()
                         .map(Codecs::encodeRefName)
