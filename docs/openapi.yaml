@@ -412,6 +412,36 @@ paths:
           content: {application/gzip: {}, application/x-tar: {}, application/zip: {}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /api/v1/events:
+    get:
+      operationId: read_events
+      summary: Read the changes of all repositories. Needs admin permission on *. An expired cursor is 400.
+      parameters:
+        - {name: cursor, in: query, description: Omit it to start at the oldest retained event., schema: {type: string}}
+        - {name: wait_seconds, in: query, description: More than 60 counts as 60., schema: {type: integer, default: 0}}
+        - $ref: "#/components/parameters/PageSize"
+      responses:
+        "200":
+          description: The events after the cursor, in order for each repository.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  events:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        type: {enum: [create, update, delete, ref_update]}
+                        repository_id: {type: string}
+                        repository: {type: string}
+                        time: {type: string, format: date-time}
+                        subject: {type: string}
+                        updates: {type: array, items: {$ref: "#/components/schemas/RefUpdate"}}
+                  next_cursor: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
   /api/v1/ssh-keys:
     post:
       operationId: add_ssh_key

@@ -204,6 +204,8 @@ final class CommitApiTest extends FrontendTestBase {
     private TestFrontend.Response post(String token, String call, String branch, String oldId, String fields)
             throws Exception {
         String body =
-                "{'ref':'refs/heads/%s','old_id':'%s','message':'m','author':{'name':'A','email':'a@example.com'},%s}".formatted(branch, oldId, fields); return frontend.callApi(token, "POST", APP + "/-/" + call, body);
+                "{'ref':'refs/heads/%s','old_id':'%s','message':'m','author':{'name':'A','email':'a@example.com'},%s}"
+                        .formatted(branch, oldId, fields);
+        return frontend.callApi(token, "POST", APP + "/-/" + call, body);
     }
 }

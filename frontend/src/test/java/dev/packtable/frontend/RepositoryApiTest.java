@@ -104,21 +104,30 @@ final class RepositoryApiTest extends FrontendTestBase {
     }
 
     @Test
-void limitsSizeUntilLimitIsRemoved() throws Exception {
-long size = frontend.callApi("GET", APP, "").getJson().get("size_bytes").asLong();
-assertThat(size).isEqualTo(runScript("git cat-file --batch-all-objects --batch-check='%(objectsize)'").lines().mapToLong(Long::parseLong).sum());
-frontend.callApi("PATCH", APP, "{'max_size_bytes':-1}").assertStatus(400);
-frontend.callApi("PATCH", APP, "{'max_size_bytes':" + size + "}").assertStatus(200);
-assertThat(frontend.callApi("PATCH", APP, "{'public':true}").getJson().get("max_size_bytes").asLong()).isEqualTo(size);
-commitFile("file", "content");
+    void limitsSizeUntilLimitIsRemoved() throws Exception {
+        long size = frontend.callApi("GET", APP, "").getJson().get("size_bytes").asLong();
+        assertThat(size)
+                .isEqualTo(runScript("git cat-file --batch-all-objects --batch-check='%(objectsize)'")
+                        .lines()
+                        .mapToLong(Long::parseLong)
+                        .sum());
+        frontend.callApi("PATCH", APP, "{'max_size_bytes':-1}").assertStatus(400);
+        frontend.callApi("PATCH", APP, "{'max_size_bytes':" + size + "}").assertStatus(200);
+        assertThat(frontend.callApi("PATCH", APP, "{'public':true}")
+                        .getJson()
+                        .get("max_size_bytes")
+                        .asLong())
+                .isEqualTo(size);
+        commitFile("file", "content");
 
-assertThat(runFailingGit("-C work push " + frontend.getGitUrl() + " main")).contains("max_size_bytes");
-frontend.callApi("PATCH", APP, "{'max_size_bytes':null}").assertStatus(200);
-pushAll();
-}
+        assertThat(runFailingGit("-C work push " + frontend.getGitUrl() + " main"))
+                .contains("max_size_bytes");
+        frontend.callApi("PATCH", APP, "{'max_size_bytes':null}").assertStatus(200);
+        pushAll();
+    }
 
-@Test
-void refusesBadBodies() throws Exception {
+    @Test
+    void refusesBadBodies() throws Exception {
         for (String body : List.of(
                 "",
                 "null",

@@ -1,12 +1,12 @@
 package dev.packtable.store;
 
-import java.util.OptionalLong;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import org.eclipse.jgit.lib.ObjectId;
@@ -31,8 +31,8 @@ public interface Repository {
 
     PoolStatistics getPoolStatistics();
 
-/** Returns the total uncompressed size of the objects that the refs reach, or nothing if it cannot be read now. */
-OptionalLong findSizeBytes();
+    /** Returns the total uncompressed size of the objects that the refs reach, or nothing if it cannot be read now. */
+    OptionalLong findSizeBytes();
 
     Optional<Ref> findRef(String name);
 

@@ -22,10 +22,17 @@ public record RepositorySettings(
         boolean isPublic,
         boolean allowForcePush,
         List<String> hiddenRefPrefixes,
-        List<String> protectedRefPrefixes, long maxSizeBytes) {
-public RepositorySettings(RepositoryName name, @Nullable String chosenDefaultBranch, boolean isPublic, boolean allowForcePush, List<String> hiddenRefPrefixes, List<String> protectedRefPrefixes) {
-this(name, chosenDefaultBranch, isPublic, allowForcePush, hiddenRefPrefixes, protectedRefPrefixes, 0);
-}
+        List<String> protectedRefPrefixes,
+        long maxSizeBytes) {
+    public RepositorySettings(
+            RepositoryName name,
+            @Nullable String chosenDefaultBranch,
+            boolean isPublic,
+            boolean allowForcePush,
+            List<String> hiddenRefPrefixes,
+            List<String> protectedRefPrefixes) {
+        this(name, chosenDefaultBranch, isPublic, allowForcePush, hiddenRefPrefixes, protectedRefPrefixes, 0);
+    }
 
     public static RepositorySettings createDefault(RepositoryName name) {
         return new RepositorySettings(name, null, false, false, List.of(), List.of());

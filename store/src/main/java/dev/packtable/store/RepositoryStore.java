@@ -61,6 +61,15 @@ public interface RepositoryStore extends AutoCloseable {
     /** Returns, in order, the first {@code limit} names that start with {@code prefix} and sort after {@code after}. */
     List<Repository> list(String prefix, String after, int limit);
 
+    /**
+     * Returns up to {@code limit} changes of any repositories, without waiting for new ones. Every change whose method has
+     * returned appears, in order for each repository.
+     *
+     * @param cursor from an earlier page, or empty to start at the oldest retained event
+     * @throws InvalidRequestException if events after {@code cursor} are no longer retained
+     */
+    EventPage readEvents(String cursor, int limit);
+
     /** Runs {@code tasks} on the repository's pool, and returns when they are done. */
     MaintenanceReport runMaintenance(RepositoryName name, Set<MaintenanceTask> tasks, ProgressListener progress);
 

@@ -1,20 +1,22 @@
 package dev.packtable.store;
 
-import java.util.stream.IntStream;
-import java.nio.file.Path;
-import java.util.stream.Collectors;
-import java.util.stream.StreamSupport;
-import static dev.packtable.store.StoreFixture.UPSTREAM;
-import org.eclipse.jgit.lib.ObjectId;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.packtable.store.StoreFixture.FORK;
-import org.junit.jupiter.api.io.TempDir;
-import java.io.IOException;
-import org.junit.jupiter.api.BeforeEach;
-import static dev.packtable.store.StoreFixture.UPDATED;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPDATED;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 final class RepositorySizeTest {
     private StoreFixture fixture;
     private ObjectId root;
@@ -50,10 +52,13 @@ final class RepositorySizeTest {
         long limit = sumSizes(List.of(first));
 
         setLimit(limit - 1);
-        assertThat(pushAllObjects(fixture.store, "refs/heads/a", first).toString()).contains("max_size_bytes");
-        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(fixture.history.listReachable(List.of(root)).size());
+        assertThat(pushAllObjects(fixture.store, "refs/heads/a", first).toString())
+                .contains("max_size_bytes");
+        assertThat(fixture.getObjectCount(UPSTREAM))
+                .isEqualTo(fixture.history.listReachable(List.of(root)).size());
         setLimit(limit);
-        assertThat(pushAllObjects(fixture.createColdStore(), "refs/heads/a", first)).isEqualTo(UPDATED);
+        assertThat(pushAllObjects(fixture.createColdStore(), "refs/heads/a", first))
+                .isEqualTo(UPDATED);
         assertThat(pushAllObjects(fixture.store, "refs/heads/b", second)).isNotEqualTo(UPDATED);
         fixture.push(UPSTREAM, "refs/heads/a", ObjectId.zeroId());
         assertThat(pushAllObjects(fixture.store, "refs/heads/b", second)).isEqualTo(UPDATED);
@@ -66,11 +71,14 @@ final class RepositorySizeTest {
         for (int step = 0; ; step++) {
             ObjectId first = createFiles("a" + step, 3, root);
             setLimit(sumSizes(List.of(first)));
-            try (var paused = new PausedOperation(fixture, step, store -> pushAllObjects(store, "refs/heads/a", first))) {
+            try (var paused =
+                    new PausedOperation(fixture, step, store -> pushAllObjects(store, "refs/heads/a", first))) {
                 pushAllObjects(fixture.store, "refs/heads/b", createFiles("b" + step, 3, root));
                 paused.finish();
 
-                List<Ref> refs = StreamSupport.stream(fixture.store.open(UPSTREAM).listRefs("", "").spliterator(), false).toList();
+                List<Ref> refs = StreamSupport.stream(
+                                fixture.store.open(UPSTREAM).listRefs("", "").spliterator(), false)
+                        .toList();
                 assertThat(refs).hasSize(2);
                 fixture.push(UPSTREAM, refs.getFirst().name(), ObjectId.zeroId());
                 if (!paused.wasPaused()) {
@@ -81,15 +89,21 @@ final class RepositorySizeTest {
     }
 
     private RefResult pushAllObjects(RepositoryStore store, String ref, ObjectId tip) throws IOException {
-        return StoreFixture.pushPack(store.open(UPSTREAM), ref, tip, fixture.history.createThinPack(List.of(tip), List.of()));
+        return StoreFixture.pushPack(
+                store.open(UPSTREAM), ref, tip, fixture.history.createThinPack(List.of(tip), List.of()));
     }
 
     private ObjectId createFiles(String prefix, int count, ObjectId... parents) throws IOException {
-        return fixture.history.createCommit(IntStream.range(0, count).mapToObj(i -> prefix + "-" + i).collect(Collectors.toMap(name -> name, name -> name)), parents);
+        return fixture.history.createCommit(
+                IntStream.range(0, count)
+                        .mapToObj(i -> prefix + "-" + i)
+                        .collect(Collectors.toMap(name -> name, name -> name)),
+                parents);
     }
 
     private void setLimit(long maxBytes) {
-        fixture.store.updateSettings(UPSTREAM, _ -> new RepositorySettings(UPSTREAM, "main", false, true, List.of(), List.of(), maxBytes));
+        fixture.store.updateSettings(
+                UPSTREAM, _ -> new RepositorySettings(UPSTREAM, "main", false, true, List.of(), List.of(), maxBytes));
     }
 
     private void assertExactSize(RepositoryName name) throws IOException {

@@ -112,14 +112,14 @@ public final class TestHistory {
     }
 
     public long sumReachableSizes(Collection<ObjectId> tips) throws IOException {
-long sizeBytes = 0;
-for (ObjectId id : listReachable(tips)) {
-sizeBytes += repository.open(id).getSize();
-}
-return sizeBytes;
-}
+        long sizeBytes = 0;
+        for (ObjectId id : listReachable(tips)) {
+            sizeBytes += repository.open(id).getSize();
+        }
+        return sizeBytes;
+    }
 
-public ObjectId getTree(ObjectId commit) throws IOException {
+    public ObjectId getTree(ObjectId commit) throws IOException {
         try (ObjectWalk walk = createWalk()) {
             return walk.parseCommit(commit).getTree().copy();
         }

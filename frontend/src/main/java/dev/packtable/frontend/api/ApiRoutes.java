@@ -99,6 +99,11 @@ public final class ApiRoutes {
                         REPOSITORY + "/-/archive?revision&format",
                         "get_archive",
                         makePreemptible(browse::getArchive)),
+                createRoute(
+                        GET,
+                        "/events?cursor&wait_seconds&page_size",
+                        "read_events",
+                        new EventEndpoint(store)::readEvents),
                 createRoute(POST, "/ssh-keys", "add_ssh_key", keys::addKey),
                 createRoute(GET, "/ssh-keys?" + PAGING, "list_ssh_keys", keys::listKeys),
                 createRoute(GET, "/ssh-keys/{id}", "get_ssh_key", keys::getKey),

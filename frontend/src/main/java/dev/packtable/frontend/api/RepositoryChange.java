@@ -1,10 +1,10 @@
 package dev.packtable.frontend.api;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static java.util.Objects.requireNonNullElse;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
@@ -21,7 +21,8 @@ record RepositoryChange(
         @JsonProperty("public") @Nullable Boolean isPublic,
         @Nullable Boolean allowForcePush,
         @Nullable List<String> hiddenRefPrefixes,
-        @Nullable List<String> protectedRefPrefixes, @Nullable JsonNode maxSizeBytes) {
+        @Nullable List<String> protectedRefPrefixes,
+        @Nullable JsonNode maxSizeBytes) {
     private static final int MAX_BRANCH_LENGTH = 1_000;
     private static final int MAX_PREFIX_COUNT = 100;
     private static final int MAX_PREFIX_LENGTH = 255;
@@ -33,14 +34,16 @@ record RepositoryChange(
                 requireNonNullElse(isPublic, settings.isPublic()),
                 requireNonNullElse(allowForcePush, settings.allowForcePush()),
                 hiddenRefPrefixes == null ? settings.hiddenRefPrefixes() : parsePrefixes(hiddenRefPrefixes),
-                protectedRefPrefixes == null ? settings.protectedRefPrefixes() : parsePrefixes(protectedRefPrefixes), maxSizeBytes == null ? settings.maxSizeBytes() : parseLimit(maxSizeBytes)); }
+                protectedRefPrefixes == null ? settings.protectedRefPrefixes() : parsePrefixes(protectedRefPrefixes),
+                maxSizeBytes == null ? settings.maxSizeBytes() : parseLimit(maxSizeBytes));
+    }
 
-private static long parseLimit(JsonNode limit) {
-if (!limit.isNull() && !(limit.isIntegralNumber() && limit.canConvertToLong() && limit.longValue() >= 0)) {
-throw new InvalidRequestException("max_size_bytes must be a positive integer, or null or 0 for no limit");
-}
-return limit.longValue();
-}
+    private static long parseLimit(JsonNode limit) {
+        if (!limit.isNull() && !(limit.isIntegralNumber() && limit.canConvertToLong() && limit.longValue() >= 0)) {
+            throw new InvalidRequestException("max_size_bytes must be a positive integer, or null or 0 for no limit");
+        }
+        return limit.longValue();
+    }
 
     private static List<String> parsePrefixes(List<String> prefixes) {
         if (prefixes.size() > MAX_PREFIX_COUNT

@@ -1,6 +1,5 @@
 package dev.packtable.frontend.api;
 
-import java.util.OptionalLong;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.packtable.frontend.access.Grant;
@@ -10,6 +9,7 @@ import dev.packtable.store.Repository;
 import dev.packtable.store.RepositorySettings;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A repository in a response. A listing omits {@code sizeBytes} and {@code pool}, which would cost a read per repository. */
@@ -21,7 +21,10 @@ record RepositoryJson(
         @JsonProperty("public") boolean isPublic,
         boolean allowForcePush,
         List<String> hiddenRefPrefixes,
-        List<String> protectedRefPrefixes, @JsonInclude @Nullable Long maxSizeBytes, @Nullable Long sizeBytes, @Nullable Object pool) {
+        List<String> protectedRefPrefixes,
+        @JsonInclude @Nullable Long maxSizeBytes,
+        @Nullable Long sizeBytes,
+        @Nullable Object pool) {
     /** The size of a pool depends on its private members, so only an admin of all repositories gets more than its ID. */
     static RepositoryJson from(Repository repository, Grant grant) {
         PoolStatistics pool = repository.getPoolStatistics();
@@ -43,6 +46,9 @@ record RepositoryJson(
                 settings.hiddenRefPrefixes().stream().map(Latin1Strings::toText).toList(),
                 settings.protectedRefPrefixes().stream()
                         .map(Latin1Strings::toText)
-                        .toList(), settings.maxSizeBytes() == 0 ? null : settings.maxSizeBytes(), sizeBytes.isPresent() ? sizeBytes.getAsLong() : null, pool);
+                        .toList(),
+                settings.maxSizeBytes() == 0 ? null : settings.maxSizeBytes(),
+                sizeBytes.isPresent() ? sizeBytes.getAsLong() : null,
+                pool);
     }
 }

@@ -88,11 +88,11 @@ final class NumberedHistory {
     }
 
     /** Returns the number of each entry, or {@link SegmentContent#NO_NUMBER}. The caller must not modify it. */
-int[] getNumbers() {
-return numbers;
-}
+    int[] getNumbers() {
+        return numbers;
+    }
 
-NumberedObject getObject(int handle) {
+    NumberedObject getObject(int handle) {
         return handle >= 0
                 ? new NumberedObject(numbers[handle], pack.getType(handle))
                 : requireNonNull(history.getReferences().findExternal(handle));

@@ -39,7 +39,7 @@ record PushAttempt(
         StagedPush earlier = retry.staged();
         if (earlier != null) {
             commands.rejectNonFastForwards(state, earlier.nonFastForwardRefs());
-new SizeLimit(state, packIndex.getPack()).check(commands, earlier);
+            new SizeLimit(state, packIndex.getPack()).check(commands, earlier);
             if (commands.getPending().equals(earlier.commands()) && earlier.isPublishable(pool)) {
                 pool.getRuntime().recordPath(RarePath.PUSH_REUSES_STAGED_WORK);
                 return commit(commands, earlier, retry.refs());
@@ -53,8 +53,10 @@ new SizeLimit(state, packIndex.getPack()).check(commands, earlier);
             return new Finished(new PushOutcome(commands.getResults(), null, false));
         }
         // Most small pushes have no duplicate, and staging reads the index rows anyway, so they try without a lookup.
-        boolean assumesAllNew =
-                retry.isFirst() && !hasOldTip(commands) && !SizeLimit.isSet(state) && PoolMatch.isLikelyAllNew(pool, packIndex.getPack());
+        boolean assumesAllNew = retry.isFirst()
+                && !hasOldTip(commands)
+                && !SizeLimit.isSet(state)
+                && PoolMatch.isLikelyAllNew(pool, packIndex.getPack());
         PoolMatch match = assumesAllNew ? PoolMatch.assumeAllNew(packIndex) : PoolMatch.compute(pool, packIndex);
         // Counts of new objects would tell the client which of its objects a sibling fork has.
         ProgressListener progress = pool.getManifest().getSegments().isEmpty() ? listener : ProgressListener.NONE;

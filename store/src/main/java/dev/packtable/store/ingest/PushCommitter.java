@@ -46,10 +46,10 @@ record PushCommitter(RepositoryState state, StagedPush push, String subject) {
             push.updates().forEach(update -> RefOverlay.addCell(write, state, update));
         } else {
             refs.addTo(write);
-}
-// A layer and the size both depend on the other refs.
-if (refs != null || SizeLimit.isSet(state)) {
-write.requireNoneNewer(PoolCell.REF.getRange(state.getId().member()));
+        }
+        // A layer and the size both depend on the other refs.
+        if (refs != null || SizeLimit.isSet(state)) {
+            write.requireNoneNewer(PoolCell.REF.getRange(state.getId().member()));
         }
         chooseDefaultBranch(refs == null ? state.getRecord() : refs.record())
                 .ifPresent(record -> write.add(state.replaceRecord(record)));

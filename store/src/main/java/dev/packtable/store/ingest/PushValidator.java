@@ -28,35 +28,38 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
         Set<String> nonFastForwardRefs = findNonFastForwards(history);
         commands.rejectNonFastForwards(snapshot.state(), nonFastForwardRefs);
         checkSizeLimit(history);
-commands.applyPolicy();
+        commands.applyPolicy();
         if (commands.hasRejections()) {
             // A creation can depend on a rejected deletion, for its name or its space.
-commands.checkAgainst(snapshot.state());
-checkSizeLimit(history);
+            commands.checkAgainst(snapshot.state());
+            checkSizeLimit(history);
         }
         return new ValidatedPush(
                 snapshot, packIndex, match, history, commands.getPending(), listTipIds(), nonFastForwardRefs);
     }
 
     private void checkSizeLimit(PushedHistory history) {
-if (SizeLimit.isSet(snapshot.state()) && !listTipIds().isEmpty()) {
-new SizeLimit(snapshot.state(), packIndex.getPack()).check(commands, numberProvisionally(history, listTipIds()));
-}
-}
+        if (SizeLimit.isSet(snapshot.state()) && !listTipIds().isEmpty()) {
+            new SizeLimit(snapshot.state(), packIndex.getPack())
+                    .check(commands, numberProvisionally(history, listTipIds()));
+        }
+    }
 
-/** Provisional numbers keep a rejected push from using up those of the pool. */
-private NumberedHistory numberProvisionally(PushedHistory history, List<ObjectId> tipIds) {
-return NumberedHistory.compute(snapshot.state(), packIndex.getPack(), match, history, tipIds, _ -> NumberAllocator.MAX_NUMBER);
-}
+    /** Provisional numbers keep a rejected push from using up those of the pool. */
+    private NumberedHistory numberProvisionally(PushedHistory history, List<ObjectId> tipIds) {
+        return NumberedHistory.compute(
+                snapshot.state(), packIndex.getPack(), match, history, tipIds, _ -> NumberAllocator.MAX_NUMBER);
+    }
 
-private Set<String> findNonFastForwards(PushedHistory history) {
+    private Set<String> findNonFastForwards(PushedHistory history) {
         List<RefCommand> updates = commands.getPending().stream()
                 .filter(command -> !command.isCreate() && !command.isDelete())
                 .toList();
         if (updates.isEmpty()) {
             return Set.of();
         }
-NumberedHistory numbered = numberProvisionally(history, updates.stream().map(RefCommand::newId).toList());
+        NumberedHistory numbered = numberProvisionally(
+                history, updates.stream().map(RefCommand::newId).toList());
         RefSet refs = snapshot.state().getRefs();
         return updates.stream()
                 .filter(command -> !numbered.isReachableFrom(

@@ -1,12 +1,13 @@
 package dev.packtable.store.ingest;
 
-import org.roaringbitmap.RoaringBitmap;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositorySize;
-import java.util.List;
-import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.graph.Graph;
 import dev.packtable.store.refs.RepositoryState;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+
 /** Checks a push against its repository's {@code max_size_bytes}. */
 record SizeLimit(RepositoryState state, SpooledPack pack) {
     static boolean isSet(RepositoryState state) {
@@ -16,13 +17,19 @@ record SizeLimit(RepositoryState state, SpooledPack pack) {
     /** Checks work that was staged for an earlier state. */
     void check(CommandSet commands, StagedPush push) {
         if (isSet(state) && push.isPublishable(state.getPool())) {
-            check(commands, push.updates(), push.getGraph(state.getPool()), push.segment().map(segment -> segment.content().numbers()).orElse(new int[0]));
+            check(
+                    commands,
+                    push.updates(),
+                    push.getGraph(state.getPool()),
+                    push.segment().map(segment -> segment.content().numbers()).orElse(new int[0]));
         }
     }
 
     void check(CommandSet commands, NumberedHistory history) {
         List<RefEntry> updates = commands.getPending().stream()
-                .map(command -> command.isDelete() ? RefEntry.ofDeletion(command.name()) : new RefEntry(command.name(), history.createRefRecord(command.newId())))
+                .map(command -> command.isDelete()
+                        ? RefEntry.ofDeletion(command.name())
+                        : new RefEntry(command.name(), history.createRefRecord(command.newId())))
                 .toList();
         check(commands, updates, new Graph(state.getPool(), history.getNodes()), history.getNumbers());
     }
@@ -42,7 +49,9 @@ record SizeLimit(RepositoryState state, SpooledPack pack) {
         long sizeBytes = growthBytes > 0 ? sizes.computeSize() + growthBytes : 0;
         long maxBytes = state.getRecord().getMaxSizeBytes();
         if (sizeBytes > maxBytes) {
-            commands.rejectIf(command -> !command.isDelete(), "the repository would have " + sizeBytes + " bytes, and its max_size_bytes is " + maxBytes);
+            commands.rejectIf(
+                    command -> !command.isDelete(),
+                    "the repository would have " + sizeBytes + " bytes, and its max_size_bytes is " + maxBytes);
         }
     }
 }

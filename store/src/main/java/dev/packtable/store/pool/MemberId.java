@@ -31,6 +31,10 @@ public record MemberId(PoolId pool, long member) {
         return new MemberId(new PoolId(input.getLong()), input.getLong());
     }
 
+    public long getEpochMillis() {
+        return member >>> RANDOM_BITS;
+    }
+
     public ByteString toBytes() {
         return Codecs.encodeLongs(pool.value(), member);
     }

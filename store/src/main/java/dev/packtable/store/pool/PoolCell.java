@@ -1,6 +1,5 @@
 package dev.packtable.store.pool;
 
-import dev.packtable.store.proto.SizeCheckpoint;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -11,6 +10,7 @@ import dev.packtable.store.proto.RefLogRecord;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.proto.SizeCheckpoint;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.KeyRange;
@@ -79,9 +79,10 @@ public final class PoolCell<T> {
             archive -> archive.getPagesList().stream().map(RefLogArchive.Page::getRecords));
 
     /** By member and scope: the size of what it reached at some time. Disposable. */
-public static final PoolCell<SizeCheckpoint> SIZE = defineRecord('z', SizeCheckpoint.parser(), checkpoint -> Stream.of(checkpoint.getObjects()));
+    public static final PoolCell<SizeCheckpoint> SIZE =
+            defineRecord('z', SizeCheckpoint.parser(), checkpoint -> Stream.of(checkpoint.getObjects()));
 
-/** By nonce: condemned objects that a push or fork needs. */
+    /** By nonce: condemned objects that a push or fork needs. */
     public static final PoolCell<RoaringBitmap> RESCUE = define('u', Codecs::decodeBitmap, Codecs::encodeBitmap, null);
 
     /** Present if a ref has lost history since the last GC. */

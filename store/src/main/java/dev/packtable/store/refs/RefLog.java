@@ -85,6 +85,7 @@ public final class RefLog {
     public static void append(PoolWrite write, RepositoryState state, List<RefCommand> commands, String subject) {
         StoreRuntime runtime = state.getPool().getRuntime();
         RefLogRecord.Builder record = RefLogRecord.newBuilder()
+                .setIsForEventFeed(true)
                 .setEpochMillis(runtime.getEpochMillis())
                 .setSubject(subject);
         for (RefCommand command : commands) {
@@ -103,10 +104,18 @@ public final class RefLog {
                         : PoolCell.REF_LOG.createPut(value, suffix));
     }
 
+    /** Makes {@code write} fail if the log has grown since {@code state} was read, as the event feed may lack that part. */
+    public static PoolWrite requireUnchanged(PoolWrite write, RepositoryState state) {
+        Stream.of(PoolCell.REF_LOG, PoolCell.LARGE_REF_LOG, PoolCell.REF_LOG_ARCHIVE)
+                .forEach(kind ->
+                        write.requireNoneNewer(kind.getRange(state.getId().member())));
+        return write;
+    }
+
     /** Returns false after a conflict. Rewriting the record fences a concurrent {@link #archiveCells} or detach. */
     public static boolean tryClear(RepositoryState state) {
         long member = state.getId().member();
-        return state.startWrite()
+        return requireUnchanged(state.startWrite(), state)
                 .add(state.replaceRecord(state.getRecord()))
                 .add(Mutation.deleteRange(PoolCell.REF_LOG.getRange(member)))
                 .add(Mutation.deleteRange(PoolCell.LARGE_REF_LOG.getRange(member)))
@@ -133,6 +142,10 @@ public final class RefLog {
 
     /** Reads each stored value only when the stream reaches it. */
     public Stream<RefLogEntry> streamEntries(long afterSequence, IntConsumer memoryReserver) {
+        return streamRecords(afterSequence, memoryReserver).map(RefLog::toEntry);
+    }
+
+    public Stream<RefLogRecord> streamRecords(long afterSequence, IntConsumer memoryReserver) {
         Stream<RefLogRecord> archived = archive.getPagesList().stream()
                 .filter(page -> page.getLastSequence() > afterSequence)
                 .map(page -> Codecs.parseRecord(RefLogPage.parser(), readValue(page.getRecords(), memoryReserver)))
@@ -141,7 +154,7 @@ public final class RefLog {
         Stream<RefLogRecord> unarchived = recentCells.stream()
                 .filter(recent -> toSequence(recent.cell().version()) > afterSequence)
                 .map(recent -> readRecord(recent, memoryReserver));
-        return Stream.concat(archived, unarchived).map(RefLog::toEntry);
+        return Stream.concat(archived, unarchived);
     }
 
     /** Returns the parts of the log that are in chunks. */
@@ -230,10 +243,19 @@ public final class RefLog {
     }
 
     private static RefLogEntry toEntry(RefLogRecord record) {
-        List<RefCommand> commands = new AbstractList<>() {
+        return new RefLogEntry(
+                record.getSequence(),
+                Instant.ofEpochMilli(record.getEpochMillis()),
+                record.getSubject(),
+                decodeUpdates(record.getUpdatesList()));
+    }
+
+    /** Returns a view that parses each update when it is read. */
+    public static List<RefCommand> decodeUpdates(List<ByteString> updates) {
+        return new AbstractList<>() {
             @Override
             public RefCommand get(int index) {
-                RefLogRecord.Update update = Codecs.parseRecord(RefLogRecord.Update.parser(), record.getUpdates(index));
+                RefLogRecord.Update update = Codecs.parseRecord(RefLogRecord.Update.parser(), updates.get(index));
                 return new RefCommand(
                         Codecs.decodeRefName(update.getName()),
                         Codecs.decodeId(update.getOldId()),
@@ -242,10 +264,8 @@ public final class RefLog {
 
             @Override
             public int size() {
-                return record.getUpdatesCount();
+                return updates.size();
             }
         };
-        return new RefLogEntry(
-                record.getSequence(), Instant.ofEpochMilli(record.getEpochMillis()), record.getSubject(), commands);
     }
 }

@@ -1,32 +1,33 @@
 package dev.packtable.store.refs;
 
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
 import dev.packtable.store.pool.DanglingReferenceException;
-import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.PoolObjects;
-import dev.packtable.store.support.SharedCache;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.table.DataLossException;
-import dev.packtable.store.support.Codecs;
-import dev.packtable.table.Condition;
-import dev.packtable.store.pool.PoolCell;
-import org.slf4j.Logger;
-import org.roaringbitmap.RoaringBitmap;
-import dev.packtable.store.segment.ObjectInfo;
-import dev.packtable.table.VersionedCell;
-import java.util.Optional;
 import dev.packtable.store.pool.MemberId;
-import java.util.Comparator;
-import org.slf4j.LoggerFactory;
-import java.util.stream.Gatherers;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.proto.SizeCheckpoint;
-import java.util.Arrays;
 import dev.packtable.store.runtime.Threshold;
-import dev.packtable.table.UnknownOutcomeException;
-import java.util.ArrayList;
-import java.util.List;
+import dev.packtable.store.segment.ObjectInfo;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.Condition;
+import dev.packtable.table.DataLossException;
 import dev.packtable.table.UnavailableException;
+import dev.packtable.table.UnknownOutcomeException;
+import dev.packtable.table.VersionedCell;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Computes the total uncompressed size of what a repository reaches. It starts from a checkpoint, a set of objects with
  * a known size, so it reads only the sizes of the objects that differ. Thread-safe.
@@ -50,9 +51,15 @@ public record RepositorySize(RepositoryState state) {
         return pool.selectEntries(numbers).stream()
                 .gather(Gatherers.windowFixed(PoolObjects.MAX_PREFETCH_COUNT))
                 .mapToLong(selections -> {
-                    List<byte[]> localIndexes = pool.getChunks().readAll(selections.stream().map(selection -> selection.chunk().index()).toList());
+                    List<byte[]> localIndexes = pool.getChunks()
+                            .readAll(selections.stream()
+                                    .map(selection -> selection.chunk().index())
+                                    .toList());
                     return IntStream.range(0, selections.size())
-                            .mapToLong(i -> selections.get(i).entries().stream().mapToLong(entry -> ObjectInfo.parse(localIndexes.get(i), entry).size()).sum())
+                            .mapToLong(i -> selections.get(i).entries().stream()
+                                    .mapToLong(entry -> ObjectInfo.parse(localIndexes.get(i), entry)
+                                            .size())
+                                    .sum())
                             .sum();
                 })
                 .sum();
@@ -65,16 +72,23 @@ public record RepositorySize(RepositoryState state) {
         } catch (DataLossException | DanglingReferenceException e) {
             LOG.warn("the size of {} is unknown: {}", state.getRecord().getName(), e.getMessage());
         }
-        readCells(INHERITED_REFS_SCOPE).forEach(cell -> write.require(Condition.requireUnchanged(cell)).put(PoolCell.SIZE.getKey(fork.member(), ALL_REFS_SCOPE), cell.value()));
+        readCells(INHERITED_REFS_SCOPE)
+                .forEach(cell -> write.require(Condition.requireUnchanged(cell))
+                        .put(PoolCell.SIZE.getKey(fork.member(), ALL_REFS_SCOPE), cell.value()));
     }
 
     private long computeSize(long scope, RoaringBitmap objects) {
         Pool pool = state.getPool();
         CheckpointKey key = new CheckpointKey(state.getId(), scope);
-        Checkpoint base = Optional.ofNullable(pool.getCaches().derived().getIfPresent(key)).filter(cached -> isUsable(cached, objects)).orElseGet(() -> readNearestCheckpoint(scope, objects));
-        long sizeBytes = base.sizeBytes() + sumSizes(RoaringBitmap.andNot(objects, base.objects())) - sumSizes(RoaringBitmap.andNot(base.objects(), objects));
+        Checkpoint base = Optional.ofNullable(pool.getCaches().derived().getIfPresent(key))
+                .filter(cached -> isUsable(cached, objects))
+                .orElseGet(() -> readNearestCheckpoint(scope, objects));
+        long sizeBytes = base.sizeBytes()
+                + sumSizes(RoaringBitmap.andNot(objects, base.objects()))
+                - sumSizes(RoaringBitmap.andNot(base.objects(), objects));
         int unsavedCount = base.unsavedCount() + RoaringBitmap.xorCardinality(objects, base.objects());
-        if (pool.getRuntime().exceeds(Threshold.SIZE_CHECKPOINT_OBJECT_COUNT, unsavedCount) && trySave(scope, objects, sizeBytes)) {
+        if (pool.getRuntime().exceeds(Threshold.SIZE_CHECKPOINT_OBJECT_COUNT, unsavedCount)
+                && trySave(scope, objects, sizeBytes)) {
             unsavedCount = 0;
         }
         pool.getCaches().derived().put(key, new Checkpoint(objects, sizeBytes, unsavedCount));
@@ -87,13 +101,19 @@ public record RepositorySize(RepositoryState state) {
             SizeCheckpoint stored = PoolCell.SIZE.decode(cell);
             try {
                 RoaringBitmap bitmap = state.getPool().readBitmap(stored.getObjects());
-                boolean hasSameScope = cell.key().equals(PoolCell.SIZE.getKey(state.getId().member(), scope));
-                candidates.add(hasSameScope ? 0 : 1, new Checkpoint(bitmap, stored.getSizeBytes(), hasSameScope ? 0 : bitmap.getCardinality()));
+                boolean hasSameScope =
+                        cell.key().equals(PoolCell.SIZE.getKey(state.getId().member(), scope));
+                candidates.add(
+                        hasSameScope ? 0 : 1,
+                        new Checkpoint(bitmap, stored.getSizeBytes(), hasSameScope ? 0 : bitmap.getCardinality()));
             } catch (DataLossException e) {
                 LOG.warn("a size checkpoint of {} is lost", state.getRecord().getName());
             }
         }
-        return candidates.stream().filter(candidate -> isUsable(candidate, objects)).min(Comparator.comparingInt(candidate -> RoaringBitmap.xorCardinality(objects, candidate.objects()))).orElseThrow();
+        return candidates.stream()
+                .filter(candidate -> isUsable(candidate, objects))
+                .min(Comparator.comparingInt(candidate -> RoaringBitmap.xorCardinality(objects, candidate.objects())))
+                .orElseThrow();
     }
 
     /** The objects to subtract can be gone after a GC, or be newer than this state's manifest. */
@@ -103,8 +123,13 @@ public record RepositorySize(RepositoryState state) {
 
     private boolean trySave(long scope, RoaringBitmap objects, long sizeBytes) {
         try {
-            SizeCheckpoint checkpoint = SizeCheckpoint.newBuilder().setObjects(state.getPool().writeValue(Codecs.encodeBitmap(objects.clone()))).setSizeBytes(sizeBytes).build();
-            return state.startWrite().add(PoolCell.SIZE.createPut(checkpoint, state.getId().member(), scope)).tryCommit();
+            SizeCheckpoint checkpoint = SizeCheckpoint.newBuilder()
+                    .setObjects(state.getPool().writeValue(Codecs.encodeBitmap(objects.clone())))
+                    .setSizeBytes(sizeBytes)
+                    .build();
+            return state.startWrite()
+                    .add(PoolCell.SIZE.createPut(checkpoint, state.getId().member(), scope))
+                    .tryCommit();
         } catch (UnavailableException | UnknownOutcomeException e) {
             LOG.debug("a size checkpoint was not saved", e);
             return false;
@@ -112,8 +137,12 @@ public record RepositorySize(RepositoryState state) {
     }
 
     private List<VersionedCell> readCells(long... scope) {
-        long[] suffix = LongStream.concat(LongStream.of(state.getId().member()), Arrays.stream(scope)).toArray();
-        return state.getPool().getMetadata().read(state.getId().pool(), PoolCell.SIZE.createQuery(suffix)).listAll();
+        long[] suffix = LongStream.concat(LongStream.of(state.getId().member()), Arrays.stream(scope))
+                .toArray();
+        return state.getPool()
+                .getMetadata()
+                .read(state.getId().pool(), PoolCell.SIZE.createQuery(suffix))
+                .listAll();
     }
 
     private record CheckpointKey(MemberId member, long scope) implements SharedCache.Key<Checkpoint> {

@@ -23,6 +23,7 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.VersionedCell;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -108,6 +109,13 @@ public final class RepositoryState {
         return record.getCreatedAs().isEmpty() ? id.toBytes() : record.getCreatedAs();
     }
 
+    /** See {@link dev.packtable.store.Repository#getId}. */
+    public String getPublicId() {
+        return record.getRestoredId().isEmpty()
+                ? HexFormat.of().formatHex(getCreatedAs().toByteArray())
+                : record.getRestoredId();
+    }
+
     public RepositoryRecord getRecord() {
         return record;
     }
@@ -129,7 +137,10 @@ public final class RepositoryState {
                 record.getHiddenRefPrefixesList().stream()
                         .map(Codecs::decodeRefName)
                         .toList(),
-                record.getProtectedRefPrefixesList().stream().map(Codecs::decodeRefName).toList(), record.getMaxSizeBytes());
+                record.getProtectedRefPrefixesList().stream()
+                        .map(Codecs::decodeRefName)
+                        .toList(),
+                record.getMaxSizeBytes());
     }
 
     public RepositoryVersion getVersion() {
@@ -179,7 +190,9 @@ public final class RepositoryState {
     public RoaringBitmap getReachable() {
         RoaringBitmap result = reachable;
         if (result == null) {
-            result = pool.getCaches().derived().get(new ReachableKey(getVersion()), () -> computeReachable(List.of(), new Graph(pool)));
+            result = pool.getCaches()
+                    .derived()
+                    .get(new ReachableKey(getVersion()), () -> computeReachable(List.of(), new Graph(pool)));
             reachable = result;
         }
         return result;
@@ -232,17 +245,17 @@ public final class RepositoryState {
                 pool, isShared ? record.getSharedRefs() : record.getPrivateRefs(), List.copyOf(changes.values()));
     }
 
-/** Returns what the refs would reach after {@code updates}. */
-public RoaringBitmap computeReachable(List<RefEntry> updates, Graph graph) {
-RoaringBitmap result = getSharedNamespace(updates).computeReachable(graph);
-result.or(getPrivateNamespace(updates).computeReachable(graph));
-return result;
-}
+    /** Returns what the refs would reach after {@code updates}. */
+    public RoaringBitmap computeReachable(List<RefEntry> updates, Graph graph) {
+        RoaringBitmap result = getSharedNamespace(updates).computeReachable(graph);
+        result.or(getPrivateNamespace(updates).computeReachable(graph));
+        return result;
+    }
 
-/** Returns what a new fork would reach. */
-public RoaringBitmap computeInheritedReachable() {
-return getSharedNamespace(List.of()).computeReachable(new Graph(pool));
-}
+    /** Returns what a new fork would reach. */
+    public RoaringBitmap computeInheritedReachable() {
+        return getSharedNamespace(List.of()).computeReachable(new Graph(pool));
+    }
 
     private record ReachableKey(RepositoryVersion version) implements BitmapCacheKey {}
 }

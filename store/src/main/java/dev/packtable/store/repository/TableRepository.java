@@ -1,10 +1,5 @@
 package dev.packtable.store.repository;
 
-import dev.packtable.store.refs.RepositorySize;
-import java.util.OptionalLong;
-import dev.packtable.store.pool.DanglingReferenceException;
-import dev.packtable.table.DataLossException;
-import dev.packtable.table.UnavailableException;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.History;
@@ -21,6 +16,7 @@ import dev.packtable.store.Repository;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryVersion;
 import dev.packtable.store.ShallowUpdate;
+import dev.packtable.store.events.EventFeed;
 import dev.packtable.store.history.GraphHistory;
 import dev.packtable.store.ingest.PushOutcome;
 import dev.packtable.store.ingest.PushProcessor;
@@ -28,12 +24,16 @@ import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.pack.FetchPlanner;
 import dev.packtable.store.pack.Negotiation;
 import dev.packtable.store.pack.TrailerCache;
+import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
+import dev.packtable.store.refs.RepositorySize;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
+import dev.packtable.table.DataLossException;
+import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collection;
@@ -41,19 +41,19 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Repository} of one {@link RepositoryState}. */
-record TableRepository(RepositoryState state, PushProcessor pushes, TrailerCache trailers, Maintenance maintenance)
+record TableRepository(
+        RepositoryState state, PushProcessor pushes, TrailerCache trailers, Maintenance maintenance, EventFeed events)
         implements Repository {
     @Override
     public String getId() {
-        return state.getRecord().getRestoredId().isEmpty()
-                ? getRefLogId()
-                : state.getRecord().getRestoredId();
+        return state.getPublicId();
     }
 
     @Override
@@ -85,16 +85,16 @@ record TableRepository(RepositoryState state, PushProcessor pushes, TrailerCache
     }
 
     @Override
-public OptionalLong findSizeBytes() {
-try {
-return OptionalLong.of(new RepositorySize(state).computeSize());
-} catch (UnavailableException | DataLossException | DanglingReferenceException _) {
-return OptionalLong.empty();
-}
-}
+    public OptionalLong findSizeBytes() {
+        try {
+            return OptionalLong.of(new RepositorySize(state).computeSize());
+        } catch (UnavailableException | DataLossException | DanglingReferenceException _) {
+            return OptionalLong.empty();
+        }
+    }
 
-@Override
-public Optional<Ref> findRef(String name) {
+    @Override
+    public Optional<Ref> findRef(String name) {
         return state.getRefs().find(name).map(RefEntry::toRef);
     }
 
@@ -171,15 +171,21 @@ public Optional<Ref> findRef(String name) {
     @Override
     public void clearRefLog() {
         Backoff backoff = new Backoff(state.getPool().getRuntime(), "clearing the ref log");
-        while (!RefLog.tryClear(state.refresh())) {
+        while (!tryClearRefLog(state.refresh())) {
             backoff.awaitRetry();
         }
+    }
+
+    private boolean tryClearRefLog(RepositoryState current) {
+        events.publishChanges(current);
+        return RefLog.tryClear(current);
     }
 
     private List<RefResult> finishPush(PushOutcome outcome) {
         RepositoryState priorState = outcome.priorState();
         if (priorState != null) {
             maintenance.onPush(priorState, outcome.hasDroppedHistory());
+            events.onChange(priorState);
         }
         return outcome.results();
     }

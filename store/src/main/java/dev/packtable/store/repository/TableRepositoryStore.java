@@ -1,7 +1,7 @@
 package dev.packtable.store.repository;
 
-import dev.packtable.store.refs.RepositorySize;
 import com.google.protobuf.ByteString;
+import dev.packtable.store.EventPage;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
@@ -14,6 +14,7 @@ import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.StoreCaches;
+import dev.packtable.store.events.EventFeed;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.maintenance.Maintenance;
@@ -27,7 +28,9 @@ import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.InheritedRefs;
 import dev.packtable.store.refs.RefEntry;
+import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RefNames;
+import dev.packtable.store.refs.RepositorySize;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.StoreRuntime;
@@ -63,6 +66,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     private final TrailerCache trailers;
     private final NameRegistry names;
     private final Maintenance maintenance;
+    private final EventFeed events;
 
     public TableRepositoryStore(Tables tables, StoreOptions options, MeterRegistry metrics) {
         this(tables, options, new SystemRuntime(metrics));
@@ -82,6 +86,7 @@ public final class TableRepositoryStore implements RepositoryStore {
         pushes = new PushProcessor(runtime, memory, options.maxPackBytes());
         trailers = new TrailerCache(tables.metadata(), caches.derived(), runtime, options.gracePeriod());
         names = new NameRegistry(pools, tables.metadata(), caches.derived(), runtime);
+        events = new EventFeed(tables.metadata(), pools, names::findState, runtime);
         maintenance = new Maintenance(
                 tables,
                 pools,
@@ -94,7 +99,7 @@ public final class TableRepositoryStore implements RepositoryStore {
 
     @Override
     public Repository open(RepositoryName name) {
-        return new TableRepository(names.getState(name), pushes, trailers, maintenance);
+        return new TableRepository(names.getState(name), pushes, trailers, maintenance, events);
     }
 
     @Override
@@ -140,7 +145,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                     .rescue(parent::getReachable)
                     .add(PoolCell.REPOSITORY.createPut(record, id.member()));
             new RepositorySize(parent).addToFork(write, id);
-for (RefEntry ref : refs.overlay()) {
+            for (RefEntry ref : refs.overlay()) {
                 write.put(
                         RepositoryState.getRefKey(id, ref.name()), ref.record().toByteString());
             }
@@ -158,6 +163,7 @@ for (RefEntry ref : refs.overlay()) {
             RepositorySettings settings = change.apply(state.getSettings());
             PoolWrite write =
                     state.startWrite().add(state.replaceRecord(applySettings(state.getRecord().toBuilder(), settings)));
+            events.publishChanges(state);
             boolean isRenamed = !settings.name().equals(name);
             if (isRenamed) {
                 write.require(names.reserve(settings.name(), state.getId()).requireUnfenced());
@@ -175,9 +181,12 @@ for (RefEntry ref : refs.overlay()) {
     public void delete(RepositoryName name) {
         for (Backoff backoff = new Backoff(runtime, "deleting " + name); ; backoff.awaitRetry()) {
             NameRegistry.ResolvedName resolved = names.resolveName(name);
-            if (resolved.state().startRemoval().tryCommit()) {
+            events.publishChanges(resolved.state());
+            if (RefLog.requireUnchanged(resolved.state().startRemoval(), resolved.state())
+                    .tryCommit()) {
                 names.release(resolved.reservation());
                 maintenance.scheduleGarbageCollection(resolved.state().getId().pool());
+                events.onDeletion(resolved.state());
                 return;
             }
         }
@@ -186,8 +195,13 @@ for (RefEntry ref : refs.overlay()) {
     @Override
     public List<Repository> list(String prefix, String after, int limit) {
         return names.list(prefix, after, limit).stream()
-                .<Repository>map(state -> new TableRepository(state, pushes, trailers, maintenance))
+                .<Repository>map(state -> new TableRepository(state, pushes, trailers, maintenance, events))
                 .toList();
+    }
+
+    @Override
+    public EventPage readEvents(String cursor, int limit) {
+        return events.readEvents(cursor, limit);
     }
 
     @Override
@@ -232,7 +246,8 @@ for (RefEntry ref : refs.overlay()) {
                     .or(() -> names.findState(name, id))
                     .filter(found -> found.getCreatedAs().equals(createdAs))
                     .orElseThrow();
-            return new TableRepository(state, pushes, trailers, maintenance);
+            events.onChange(state);
+            return new TableRepository(state, pushes, trailers, maintenance, events);
         } catch (UnavailableException | NoSuchElementException e) {
             throw new UnknownOutcomeException(
                     "the change was applied, but the repository could not be read afterwards", e);
@@ -262,7 +277,8 @@ for (RefEntry ref : refs.overlay()) {
                 .setDefaultBranch(Codecs.encodeRefName(settings.defaultBranch()))
                 .setIsDefaultBranchImplicit(settings.chosenDefaultBranch() == null)
                 .setIsPublic(settings.isPublic())
-                .setAllowForcePush(settings.allowForcePush()).setMaxSizeBytes(settings.maxSizeBytes())
+                .setAllowForcePush(settings.allowForcePush())
+                .setMaxSizeBytes(settings.maxSizeBytes())
                 .clearHiddenRefPrefixes()
                 .addAllHiddenRefPrefixes(settings.hiddenRefPrefixes().stream()
                         .map(Codecs::encodeRefName)

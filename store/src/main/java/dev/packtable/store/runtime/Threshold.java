@@ -4,8 +4,8 @@ package dev.packtable.store.runtime;
 public enum Threshold {
     /** A push of more objects computes for too long to run on the caller's virtual thread. */
     INLINE_PUSH_OBJECT_COUNT(500),
-/** A repository whose objects differ more from its size checkpoint gets a new one. */
-SIZE_CHECKPOINT_OBJECT_COUNT(500),
+    /** A repository whose objects differ more from its size checkpoint gets a new one. */
+    SIZE_CHECKPOINT_OBJECT_COUNT(500),
     /** The spare object numbers in the first block that a front end reserves in a pool. */
     FIRST_NUMBER_BLOCK_SIZE(256),
     /** A single read of a larger object composes its deltas instead of applying each. */

@@ -1,0 +1,68 @@
+package dev.packtable.frontend.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.packtable.frontend.admission.Workload;
+import dev.packtable.frontend.request.RefUpdateJson;
+import dev.packtable.store.Event;
+import dev.packtable.store.EventPage;
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.RepositoryStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the cluster's event feed, with a long poll. */
+final class EventEndpoint {
+    private static final int MAX_WAIT_SECONDS = 60;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record EventJson(
+            Event.Type type,
+            String repositoryId,
+            String repository,
+            String time,
+            @Nullable String subject,
+            Iterator<RefUpdateJson> updates) {
+        static EventJson from(Event event) {
+            return new EventJson(
+                    event.type(),
+                    event.repositoryId(),
+                    event.name().value(),
+                    event.time().toString(),
+                    event.subject().isEmpty() ? null : event.subject(),
+                    event.commands().stream().map(RefUpdateJson::from).iterator());
+        }
+    }
+
+    record PageJson(List<EventJson> events, String nextCursor) {}
+
+    private final RepositoryStore store;
+
+    EventEndpoint(RepositoryStore store) {
+        this.store = store;
+    }
+
+    void readEvents(ApiCall call) throws IOException {
+        call.grant().requireClusterAdmin();
+        String waitSeconds = call.exchange().getQueryParameter("wait_seconds", "0");
+        if (!waitSeconds.matches("[0-9]{1,9}")) {
+            throw new InvalidRequestException("wait_seconds must be a whole number, 0 or more");
+        }
+        long deadlineNanos =
+                System.nanoTime() + TimeUnit.SECONDS.toNanos(Math.min(MAX_WAIT_SECONDS, Integer.parseInt(waitSeconds)));
+        EventPage page = store.readEvents(call.exchange().getQueryParameter("cursor", ""), call.getPageSize());
+        while (page.events().isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            call.permit().releaseSlot();
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            // This throws once the client has disconnected.
+            call.permit().acquireSlot(Workload.SMALL);
+            page = store.readEvents(page.nextCursor(), call.getPageSize());
+        }
+        call.sendJson(new PageJson(page.events().stream().map(EventJson::from).toList(), page.nextCursor()));
+    }
+}

@@ -1,0 +1,138 @@
+package dev.packtable.store.events;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.proto.EventCursor;
+import dev.packtable.store.proto.EventRecord;
+import dev.packtable.store.proto.EventShardHead;
+import dev.packtable.store.proto.EventSource;
+import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.Condition;
+import dev.packtable.table.KeyRange;
+import dev.packtable.table.MetadataTable;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
+import dev.packtable.table.VersionedCell;
+import dev.packtable.table.WriteResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One metadata partition of the feed: its schema, and its log of events, in which a position is a byte offset. */
+record EventShard(MetadataTable table, int index, long retainedBytes, StoreRuntime runtime) {
+    /** By incarnation: the {@link EventSource} of a repository that may have unpublished changes. */
+    static final ByteString MARK_PREFIX = ByteString.copyFromUtf8("m");
+
+    /** By incarnation: a mark that a reader has started to publish. Later changes need a new mark. */
+    static final ByteString CLAIM_PREFIX = ByteString.copyFromUtf8("c");
+
+    private static final ByteString HEAD_KEY = ByteString.copyFromUtf8("h");
+    private static final ByteString EVENT_PREFIX = ByteString.copyFromUtf8("e");
+    private static final int FORMAT_VERSION = 1;
+
+    /** The events from {@code position} on. {@code tag} changes if positions may have been used again. */
+    record Slice(long position, int tag, Deque<VersionedCell> cells) {
+        EventRecord peekEvent() {
+            return Codecs.parseRecord(EventRecord.parser(), cells.getFirst().value());
+        }
+
+        /** Removes the first event, and returns the position after it. */
+        long removeEvent() {
+            VersionedCell cell = cells.removeFirst();
+            return cell.key()
+                            .substring(EVENT_PREFIX.size())
+                            .asReadOnlyByteBuffer()
+                            .getLong()
+                    + cell.value().size();
+        }
+    }
+
+    /** The cell of this key holds an {@link EventProgress}. It outlives the repository, to fence slow publishers. */
+    static ByteString getProgressKey(EventSource source) {
+        return ByteString.copyFromUtf8("p").concat(source.getCreatedAs());
+    }
+
+    ReadResult read(RangeQuery... queries) {
+        return table.read(getPartition(), List.of(queries));
+    }
+
+    WriteResult write(List<Condition> conditions, List<Mutation> mutations) {
+        return table.write(getPartition(), conditions, mutations);
+    }
+
+    /** Starts at the oldest retained event if {@code cursor} is null. */
+    Slice readEvents(@Nullable EventCursor cursor, int limit) {
+        long position = cursor == null
+                ? Math.max(0, parseHead(read(RangeQuery.ofKey(HEAD_KEY))).getEndPosition() - retainedBytes)
+                : cursor.getPositions(index);
+        KeyRange range = new KeyRange(
+                getEventKey(position), KeyRange.ofPrefix(EVENT_PREFIX).end());
+        ReadResult read = read(RangeQuery.ofKey(HEAD_KEY), new RangeQuery(range, 0, limit));
+        EventShardHead head = parseHead(read);
+        int tag = head.getNonce() + (int) MetadataTable.getGeneration(read.version());
+        if (position < getStartPosition(head.getEndPosition())
+                || position > head.getEndPosition()
+                || (cursor != null && position > 0 && cursor.getTags(index) != tag)) {
+            throw new InvalidRequestException("the cursor has expired, or is from before a restore or recovery");
+        }
+        return new Slice(position, tag, new ArrayDeque<>(read.cells().get(1)));
+    }
+
+    /** Appends {@code events} and applies {@code mutations} in one write. Returns false if {@code condition} fails. */
+    boolean tryAppend(List<EventRecord> events, Condition condition, List<Mutation> mutations) {
+        for (Backoff backoff = new Backoff(runtime, "appending events"); ; backoff.awaitRetry()) {
+            ReadResult read = read(RangeQuery.ofKey(HEAD_KEY));
+            EventShardHead.Builder head = parseHead(read).toBuilder();
+            List<Mutation> all = new ArrayList<>(mutations);
+            for (EventRecord event : events) {
+                all.add(new Mutation.Put(getEventKey(head.getEndPosition()), event.toByteString()));
+                head.setEndPosition(head.getEndPosition() + event.getSerializedSize());
+            }
+            all.add(new Mutation.Put(HEAD_KEY, head.build().toByteString()));
+            long oldStart = getStartPosition(parseHead(read).getEndPosition());
+            long newStart = getStartPosition(head.getEndPosition());
+            if (newStart > oldStart) {
+                all.add(Mutation.deleteRange(new KeyRange(getEventKey(oldStart), getEventKey(newStart))));
+            }
+            Condition isSameHead = new Condition.VersionEquals(
+                    HEAD_KEY, read.findFirst(0).map(VersionedCell::version).orElse(0L));
+            if (!(write(List.of(condition, isSameHead), all) instanceof WriteResult.Conflict(int conditionIndex))) {
+                return true;
+            }
+            if (conditionIndex == 0) {
+                return false;
+            }
+        }
+    }
+
+    /** An eighth more is stored, so that a reader who starts at the oldest retained event has time to advance. */
+    private long getStartPosition(long endPosition) {
+        return Math.max(0, endPosition - retainedBytes - retainedBytes / 8);
+    }
+
+    private EventShardHead parseHead(ReadResult read) {
+        EventShardHead head = read.findFirst(0)
+                .map(cell -> Codecs.parseRecord(EventShardHead.parser(), cell.value()))
+                .orElseGet(() -> EventShardHead.newBuilder()
+                        .setFormatVersion(FORMAT_VERSION)
+                        .setNonce(runtime.getRandom().nextInt())
+                        .build());
+        if (head.getFormatVersion() != FORMAT_VERSION) {
+            throw new IllegalStateException("unsupported event format version " + head.getFormatVersion());
+        }
+        return head;
+    }
+
+    private ByteString getPartition() {
+        return ByteString.copyFromUtf8("event_feed/" + index);
+    }
+
+    private static ByteString getEventKey(long position) {
+        return EVENT_PREFIX.concat(Codecs.encodeLongs(position));
+    }
+}

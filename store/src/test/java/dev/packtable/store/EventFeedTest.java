@@ -1,0 +1,155 @@
+package dev.packtable.store;
+
+import static dev.packtable.store.Event.Type.CREATE;
+import static dev.packtable.store.Event.Type.DELETE;
+import static dev.packtable.store.Event.Type.REF_UPDATE;
+import static dev.packtable.store.Event.Type.UPDATE;
+import static dev.packtable.store.StoreFixture.FORK;
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPDATED;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class EventFeedTest {
+    private static final RepositoryName RENAMED = new RepositoryName("test/renamed");
+
+    private StoreFixture fixture;
+    private ObjectId tip;
+    private String cursor = "";
+
+    @BeforeEach
+    void pushRoot(@TempDir Path directory) throws IOException {
+        fixture = new StoreFixture(directory);
+        tip = fixture.history.createCommit(Map.of("file", "content"));
+        fixture.push(UPSTREAM, MAIN, tip);
+        assertThat(readNewEvents()).extracting(Event::type).containsExactly(CREATE, REF_UPDATE);
+    }
+
+    @Test
+    void keepsChangesThatAreErasedBeforeAnyRead() throws IOException {
+        String id = fixture.store.fork(UPSTREAM, FORK).getId();
+        createTags(fixture.store, FORK, "cleared", 1);
+        fixture.store.open(FORK).clearRefLog();
+        rename(fixture.store, FORK, RENAMED);
+        rename(fixture.store, RENAMED, FORK);
+        createTags(fixture.store, FORK, "detached", 1);
+        fixture.runMaintenance(FORK, MaintenanceTask.DETACH);
+        createTags(fixture.store, FORK, "deleted", 1);
+        fixture.store.delete(FORK);
+        fixture.store.create(RepositorySettings.createDefault(FORK), id);
+
+        assertThat(readNewEvents())
+                .allMatch(event -> event.repositoryId().equals(id))
+                .extracting(Event::type)
+                .containsExactly(CREATE, REF_UPDATE, UPDATE, UPDATE, REF_UPDATE, REF_UPDATE, DELETE, CREATE);
+    }
+
+    @Test
+    void splitsPushThatExceedsOneWrite() throws IOException {
+        List<RefCommand> commands = createTags(fixture.store, UPSTREAM, "x".repeat(200), 5_000);
+
+        assertThat(readNewEvents().stream()
+                        .flatMap(event -> event.commands().stream())
+                        .toList())
+                .isEqualTo(commands);
+    }
+
+    @Test
+    void publishesMoreRepositoriesThanOneReadClaims() {
+        List<RepositoryName> names = IntStream.range(0, 600)
+                .mapToObj(i -> new RepositoryName("test/" + i))
+                .toList();
+        names.forEach(name -> fixture.store.create(RepositorySettings.createDefault(name)));
+
+        assertThat(readNewEvents()).extracting(Event::name).containsExactlyInAnyOrderElementsOf(names);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stalledOrKilledReaderLosesNoEvent(boolean isKilled) throws IOException {
+        for (int step = 0; ; step++) {
+            List<RefCommand> first = createTags(fixture.store, UPSTREAM, "a" + step, 1);
+            try (var reader = new PausedOperation(fixture, step, store -> store.readEvents(cursor, 1))) {
+                List<RefCommand> second = createTags(fixture.store, UPSTREAM, "b" + step, 1);
+                if (isKilled) {
+                    reader.kill();
+                } else {
+                    reader.finish();
+                }
+
+                assertThat(readNewEvents()).extracting(Event::commands).isEqualTo(List.of(first, second));
+                if (!reader.wasPaused()) {
+                    return;
+                }
+            }
+        }
+    }
+
+    @Test
+    void pushThatRacesRenameAndDeletionIsPublished() throws IOException {
+        for (int step = 0; ; step++) {
+            fixture.store.fork(UPSTREAM, FORK);
+            try (var deletion = new PausedOperation(fixture, step, store -> {
+                rename(store, FORK, RENAMED);
+                store.delete(RENAMED);
+            })) {
+                List<RefCommand> acknowledged = new ArrayList<>();
+                for (Repository repository : fixture.store.list("test/", "", 10)) {
+                    if (!repository.getSettings().name().equals(UPSTREAM)) {
+                        acknowledged.addAll(createTags(
+                                fixture.store, repository.getSettings().name(), "racing", 1));
+                    }
+                }
+                deletion.finish();
+
+                List<Event> events = readNewEvents();
+                assertThat(events).flatMap(Event::commands).isEqualTo(acknowledged);
+                assertThat(events)
+                        .extracting(Event::type)
+                        .startsWith(CREATE)
+                        .contains(UPDATE)
+                        .endsWith(DELETE);
+                if (!deletion.wasPaused()) {
+                    return;
+                }
+            }
+        }
+    }
+
+    private List<RefCommand> createTags(RepositoryStore store, RepositoryName name, String prefix, int count)
+            throws IOException {
+        List<RefCommand> commands = IntStream.range(0, count)
+                .mapToObj(i -> new RefCommand("refs/tags/" + prefix + "-" + i, ObjectId.zeroId(), tip))
+                .toList();
+        assertThat(StoreFixture.pushCommands(store.open(name), commands, null)).containsOnly(UPDATED);
+        return commands;
+    }
+
+    private static void rename(RepositoryStore store, RepositoryName name, RepositoryName newName) {
+        store.updateSettings(name, _ -> RepositorySettings.createDefault(newName));
+    }
+
+    private List<Event> readNewEvents() {
+        List<Event> events = new ArrayList<>();
+        for (EventPage page = fixture.store.readEvents(cursor, 100);
+                !page.events().isEmpty();
+                page = fixture.store.readEvents(cursor, 100)) {
+            events.addAll(page.events());
+            cursor = page.nextCursor();
+        }
+        return events;
+    }
+}

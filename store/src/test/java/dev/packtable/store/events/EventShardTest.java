@@ -1,0 +1,67 @@
+package dev.packtable.store.events;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.StoreFixture;
+import dev.packtable.store.proto.EventCursor;
+import dev.packtable.store.proto.EventRecord;
+import dev.packtable.table.Condition;
+import dev.packtable.table.KeyRange;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.memory.InMemoryMetadataTable;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class EventShardTest {
+    private static final EventRecord EVENT =
+            EventRecord.newBuilder().setName("x".repeat(98)).build();
+
+    private final EventShard shard = createShard();
+
+    @Test
+    void cursorExpiresExactlyWhenItsNextEventIsDeleted() {
+        append(shard, 1);
+        EventCursor cursor = readFirstCursor(shard);
+
+        append(shard, 9);
+        assertThat(shard.readEvents(cursor, 100).cells()).hasSize(9);
+        append(shard, 1);
+
+        assertThatThrownBy(() -> shard.readEvents(cursor, 100)).hasMessageContaining("expired");
+        assertThat(shard.readEvents(null, 100).cells()).hasSize(8);
+        assertThat(shard.read(RangeQuery.ofRange(KeyRange.ALL)).cells().getFirst())
+                .as("the events and the head")
+                .hasSize(10);
+    }
+
+    @Test
+    void refusesCursorOfAnotherCluster() {
+        EventShard other = createShard();
+        append(other, 1);
+        append(shard, 2);
+
+        assertThatThrownBy(() -> shard.readEvents(readFirstCursor(other), 100))
+                .isInstanceOf(InvalidRequestException.class);
+    }
+
+    private static EventShard createShard() {
+        return new EventShard(new InMemoryMetadataTable(), 0, 8L * EVENT.getSerializedSize(), StoreFixture.RUNTIME);
+    }
+
+    private static EventCursor readFirstCursor(EventShard shard) {
+        EventShard.Slice slice = shard.readEvents(null, 1);
+        return EventCursor.newBuilder()
+                .addTags(slice.tag())
+                .addPositions(slice.removeEvent())
+                .build();
+    }
+
+    private static void append(EventShard shard, int count) {
+        assertThat(shard.tryAppend(
+                        Collections.nCopies(count, EVENT), Condition.requireAbsent(EventShard.MARK_PREFIX), List.of()))
+                .isTrue();
+    }
+}
