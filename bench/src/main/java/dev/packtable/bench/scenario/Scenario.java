@@ -63,7 +63,7 @@ public enum Scenario {
             case REPLAY -> new ReplayScenario(testbed).measureReplay();
             case FIXED_RATES -> new MixScenarios(testbed).measureFixedRates();
             case OVERLOAD -> new FaultScenarios(testbed).measureOverload();
-            case GC -> new MaintenanceScenarios(testbed).measureGarbageCollection();
+            case GC -> testbed.runWithImportHeap(new MaintenanceScenarios(testbed)::measureGarbageCollection);
             case SCALE -> new ScaleScenarios(testbed).measureAtScale();
             case STEADY_MIX -> new ScaleScenarios(testbed).offerSteadyMix();
             case REQUEST_COST -> testbed.runWithImportHeap(new RequestCostScenario(testbed)::measureRequestCosts);

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -30,7 +31,9 @@ final class ClusterStarter implements Closeable {
     }
 
     int getDefaultHeapMebibytes() {
-        return Math.max(MIN_HEAP_MEBIBYTES, settings.frontendMebibytes * HEAP_PERCENT / 100);
+        return Objects.requireNonNullElse(
+                settings.frontendHeapMebibytes,
+                Math.max(MIN_HEAP_MEBIBYTES, settings.frontendMebibytes * HEAP_PERCENT / 100));
     }
 
     void startCluster() throws IOException {

@@ -124,6 +124,13 @@ public final class Settings {
     int frontendMebibytes = 4096;
 
     @Option(
+            names = "--frontend-heap-mebibytes",
+            paramLabel = "N",
+            description = "Default: that of a machine with --frontend-mebibytes.")
+    @Nullable
+    Integer frontendHeapMebibytes;
+
+    @Option(
             names = "--tls",
             negatable = true,
             defaultValue = "true",
