@@ -442,6 +442,59 @@ paths:
                   next_cursor: {type: string}
         default: {$ref: "#/components/responses/Problem"}
 
+  /api/v1/pools/{pool}/members:
+    get:
+      operationId: list_pool_members
+      summary: List the members of a pool, for a backup. Every pool operation needs admin permission on *.
+      parameters:
+        - $ref: "#/components/parameters/Pool"
+        - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: One page, oldest member first and without refs. A pool that does not exist has no members.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  members: {type: array, items: {$ref: "#/components/schemas/PoolMember"}}
+                  next_page_token: {$ref: "#/components/schemas/PageToken"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/pools/{pool}/members/{member}:
+    get:
+      operationId: get_pool_member
+      summary: Get the settings and all refs of a member, as of one instant.
+      parameters:
+        - $ref: "#/components/parameters/Pool"
+        - {name: member, in: path, required: true, description: The member's key., schema: {type: string}}
+      responses:
+        "200":
+          description: The member.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/PoolMember"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/pools/{pool}/pack:
+    post:
+      operationId: fetch_pool_pack
+      summary: Get a thin pack from all objects of a pool. An unknown have is ignored, and an unknown want is a 409.
+      parameters:
+        - $ref: "#/components/parameters/Pool"
+      requestBody:
+        required: true
+        description: One line per object, with its ID for a want, or ^ and its ID for a have.
+        content:
+          text/plain: {}
+      responses:
+        "200":
+          description: What the wants reach and the haves do not.
+          content:
+            application/x-git-packed-objects: {}
+        default: {$ref: "#/components/responses/Problem"}
+
   /api/v1/ssh-keys:
     post:
       operationId: add_ssh_key
@@ -564,6 +617,7 @@ components:
       required: true
       description: The whole name, such as acme/app or group/team/app. Its slashes may be percent-encoded.
       schema: {type: string}
+    Pool: {name: pool, in: path, required: true, description: The pool's ID., schema: {type: string}}
     Prefix: {name: prefix, in: query, schema: {type: string}}
     PageSize: {name: page_size, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     PageToken: {name: page_token, in: query, schema: {type: string}}
@@ -642,6 +696,16 @@ components:
         chunk_count: {type: integer}
         object_count: {type: integer}
         segment_count: {type: integer}
+    PoolMember:
+      type: object
+      properties:
+        key: {type: string, description: "Identifies the repository within its pool, whatever its name."}
+        fingerprint: {type: string, description: Equal for two instants only if the settings and refs are.}
+        repository: {$ref: "#/components/schemas/Repository"}
+        refs:
+          type: object
+          description: Object IDs by ref name. Each character of a name stands for one byte.
+          additionalProperties: {$ref: "#/components/schemas/ObjectId"}
     MaintenanceReport:
       type: object
       properties:

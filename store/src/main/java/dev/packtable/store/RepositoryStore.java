@@ -70,6 +70,9 @@ public interface RepositoryStore extends AutoCloseable {
      */
     EventPage readEvents(String cursor, int limit);
 
+    /** Returns a reader of a whole pool, which need not exist. Reads nothing. */
+    PoolReader openPool(long poolId);
+
     /** Runs {@code tasks} on the repository's pool, and returns when they are done. */
     MaintenanceReport runMaintenance(RepositoryName name, Set<MaintenanceTask> tasks, ProgressListener progress);
 

@@ -55,6 +55,7 @@ public final class ApiRoutes {
         RefEndpoints refs = new RefEndpoints(access, pushAuthorizer);
         CommitEndpoints commits = new CommitEndpoints(access, pushAuthorizer);
         BrowseEndpoints browse = new BrowseEndpoints(access);
+        PoolEndpoints pools = new PoolEndpoints(store);
         SshKeyEndpoints keys = new SshKeyEndpoints(keyStore);
         return List.of(
                 createRoute(POST, "/repositories", "create_repository", repositories::createRepository),
@@ -104,6 +105,10 @@ public final class ApiRoutes {
                         "/events?cursor&wait_seconds&page_size",
                         "read_events",
                         new EventEndpoint(store)::readEvents),
+                createRoute(GET, "/pools/{pool}/members?" + PAGING, "list_pool_members", pools::listMembers),
+                createRoute(
+                        GET, "/pools/{pool}/members/{member}", "get_pool_member", makePreemptible(pools::getMember)),
+                createRoute(POST, "/pools/{pool}/pack", "fetch_pool_pack", makePreemptible(pools::fetchPack)),
                 createRoute(POST, "/ssh-keys", "add_ssh_key", keys::addKey),
                 createRoute(GET, "/ssh-keys?" + PAGING, "list_ssh_keys", keys::listKeys),
                 createRoute(GET, "/ssh-keys/{id}", "get_ssh_key", keys::getKey),

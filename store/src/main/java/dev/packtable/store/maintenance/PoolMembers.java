@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Reads the repositories of a pool in pages. Each repository is read at one instant, but not all at the same one. */
-record PoolMembers(Pools pools, PoolId pool) {
+public record PoolMembers(Pools pools, PoolId pool) {
 
     /** Returns the oldest member, which is upstream unless that was deleted. */
     Optional<RepositoryState> findOldest() {
@@ -25,9 +25,20 @@ record PoolMembers(Pools pools, PoolId pool) {
         readAll(pools.getRuntime().getThreshold(Threshold.MEMBER_PAGE_SIZE)).forEach(visitor);
     }
 
-    /** Omits the pointers that detaches have left. */
+    /** Returns the first {@code limit} members that are newer than {@code member}. */
+    public List<RepositoryState> listAfter(long member, int limit) {
+        KeyRange range = PoolCell.REPOSITORY.getRange().startAfter(PoolCell.REPOSITORY.getKey(member));
+        return readRange(range, pools.getRuntime().getThreshold(Threshold.MEMBER_PAGE_SIZE))
+                .limit(limit)
+                .toList();
+    }
+
     private Stream<RepositoryState> readAll(int pageSize) {
-        KeyRange range = PoolCell.REPOSITORY.getRange();
+        return readRange(PoolCell.REPOSITORY.getRange(), pageSize);
+    }
+
+    /** Omits the pointers that detaches have left. */
+    private Stream<RepositoryState> readRange(KeyRange range, int pageSize) {
         return Stream.iterate(
                         readCells(range, pageSize),
                         cells -> !cells.isEmpty(),

@@ -5,6 +5,7 @@ import dev.packtable.store.EventPage;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.PoolReader;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
@@ -223,6 +224,15 @@ public final class TableRepositoryStore implements RepositoryStore {
 
     public CacheRefill createCacheRefill(Path directory) {
         return new CacheRefill(pools, directory);
+    }
+
+    @Override
+    public PoolReader openPool(long poolId) {
+        return new TablePoolReader(
+                pools,
+                new PoolId(poolId),
+                trailers,
+                state -> new TableRepository(state, pushes, trailers, maintenance, events));
     }
 
     public Salvager createSalvager() {

@@ -1,0 +1,60 @@
+package dev.packtable.store.pack;
+
+import dev.packtable.store.PackResponse;
+import dev.packtable.store.ShallowUpdate;
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.DanglingReferenceException;
+import dev.packtable.store.pool.Pool;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Plans a pack from all objects of a pool, as {@link dev.packtable.store.PoolReader#planPoolPack} describes. An object that
+ * no ref reaches can be live and yet have lost its ancestors, if it was pushed while GC was marking.
+ */
+public record PoolPackPlanner(Pool pool, TrailerCache trailers) {
+    public Optional<PackResponse> planPack(Collection<ObjectId> wants, Collection<ObjectId> haves) {
+        RoaringBitmap live = pool.listLiveNumbers();
+        Map<ObjectId, NumberedObject> tips = pool.getIndex().find(pool.getId(), wants, live::contains);
+        if (!tips.keySet().containsAll(wants)) {
+            return Optional.empty();
+        }
+        RoaringBitmap common = computeCommon(List.copyOf(
+                pool.getIndex().find(pool.getId(), haves, live::contains).values()));
+        RoaringBitmap selected = common.clone();
+        if (!tryAddReachable(selected, tips.values())) {
+            return Optional.empty();
+        }
+        selected.andNot(common);
+        if (!live.contains(selected)) {
+            return Optional.empty();
+        }
+        ClientBases bases = new ClientBases(pool, selected, RoaringBitmap.and(common, live), DeltaSource.NO_BASE);
+        PackPlan plan = new PackPlan(pool, selected, bases, /* useOffsetDeltas= */ true);
+        return Optional.of(new PackStreamer(plan, new ShallowUpdate(List.of(), List.of()), trailers));
+    }
+
+    private RoaringBitmap computeCommon(List<NumberedObject> haves) {
+        RoaringBitmap common = new RoaringBitmap();
+        if (!tryAddReachable(common, haves)) {
+            haves.forEach(have -> tryAddReachable(common, List.of(have)));
+        }
+        return common;
+    }
+
+    /** After a failure, {@code closure} has gained only some of what {@code tips} reach. */
+    private boolean tryAddReachable(RoaringBitmap closure, Collection<NumberedObject> tips) {
+        try {
+            new Graph(pool).addReachable(closure, tips);
+            return true;
+        } catch (DanglingReferenceException e) {
+            return false;
+        }
+    }
+}

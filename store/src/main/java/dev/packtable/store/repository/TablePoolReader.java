@@ -1,0 +1,58 @@
+package dev.packtable.store.repository;
+
+import dev.packtable.store.PackResponse;
+import dev.packtable.store.PoolReader;
+import dev.packtable.store.Repository;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.maintenance.PoolMembers;
+import dev.packtable.store.pack.PoolPackPlanner;
+import dev.packtable.store.pack.TrailerCache;
+import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.Pools;
+import dev.packtable.store.refs.RefEntry;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.Codecs;
+import java.security.MessageDigest;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** The {@link PoolReader} of one pool. */
+record TablePoolReader(
+        Pools pools, PoolId poolId, TrailerCache trailers, Function<RepositoryState, Repository> repositoryFactory)
+        implements PoolReader {
+    private static final int FINGERPRINT_BYTES = 16;
+
+    @Override
+    public List<Member> listMembers(long afterKey, int limit) {
+        return new PoolMembers(pools, poolId)
+                .listAfter(afterKey, limit).stream().map(this::createMember).toList();
+    }
+
+    @Override
+    public Optional<Member> findMember(long key) {
+        return RepositoryState.read(pools, new MemberId(poolId, key))
+                .filter(state -> !state.hasMoved())
+                .map(this::createMember);
+    }
+
+    @Override
+    public Optional<PackResponse> planPoolPack(Collection<ObjectId> wants, Collection<ObjectId> haves) {
+        return pools.read(poolId).flatMap(read -> new PoolPackPlanner(read.pool(), trailers).planPack(wants, haves));
+    }
+
+    /** The fingerprint hashes content, not cell versions, which repeat if an operator rolls back all disks of a cluster. */
+    private Member createMember(RepositoryState state) {
+        MessageDigest digest = Codecs.createDigest("SHA-256");
+        digest.update(state.getRecord().toByteArray());
+        for (RefEntry ref : state.listOverlay(0)) {
+            digest.update(Codecs.encodeRefName("\0" + ref.name() + "\0").asReadOnlyByteBuffer());
+            digest.update(ref.record().toByteArray());
+        }
+        String fingerprint = HexFormat.of().formatHex(digest.digest(), 0, FINGERPRINT_BYTES);
+        return new Member(state.getId().member(), fingerprint, repositoryFactory.apply(state));
+    }
+}
