@@ -6,6 +6,7 @@ import dev.packtable.cli.admin.ClusterCommand;
 import dev.packtable.cli.admin.RepositoryCommand;
 import dev.packtable.cli.admin.TokenCommand;
 import dev.packtable.cli.admin.VerifyCommand;
+import dev.packtable.cli.backup.BackupCommand;
 import dev.packtable.cli.config.ByteSize;
 import dev.packtable.cli.config.Durations;
 import dev.packtable.cli.demo.DemoCommand;
@@ -50,16 +51,22 @@ public final class Main {
             VerifyCommand.class,
             TokenCommand.class,
             ImportCommand.class,
-            ExportCommand.class);
+            ExportCommand.class,
+            BackupCommand.class);
 
     private Main() {}
 
     public static void main(String[] arguments) {
         // Netty's leak detection records a stack trace for a sample of all buffers.
         System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
+        System.exit(executeCommand(arguments));
+    }
+
+    /** Returns the exit status. */
+    public static int executeCommand(String[] arguments) {
         CommandLine commandLine = new CommandLine(new Main());
         selectSubcommands(arguments).forEach(commandLine::addSubcommand);
-        System.exit(commandLine
+        return commandLine
                 .registerConverter(Duration.class, createConverter(Durations::parse))
                 .registerConverter(ByteSize.class, createConverter(ByteSize::parse))
                 .registerConverter(RepositoryName.class, createConverter(RepositoryName::new))
@@ -67,7 +74,7 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception))
-                .execute(arguments));
+                .execute(arguments);
     }
 
     /** Picocli reflects on every registered command at start-up, so only the one that was named is registered. */

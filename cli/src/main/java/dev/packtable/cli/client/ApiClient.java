@@ -4,15 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.support.HttpClients;
 import dev.packtable.cli.support.Json;
+import dev.packtable.frontend.request.Problem;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -23,15 +24,21 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
-/** The repository calls of the REST API. Thread-safe. An error response is a {@link CommandException}. */
+/** The repository calls of the REST API. Thread-safe. An error response is a {@link RequestException}. */
 public final class ApiClient {
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration READ_TIMEOUT = Duration.ofMinutes(10);
+    private static final int PAGE_SIZE = 1_000;
+    private static final String REPOSITORIES = "/repositories";
 
     private final Endpoint endpoint;
     private final HttpClient client;
@@ -44,57 +51,86 @@ public final class ApiClient {
     /** Creates an empty repository, or a fork if {@code parent} is not null. */
     public JsonNode createRepository(RepositoryName name, @Nullable RepositoryName parent)
             throws IOException, InterruptedException {
-        return call(
-                "POST",
-                "",
-                parent == null
-                        ? Map.of("name", name.value())
-                        : Map.of("name", name.value(), "fork_of", parent.value()));
+        return createRepository(name, parent, Map.of());
+    }
+
+    /** Creates a repository with more {@code fields}, such as its settings. */
+    public JsonNode createRepository(RepositoryName name, @Nullable RepositoryName parent, Map<String, ?> fields)
+            throws IOException, InterruptedException {
+        Map<String, Object> body = new HashMap<>(fields);
+        body.put("name", name.value());
+        if (parent != null) {
+            body.put("fork_of", parent.value());
+        }
+        return call("POST", REPOSITORIES, body);
     }
 
     public JsonNode getRepository(RepositoryName name) throws IOException, InterruptedException {
-        return call("GET", "/" + name, null);
+        return call("GET", REPOSITORIES + "/" + name, null);
+    }
+
+    public Optional<JsonNode> findRepository(RepositoryName name) throws IOException, InterruptedException {
+        return callUnlessAbsent("GET", REPOSITORIES + "/" + name);
     }
 
     public boolean hasRepository(RepositoryName name) throws IOException, InterruptedException {
-        HttpResponse<InputStream> response =
-                send(createApiRequest("GET", "/" + name, null).timeout(REQUEST_TIMEOUT));
-        boolean isAbsent = response.statusCode() == 404;
-        try (InputStream body = isAbsent ? response.body() : getBodyOrThrow(response)) {
-            body.transferTo(OutputStream.nullOutputStream());
-        }
-        return !isAbsent;
+        return findRepository(name).isPresent();
     }
 
     public JsonNode updateRepository(RepositoryName name, Map<String, ?> changes)
             throws IOException, InterruptedException {
-        return call("PATCH", "/" + name, changes);
+        return call("PATCH", REPOSITORIES + "/" + name, changes);
     }
 
     public void deleteRepository(RepositoryName name) throws IOException, InterruptedException {
-        call("DELETE", "/" + name, null);
+        call("DELETE", REPOSITORIES + "/" + name, null);
+    }
+
+    public void deleteRepositoryIfExists(RepositoryName name) throws IOException, InterruptedException {
+        callUnlessAbsent("DELETE", REPOSITORIES + "/" + name);
     }
 
     public void clearRefLog(RepositoryName name) throws IOException, InterruptedException {
-        call("DELETE", "/" + name + "/-/ref-log", null);
+        call("DELETE", REPOSITORIES + "/" + name + "/-/ref-log", null);
+    }
+
+    /** Returns whether the subject of any entry of the ref log matches {@code condition}. */
+    public boolean hasRefLogSubject(RepositoryName name, Predicate<String> condition)
+            throws IOException, InterruptedException {
+        String query = "";
+        while (true) {
+            JsonNode page = call("GET", REPOSITORIES + "/" + name + "/-/ref-log" + query, null);
+            if (page.required("entries")
+                    .valueStream()
+                    .map(entry -> entry.required("subject").asText())
+                    .anyMatch(condition)) {
+                return true;
+            }
+            String nextQuery =
+                    "?cursor=" + URLEncoder.encode(page.required("next_cursor").asText(), UTF_8);
+            if (nextQuery.equals(query)) {
+                return false;
+            }
+            query = nextQuery;
+        }
     }
 
     /** Returns the names that start with {@code prefix}, from all pages. */
     public List<RepositoryName> listRepositories(String prefix) throws IOException, InterruptedException {
-        List<RepositoryName> names = new ArrayList<>();
-        String pageToken = "";
-        do {
-            JsonNode page = call(
-                    "GET",
-                    "?prefix=" + URLEncoder.encode(prefix, UTF_8) + "&page_token="
-                            + URLEncoder.encode(pageToken, UTF_8),
-                    null);
-            page.path("repositories")
-                    .forEach(repository ->
-                            names.add(new RepositoryName(repository.path("name").asText())));
-            pageToken = page.path("next_page_token").asText("");
-        } while (!pageToken.isEmpty());
-        return names;
+        return describeRepositories(prefix).stream().map(ApiClient::getName).toList();
+    }
+
+    /** Returns the ID and settings of each repository whose name starts with {@code prefix}. */
+    public List<JsonNode> describeRepositories(String prefix) throws IOException, InterruptedException {
+        return listItems(REPOSITORIES + "?prefix=" + URLEncoder.encode(prefix, UTF_8), "repositories");
+    }
+
+    public static RepositoryName getName(JsonNode repository) {
+        return new RepositoryName(repository.required("name").asText());
+    }
+
+    public static String getId(JsonNode repository) {
+        return repository.required("id").asText();
     }
 
     /** Runs {@code tasks} on the repository's pool, for as long as they take, and returns the report. */
@@ -103,7 +139,7 @@ public final class ApiClient {
         List<String> taskNames =
                 tasks.stream().map(task -> task.name().toLowerCase(Locale.ROOT)).toList();
         HttpRequest.Builder request = createApiRequest(
-                        "POST", "/" + name + "/-/maintenance", Map.of("tasks", taskNames))
+                        "POST", REPOSITORIES + "/" + name + "/-/maintenance", Map.of("tasks", taskNames))
                 .header("Accept", "application/x-ndjson");
         try (InputStream body = getBodyOrThrow(send(request))) {
             MappingIterator<JsonNode> events =
@@ -126,12 +162,66 @@ public final class ApiClient {
         throw new CommandException(endpoint + " closed the connection before the maintenance of " + name + " finished");
     }
 
-    /** Sends a push in Git's wire format, and returns the response. */
-    public InputStream callReceivePack(RepositoryName name, InputStream request)
+    public List<JsonNode> listSshKeys() throws IOException, InterruptedException {
+        return listItems("/ssh-keys", "ssh_keys");
+    }
+
+    /** Adds a key that {@link #listSshKeys} returned. Returns false if it is registered already. */
+    public boolean addSshKey(JsonNode key) throws IOException, InterruptedException {
+        return callUnless(
+                        Problem.CONFLICT,
+                        "POST",
+                        "/ssh-keys",
+                        key.<ObjectNode>deepCopy().without("id"))
+                .isPresent();
+    }
+
+    /** Returns the response, which may be queued behind large fetches before it starts. */
+    InputStream postText(String path, String text) throws IOException, InterruptedException {
+        return getBodyOrThrow(send(createRequest("/api/v1" + path, "text/plain")
+                .POST(BodyPublishers.ofString(text))
+                .timeout(READ_TIMEOUT)));
+    }
+
+    /** Sends a request in Git's wire format, and returns the response. */
+    InputStream callGitService(RepositoryName name, String service, HttpRequest.BodyPublisher body)
             throws IOException, InterruptedException {
-        return getBodyOrThrow(
-                send(createRequest("/" + name + ".git/git-receive-pack", "application/x-git-receive-pack-request")
-                        .POST(BodyPublishers.ofInputStream(() -> request))));
+        HttpRequest.Builder request = createRequest(
+                        "/" + name + ".git/" + service, "application/x-" + service + "-request")
+                .header("Git-Protocol", "version=2")
+                .POST(body);
+        // A timeout includes the upload, and a streamed one can take any time.
+        return getBodyOrThrow(send(body.contentLength() < 0 ? request : request.timeout(REQUEST_TIMEOUT)));
+    }
+
+    /** Returns the elements of {@code field} in all pages of a listing. */
+    List<JsonNode> listItems(String path, String field) throws IOException, InterruptedException {
+        String pagePath = path + (path.contains("?") ? "&" : "?") + "page_size=" + PAGE_SIZE + "&page_token=";
+        List<JsonNode> items = new ArrayList<>();
+        String pageToken = "";
+        do {
+            JsonNode page = call("GET", pagePath + URLEncoder.encode(pageToken, UTF_8), null);
+            page.required(field).forEach(items::add);
+            pageToken = page.path("next_page_token").asText("");
+        } while (!pageToken.isEmpty());
+        return items;
+    }
+
+    /** Returns nothing for a 404. */
+    Optional<JsonNode> callUnlessAbsent(String method, String path) throws IOException, InterruptedException {
+        return callUnless(Problem.NOT_FOUND, method, path, null);
+    }
+
+    private Optional<JsonNode> callUnless(int status, String method, String path, @Nullable Object body)
+            throws IOException, InterruptedException {
+        try {
+            return Optional.of(call(method, path, body));
+        } catch (RequestException e) {
+            if (e.getStatus() == status) {
+                return Optional.empty();
+            }
+            throw e;
+        }
     }
 
     private JsonNode call(String method, String path, @Nullable Object body) throws IOException, InterruptedException {
@@ -141,7 +231,7 @@ public final class ApiClient {
     }
 
     private HttpRequest.Builder createApiRequest(String method, String path, @Nullable Object body) throws IOException {
-        return createRequest("/api/v1/repositories" + path, "application/json")
+        return createRequest("/api/v1" + path, "application/json")
                 .method(method, body == null ? BodyPublishers.noBody() : BodyPublishers.ofString(Json.format(body)));
     }
 
@@ -155,27 +245,28 @@ public final class ApiClient {
         try {
             return client.send(request.build(), BodyHandlers.ofInputStream());
         } catch (ConnectException e) {
-            throw new CommandException("cannot connect to " + endpoint, e);
+            throw new RequestException("cannot connect to " + endpoint, e);
         } catch (SSLHandshakeException e) {
-            throw new CommandException(
+            throw new RequestException(
                     "the TLS handshake with " + endpoint + " failed (a private CA needs --ca-file): " + e.getMessage(),
                     e);
         } catch (IOException e) {
-            throw new CommandException("no response from " + endpoint + ": " + e, e);
+            throw new RequestException("no response from " + endpoint + ": " + e, e);
         }
     }
 
     private InputStream getBodyOrThrow(HttpResponse<InputStream> response) throws IOException {
         if (response.statusCode() / 100 == 2) {
-            return response.body();
+            return new ResponseBody(response.body(), endpoint, READ_TIMEOUT);
         }
         try (InputStream body = response.body()) {
             boolean isProblem =
                     response.headers().firstValue("Content-Type").orElse("").startsWith("application/problem+json");
-            throw new CommandException(
+            throw new RequestException(
                     isProblem
                             ? describeProblem(Json.MAPPER.readTree(body))
-                            : endpoint + " answered with HTTP " + response.statusCode());
+                            : endpoint + " answered with HTTP " + response.statusCode(),
+                    response.statusCode());
         }
     }
 

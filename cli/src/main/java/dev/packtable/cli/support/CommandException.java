@@ -1,7 +1,7 @@
 package dev.packtable.cli.support;
 
 /** A failure whose message is all that the operator needs. It is printed without a stack trace. */
-public final class CommandException extends RuntimeException {
+public class CommandException extends RuntimeException {
     public CommandException(String message) {
         super(message);
     }

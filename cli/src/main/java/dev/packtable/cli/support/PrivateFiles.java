@@ -1,5 +1,6 @@
 package dev.packtable.cli.support;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -20,13 +21,22 @@ public final class PrivateFiles {
                 path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
 
-    /** Replaces {@code file} atomically and durably. It gets mode 0600, like every temporary file. */
     public static void writeString(Path file, String content) throws IOException {
+        writeBytes(file, content.getBytes(UTF_8));
+    }
+
+    /** Replaces {@code file} atomically and durably. It gets mode 0600, like every temporary file. */
+    public static void writeBytes(Path file, byte[] content) throws IOException {
         Path parent = createDirectories(requireNonNull(file.getParent()));
         Path temporaryFile = Files.createTempFile(parent, null, null);
-        Files.writeString(temporaryFile, content, StandardOpenOption.SYNC);
+        Files.write(temporaryFile, content, StandardOpenOption.SYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-        try (FileChannel channel = FileChannel.open(parent)) {
+        syncPath(parent);
+    }
+
+    /** Makes the content of a file, or the entries of a directory, durable. */
+    public static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }
     }

@@ -32,6 +32,11 @@ public final class Subprocess {
             Future<byte[]> errorOutput = readInBackground(process.getErrorStream());
             try (OutputStream stream = process.getOutputStream()) {
                 stream.write(input.getBytes(UTF_8));
+            } catch (IOException e) {
+                // A program that fails early closes its input. Its own error says more than "Broken pipe".
+                if (process.waitFor() == 0) {
+                    throw e;
+                }
             }
             return new Result(
                     process.waitFor(),

@@ -6,10 +6,7 @@ import dev.packtable.cli.support.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The file that an export adds to each bare repository, for a later import.
@@ -19,7 +16,7 @@ import java.util.stream.Stream;
  */
 record ExportMetadata(int formatVersion, JsonNode repository, boolean incomplete) {
     private static final int FORMAT_VERSION = 1;
-    private static final String FILE_NAME = "packtable.json";
+    static final String FILE_NAME = "packtable.json";
 
     static Optional<ExportMetadata> read(Path gitDirectory) throws IOException {
         Path file = gitDirectory.resolve(FILE_NAME);
@@ -38,9 +35,8 @@ record ExportMetadata(int formatVersion, JsonNode repository, boolean incomplete
         return repository.requiredAt("/pool/id").asText();
     }
 
-    /** Returns the settings that Git itself does not record. */
-    Map<String, JsonNode> getSettings() {
-        return Stream.of("public", "allow_force_push", "hidden_ref_prefixes", "protected_ref_prefixes")
-                .collect(Collectors.toMap(key -> key, repository::required));
+    /** Returns the repository's ID, which an export of release 0.1.0 lacks. */
+    Optional<String> findId() {
+        return Optional.ofNullable(repository.path("id").textValue());
     }
 }

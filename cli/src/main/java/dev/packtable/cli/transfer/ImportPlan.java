@@ -1,114 +1,83 @@
 package dev.packtable.cli.transfer;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.packtable.cli.support.CommandException;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
-import java.nio.file.FileVisitOption;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
-/**
- * The repositories under a directory, and the pools that they form.
- *
- * @param parentByFork for each repository but the first of its pool, that first repository
- */
-record ImportPlan(Map<RepositoryName, Path> directoryByName, Map<RepositoryName, RepositoryName> parentByFork) {
+/** The pools that the entries of a manifest form, and the entries that cannot be imported. */
+final class ImportPlan {
     /** Git's own limit on a chain of alternates. */
     private static final int MAX_ALTERNATE_DEPTH = 6;
 
-    /** Scans {@code root} for OWNER/NAME[.git] and, if {@code defaultOwner} is not null, for NAME[.git]. */
-    static ImportPlan scan(Path root, @Nullable String defaultOwner) throws IOException {
-        Map<RepositoryName, Path> directoryByName = new LinkedHashMap<>();
-        Map<String, List<RepositoryName>> membersByPool = new HashMap<>();
-        for (Path directory : findRepositories(root)) {
-            RepositoryName name = deriveName(root, directory, defaultOwner);
-            Path duplicate = directoryByName.put(name, directory);
-            if (duplicate != null) {
-                throw new CommandException(duplicate + " and " + directory + " would both be imported as " + name);
-            }
-            Path objects =
-                    directory.resolve("objects").toFile().getCanonicalFile().toPath();
-            Path sharedObjects = followAlternates(objects);
-            String poolKey = ExportMetadata.read(directory)
-                    .map(ExportMetadata::getPoolId)
-                    .orElse(sharedObjects.toString());
-            List<RepositoryName> members = membersByPool.computeIfAbsent(poolKey, _ -> new ArrayList<>());
-            // The repository that owns the shared objects is the upstream, so it goes first.
-            members.add(poolKey.equals(objects.toString()) ? 0 : members.size(), name);
-        }
-        Map<RepositoryName, RepositoryName> parentByFork = new LinkedHashMap<>();
-        membersByPool
-                .values()
-                .forEach(members ->
-                        members.stream().skip(1).forEach(fork -> parentByFork.put(fork, members.getFirst())));
-        return new ImportPlan(directoryByName, parentByFork);
-    }
+    private final Map<String, SourcePool> poolByKey = new LinkedHashMap<>();
+    private final Map<String, Path> directoryById = new HashMap<>();
+    private final Map<String, Exception> failureByName = new LinkedHashMap<>();
 
-    List<RepositoryName> listUpstreams() {
-        return directoryByName.keySet().stream()
-                .filter(name -> !parentByFork.containsKey(name))
-                .toList();
-    }
+    private ImportPlan() {}
 
-    Path getDirectory(RepositoryName name) {
-        return requireNonNull(directoryByName.get(name));
-    }
-
-    private static Set<Path> findRepositories(Path root) throws IOException {
-        Set<Path> repositories = new TreeSet<>();
-        Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
-            @Override
-            public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
-                if (isGitDirectory(directory)) {
-                    repositories.add(directory);
-                    return FileVisitResult.SKIP_SUBTREE;
+    static ImportPlan create(ImportManifest manifest) {
+        ImportPlan plan = new ImportPlan();
+        Map<String, List<Path>> directoriesByName = manifest.entries().stream()
+                .distinct()
+                .collect(Collectors.groupingBy(
+                        ImportManifest.Entry::name,
+                        LinkedHashMap::new,
+                        Collectors.mapping(ImportManifest.Entry::directory, Collectors.toList())));
+        directoriesByName.forEach((name, directories) -> {
+            try {
+                if (directories.size() > 1) {
+                    throw new CommandException("several directories have this name: " + directories);
                 }
-                return FileVisitResult.CONTINUE;
+                if (!name.contains("/")) {
+                    throw new CommandException("the name has no owner; pass --owner, or give one in the manifest");
+                }
+                plan.addRepository(new RepositoryName(name), directories.getFirst());
+            } catch (IOException | CommandException e) {
+                plan.failureByName.put(name, e);
+            } catch (InvalidRequestException e) {
+                plan.failureByName.put(
+                        name, new CommandException(e.getMessage() + "; choose a name with --manifest", e));
             }
         });
-        if (repositories.isEmpty() || repositories.contains(root)) {
-            throw new CommandException(
-                    root + " must be a directory that contains bare repositories, as OWNER/NAME.git");
-        }
-        return repositories;
+        return plan;
     }
 
-    /** Accepts a damaged repository too, so that its import fails and is not silently skipped. */
-    private static boolean isGitDirectory(Path directory) {
-        return Stream.of("HEAD", "objects", "refs")
-                        .filter(name -> Files.exists(directory.resolve(name), LinkOption.NOFOLLOW_LINKS))
-                        .count()
-                >= 2;
+    Collection<SourcePool> getPools() {
+        return poolByKey.values();
     }
 
-    private static RepositoryName deriveName(Path root, Path directory, @Nullable String defaultOwner) {
-        String name = root.relativize(directory).toString().replaceFirst("/?\\.git$", "");
-        boolean hasOwner = name.contains("/");
-        if (!hasOwner && defaultOwner == null) {
-            throw new CommandException(directory + " is not in an OWNER directory; pass --owner");
+    Map<String, Exception> getFailureByName() {
+        return failureByName;
+    }
+
+    private void addRepository(RepositoryName name, Path directory) throws IOException {
+        Optional<ExportMetadata> metadata = ExportMetadata.read(directory);
+        String id = metadata.flatMap(ExportMetadata::findId).orElse(null);
+        if (id != null && directoryById.putIfAbsent(id, directory) != null) {
+            throw new CommandException(directory + " is a copy of " + directoryById.get(id) + "; delete its "
+                    + ExportMetadata.FILE_NAME + " to import it as a new repository");
         }
-        try {
-            return new RepositoryName(hasOwner ? name : defaultOwner + "/" + name);
-        } catch (InvalidRequestException e) {
-            throw new CommandException(directory + ": " + e.getMessage(), e);
-        }
+        Path objects = directory.resolve("objects").toFile().getCanonicalFile().toPath();
+        String poolId = metadata.map(ExportMetadata::getPoolId).orElse(null);
+        String poolKey = poolId != null ? poolId : followAlternates(objects).toString();
+        List<SourceRepository> members = poolByKey
+                .computeIfAbsent(poolKey, _ -> new SourcePool(poolId, new ArrayList<>()))
+                .members();
+        // The repository that owns the shared objects is the upstream, so it goes first.
+        members.add(
+                poolKey.equals(objects.toString()) ? 0 : members.size(),
+                new SourceRepository(name, id, new BareRepositoryReader(directory, id)));
     }
 
     /** Returns the object directory at the end of the chain of first alternates. */

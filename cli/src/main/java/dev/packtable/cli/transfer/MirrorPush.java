@@ -1,117 +1,98 @@
 package dev.packtable.cli.transfer;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.Git;
+import dev.packtable.cli.client.GitTransport;
+import dev.packtable.cli.client.PackVerifier;
 import dev.packtable.cli.support.CommandException;
-import dev.packtable.store.RepositoryName;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeSet;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.transport.PacketLineIn;
-import org.eclipse.jgit.transport.PacketLineOut;
-import org.eclipse.jgit.transport.SideBandOutputStream;
-import org.eclipse.jgit.util.IO;
-import org.eclipse.jgit.util.RawParseUtils;
 
 /**
- * Does what {@code git push --mirror} does, in time linear in the number of refs. Over HTTP, git compares each refspec
- * with each ref, which takes it 10 s for 4,000 refs. Here it only builds the pack.
+ * Does what {@code git push --mirror} does, and then reads back what it sent. Over HTTP, git compares each refspec with
+ * each ref, which takes it 10 s for 4,000 refs. Here it only builds the pack.
  */
-record MirrorPush(Git source, ApiClient api) {
+record MirrorPush(Git source, GitTransport target) {
     private static final String ZERO_ID = ObjectId.zeroId().name();
 
-    /** The side band carries the keep-alives that stop a proxy from closing the connection during a long import. */
-    private static final String CAPABILITIES = "\0report-status side-band-64k quiet";
-
-    /** Changes the refs of {@code target} from {@code oldRefs} to {@code newRefs}. Both map names to object IDs. */
-    void pushRefs(RepositoryName target, Map<String, String> oldRefs, Map<String, String> newRefs)
+    /**
+     * Changes the target's refs from {@code oldRefs} to {@code newRefs}, which must differ. Both map names to object IDs.
+     * Returns the server's warnings.
+     */
+    List<String> pushRefs(Map<String, String> oldRefs, Map<String, String> newRefs)
             throws IOException, InterruptedException {
-        // Deletions go last, so that the pack can rely on what they reach, except those in the way of a new ref.
-        Map<String, String> remainingRefs = new HashMap<>(oldRefs);
-        TreeSet<String> newNames = new TreeSet<>(newRefs.keySet());
-        remainingRefs.keySet().removeIf(name -> hasPathConflict(name, newNames));
-        sendCommands(target, listCommands(oldRefs, remainingRefs), InputStream.nullInputStream());
-
-        List<String> commands = listCommands(remainingRefs, newRefs);
-        if (remainingRefs.entrySet().containsAll(newRefs.entrySet())) {
-            sendCommands(target, commands, InputStream.nullInputStream());
-            return;
-        }
-        try (InputStream pack = source.openPack(newRefs.values(), remainingRefs.values())) {
-            sendCommands(target, commands, pack);
-        }
-    }
-
-    private static boolean hasPathConflict(String name, TreeSet<String> otherNames) {
-        for (int index = name.indexOf('/'); index >= 0; index = name.indexOf('/', index + 1)) {
-            if (otherNames.contains(name.substring(0, index))) {
-                return true;
-            }
-        }
-        return !otherNames.subSet(name + "/", name + "/" + Character.MAX_VALUE).isEmpty();
-    }
-
-    private static List<String> listCommands(Map<String, String> oldRefs, Map<String, String> newRefs) {
-        return Stream.concat(oldRefs.keySet().stream(), newRefs.keySet().stream())
+        List<String> changedNames = Stream.concat(oldRefs.keySet().stream(), newRefs.keySet().stream())
                 .filter(name -> !Objects.equals(oldRefs.get(name), newRefs.get(name)))
                 .distinct()
                 .sorted()
+                .toList();
+        List<String> commands = changedNames.stream()
                 .map(name ->
                         oldRefs.getOrDefault(name, ZERO_ID) + " " + newRefs.getOrDefault(name, ZERO_ID) + " " + name)
                 .toList();
+        Set<String> wants =
+                changedNames.stream().map(newRefs::get).filter(Objects::nonNull).collect(Collectors.toSet());
+        if (wants.isEmpty()) {
+            return target.pushImport(commands, InputStream.nullInputStream());
+        }
+        Set<String> haves = source.findObjectTypes(oldRefs.values()).keySet();
+        try (InputStream pack = source.openPack(wants, haves)) {
+            // The header follows git's object enumeration, during which the push should not hold a slot of the front
+            // end.
+            byte[] header = pack.readNBytes(PackVerifier.HEADER_BYTES);
+            if (header.length < PackVerifier.HEADER_BYTES) {
+                throw new CommandException("git pack-objects cannot read the history in " + source.gitDirectory());
+            }
+            List<String> warnings =
+                    target.pushImport(commands, new SequenceInputStream(new ByteArrayInputStream(header), pack));
+            // With haves, git may send more objects than are needed, and the server returns only those.
+            verifyReadable(wants, haves, haves.isEmpty() ? PackVerifier.parseObjectCount(header) : 0);
+            return warnings;
+        }
     }
 
-    private void sendCommands(RepositoryName target, List<String> commands, InputStream pack)
+    /** Fetches the pushed history. What the target held before is left out, or each fork would cost a full clone. */
+    private void verifyReadable(Set<String> wants, Set<String> haves, int expectedObjectCount)
             throws IOException, InterruptedException {
-        if (commands.isEmpty()) {
-            return;
+        if (!target.reachesAll(wants)) {
+            throw new CommandException("the push was accepted, but its tips cannot be read back");
         }
-        ByteArrayOutputStream request = new ByteArrayOutputStream();
-        PacketLineOut packets = new PacketLineOut(request);
-        for (String command : commands) {
-            packets.writePacket((request.size() == 0 ? command + CAPABILITIES : command).getBytes(ISO_8859_1));
-        }
-        packets.end();
-        try (InputStream response = api.callReceivePack(
-                target, new SequenceInputStream(new ByteArrayInputStream(request.toByteArray()), pack))) {
-            PacketLineIn report = new PacketLineIn(new ByteArrayInputStream(readDataBand(response)));
-            for (String line : report.readStrings()) {
-                if (!line.equals("unpack ok") && !line.startsWith("ok ")) {
-                    throw new CommandException("the push was rejected: " + line);
-                }
-            }
+        PackVerifier verifier = new PackVerifier();
+        target.fetchPack(wants, haves.isEmpty() ? Set.of() : findBoundary(wants, haves), verifier);
+        int objectCount = verifier.finishPack();
+        if (objectCount < expectedObjectCount) {
+            throw new CommandException(
+                    "only " + objectCount + " of " + expectedObjectCount + " pushed objects can be read back");
         }
     }
 
-    /** JGit's side-band reader has no public constructor, and its packet reader decodes UTF-8. */
-    private static byte[] readDataBand(InputStream response) throws IOException {
-        ByteArrayOutputStream data = new ByteArrayOutputStream();
-        byte[] header = new byte[4];
-        while (true) {
-            IO.readFully(response, header, 0, header.length);
-            int packetLength = RawParseUtils.parseHexInt16(header, 0);
-            if (packetLength == 0) {
-                return data.toByteArray();
+    /** Returns the newest commits that both sets reach. The push can have made the haves themselves unreachable. */
+    private Set<String> findBoundary(Set<String> wants, Set<String> haves) throws IOException, InterruptedException {
+        Set<String> boundary = new HashSet<>();
+        source.findObjectTypes(wants.stream().map(id -> id + "^{}").toList()).forEach((id, type) -> {
+            if (type.equals(Constants.TYPE_COMMIT)) {
+                boundary.add(id);
             }
-            int band = response.read();
-            byte[] payload = response.readNBytes(packetLength - header.length - 1);
-            if (band == SideBandOutputStream.CH_DATA) {
-                data.writeBytes(payload);
-            } else if (band != SideBandOutputStream.CH_PROGRESS) {
-                throw new CommandException("the push failed: " + new String(payload, UTF_8).strip());
-            }
-        }
+        });
+        source.runWithInput(Git.formatRange(boundary, haves), "rev-list", "--boundary", "--stdin")
+                .lines()
+                .forEach(line -> {
+                    if (line.startsWith("-")) {
+                        boundary.add(line.substring(1));
+                    } else {
+                        boundary.remove(line);
+                    }
+                });
+        return boundary;
     }
 }

@@ -1,80 +1,85 @@
 package dev.packtable.cli.transfer;
 
 import dev.packtable.cli.support.CommandException;
-import dev.packtable.store.RepositoryName;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.Collection;
 import java.util.Locale;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
-/** Runs one transfer per repository, a bounded number at a time. One failure does not stop the others. */
-final class TransferBatch {
-    private static final int MAX_JOB_COUNT = 256;
-    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
+/** Prints the progress of many transfers, and counts their failures. Thread-safe. One failure does not stop the others. */
+public final class TransferBatch implements AutoCloseable {
+    private static final long REPORT_INTERVAL_SECONDS = 10;
 
     private final int totalCount;
-    private final int jobCount;
-    private final Set<String> runningNames = new ConcurrentSkipListSet<>();
-    private final Set<RepositoryName> failedNames = ConcurrentHashMap.newKeySet();
+    private final Set<String> runningLabels = new ConcurrentSkipListSet<>();
+    private final Future<?> reporter = ForkJoinPool.commonPool()
+            .scheduleWithFixedDelay(
+                    this::printRunning, REPORT_INTERVAL_SECONDS, REPORT_INTERVAL_SECONDS, TimeUnit.SECONDS);
     private int finishedCount;
+    private int failedCount;
 
-    interface Transfer {
-        /** Returns a summary of what was done. */
-        String run(RepositoryName name) throws IOException, InterruptedException;
-    }
-
-    TransferBatch(int totalCount, int jobCount) {
-        if (jobCount < 1 || jobCount > MAX_JOB_COUNT) {
-            throw new CommandException("--jobs must be from 1 to " + MAX_JOB_COUNT + ", not " + jobCount);
-        }
+    /** {@code totalCount} is the expected number of repositories. */
+    public TransferBatch(int totalCount) {
         this.totalCount = totalCount;
-        this.jobCount = jobCount;
     }
 
-    /** Returns when {@code transfer} has run for all {@code names}. */
-    void runTransfers(Collection<RepositoryName> names, Transfer transfer) throws InterruptedException {
-        try (ExecutorService executor = Executors.newFixedThreadPool(jobCount)) {
-            names.forEach(name -> executor.execute(() -> runTransfer(name, transfer)));
-            executor.shutdown();
-            while (!executor.awaitTermination(REPORT_INTERVAL.toSeconds(), TimeUnit.SECONDS)) {
-                System.err.println("in progress: " + String.join(", ", runningNames));
-            }
-        }
+    /** Runs the transfer of one repository, and prints its summary or its failure. Returns whether it succeeded. */
+    public boolean runTransfer(String label, Jobs.Job<String> transfer) throws InterruptedException {
+        return runTransfer(label, 1, transfer);
     }
 
-    private void runTransfer(RepositoryName name, Transfer transfer) {
+    /** Runs a transfer that counts as {@code repositoryCount} repositories. */
+    public boolean runTransfer(String label, int repositoryCount, Jobs.Job<String> transfer)
+            throws InterruptedException {
         long startNanos = System.nanoTime();
-        runningNames.add(name.value());
-        String summary;
+        runningLabels.add(label);
         try {
-            summary = transfer.run(name);
-        } catch (IOException | InterruptedException | RuntimeException e) {
-            failedNames.add(name);
-            summary = "failed: " + (e instanceof CommandException ? e.getMessage() : e);
-        }
-        runningNames.remove(name.value());
-        synchronized (this) {
-            System.out.printf(
-                    Locale.ROOT,
-                    "[%d/%d] %s: %s (%.1f s)%n",
-                    ++finishedCount,
-                    totalCount,
-                    name,
-                    summary,
-                    (System.nanoTime() - startNanos) / 1e9);
+            String summary = transfer.run();
+            printResult(
+                    label,
+                    repositoryCount,
+                    String.format(Locale.ROOT, "%s (%.1f s)", summary, (System.nanoTime() - startNanos) / 1e9));
+            return true;
+        } catch (IOException | RuntimeException e) {
+            reportFailure(label, repositoryCount, e);
+            return false;
+        } finally {
+            runningLabels.remove(label);
         }
     }
 
-    void throwIfAnyFailed() {
-        if (!failedNames.isEmpty()) {
-            throw new CommandException(failedNames.size() + " of " + totalCount
-                    + " repositories failed; run the command again to retry them");
+    public synchronized void reportFailure(String label, int repositoryCount, Exception failure) {
+        failedCount += repositoryCount;
+        printResult(
+                label,
+                repositoryCount,
+                "failed: " + (failure instanceof CommandException ? failure.getMessage() : failure));
+    }
+
+    public synchronized void throwIfAnyFailed(String advice) {
+        if (failedCount > 0) {
+            throw new CommandException(failedCount + " of " + totalCount + " repositories failed; " + advice);
         }
+    }
+
+    @Override
+    public void close() {
+        reporter.cancel(false);
+    }
+
+    private synchronized void printResult(String label, int repositoryCount, String summary) {
+        finishedCount += repositoryCount;
+        System.out.println(formatCounts() + label + ": " + summary);
+    }
+
+    private synchronized void printRunning() {
+        System.err.println(formatCounts() + "in progress: " + String.join(", ", runningLabels));
+    }
+
+    private String formatCounts() {
+        return "[" + finishedCount + "/" + Math.max(finishedCount, totalCount) + "] ";
     }
 }

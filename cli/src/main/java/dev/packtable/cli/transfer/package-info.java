@@ -1,4 +1,4 @@
-/** Import from and export to bare repositories. Both are ordinary clients of a front end, through stock git. */
+/** Import from and export to bare repositories, as an ordinary client of a front end. Backups build on it. */
 @NullMarked
 package dev.packtable.cli.transfer;
 

@@ -1,0 +1,118 @@
+package dev.packtable.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.packtable.cli.client.ApiClient;
+import dev.packtable.cli.support.CommandException;
+import dev.packtable.cli.support.Json;
+import dev.packtable.cli.transfer.ConflictPolicy;
+import dev.packtable.cli.transfer.Jobs;
+import dev.packtable.cli.transfer.PoolImporter;
+import dev.packtable.cli.transfer.SourcePool;
+import dev.packtable.cli.transfer.SourceRepository;
+import dev.packtable.cli.transfer.TransferBatch;
+import dev.packtable.frontend.request.Latin1Strings;
+import dev.packtable.store.RepositoryName;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Restores from one snapshot, by importing from a scratch copy of each pool.
+ *
+ * @param keepsPublic whether a repository that was public becomes public again
+ */
+record SnapshotRestorer(
+        Snapshot snapshot, DataFiles files, ApiClient api, Jobs jobs, Path scratchDirectory, boolean keepsPublic) {
+    void restoreCluster() throws IOException, InterruptedException {
+        TransferBatch batch = restorePools(snapshot.pools(), snapshot.getRepositoryCount(), _ -> true);
+        restoreSshKeys();
+        throwIfAnyFailed(batch);
+    }
+
+    void restoreRepositories(Set<RepositoryName> names) throws IOException, InterruptedException {
+        throwIfAnyFailed(restorePools(findPools(names), names.size(), names::contains));
+    }
+
+    private static void throwIfAnyFailed(TransferBatch batch) {
+        batch.throwIfAnyFailed("run the command again to retry them, if need be with another --snapshot");
+    }
+
+    private List<Snapshot.Pool> findPools(Set<RepositoryName> names) throws IOException {
+        Set<RepositoryName> missingNames = new HashSet<>(names);
+        List<Snapshot.Pool> pools = new ArrayList<>();
+        for (Snapshot.Pool pool : snapshot.pools()) {
+            try {
+                List<PoolManifest.Member> members =
+                        PoolManifest.read(files, pool.manifest()).members();
+                if (missingNames.removeAll(
+                        members.stream().map(PoolManifest.Member::getName).collect(Collectors.toSet()))) {
+                    pools.add(pool);
+                }
+            } catch (DamagedBackupException e) {
+                System.err.println("warning: " + e.getMessage());
+            }
+        }
+        if (!missingNames.isEmpty()) {
+            throw new CommandException("nothing was restored: " + missingNames
+                    + " cannot be found in this snapshot; try another --snapshot");
+        }
+        return pools;
+    }
+
+    private TransferBatch restorePools(
+            List<Snapshot.Pool> pools, int repositoryCount, Predicate<RepositoryName> isSelected)
+            throws IOException, InterruptedException {
+        RefLayers refLayers = new RefLayers(files);
+        // A large pool starts with one long push, beside which the small pools can run.
+        List<Snapshot.Pool> largestFirst = pools.stream()
+                .sorted(Comparator.comparingInt(Snapshot.Pool::repositoryCount).reversed())
+                .toList();
+        try (TransferBatch batch = new TransferBatch(repositoryCount)) {
+            PoolImporter importer = PoolImporter.open(api, ConflictPolicy.SKIP, jobs, batch);
+            jobs.forEach(largestFirst, pool -> {
+                try (ScratchRepository scratch = new ScratchRepository(files, scratchDirectory)) {
+                    PoolManifest manifest = PoolManifest.read(files, pool.manifest());
+                    List<SourceRepository> members = manifest.members().stream()
+                            .map(member -> new SourceRepository(
+                                    member.getName(),
+                                    member.getId(),
+                                    () -> new SourceRepository.Content(
+                                            scratch.loadPacks(manifest.packs()),
+                                            refLayers.readRefs(member.refs()),
+                                            selectSettings(member))))
+                            .toList();
+                    importer.importPool(new SourcePool(pool.id(), members), isSelected);
+                } catch (DamagedBackupException e) {
+                    batch.reportFailure("pool " + pool.id(), pool.repositoryCount(), e);
+                }
+            });
+            return batch;
+        }
+    }
+
+    private JsonNode selectSettings(PoolManifest.Member member) {
+        return keepsPublic
+                ? member.repository()
+                : member.repository().<ObjectNode>deepCopy().put("public", false);
+    }
+
+    private void restoreSshKeys() throws IOException, InterruptedException {
+        JsonNode keys = Json.MAPPER.readTree(Latin1Strings.toText(files.readText(snapshot.sshKeys())));
+        AtomicInteger restoredCount = new AtomicInteger();
+        jobs.forEach(keys.valueStream().toList(), key -> {
+            if (jobs.runJob(() -> api.addSshKey(key))) {
+                restoredCount.incrementAndGet();
+            }
+        });
+        System.out.println("restored " + restoredCount + " SSH keys, and skipped " + (keys.size() - restoredCount.get())
+                + " that are live");
+    }
+}

@@ -1,0 +1,41 @@
+package dev.packtable.cli.client;
+
+import dev.packtable.cli.support.CommandException;
+import dev.packtable.frontend.request.Problem;
+import java.util.regex.Pattern;
+
+/** A request that a front end refused or did not answer. */
+public final class RequestException extends CommandException {
+    private static final int NO_RESPONSE = 0;
+    private static final Pattern RETRYABLE_GIT_ERROR =
+            Pattern.compile("retry later|outcome unknown|returned error: 50[234]");
+
+    private final int status;
+
+    RequestException(String message, int status) {
+        super(message);
+        this.status = status;
+    }
+
+    RequestException(String message, Throwable cause) {
+        super(message, cause);
+        this.status = NO_RESPONSE;
+    }
+
+    /** Within Git's protocol, only the text of an error tells its kind. */
+    static RequestException fromGitError(String message) {
+        return new RequestException(
+                message.strip(),
+                RETRYABLE_GIT_ERROR.matcher(message).find() ? Problem.UNAVAILABLE : Problem.BAD_REQUEST);
+    }
+
+    /** Returns the HTTP status, or 0 if no complete response arrived. */
+    public int getStatus() {
+        return status;
+    }
+
+    /** Returns whether the cause is overload or a failed node, which a later attempt may not meet. */
+    public boolean isRetryable() {
+        return status == NO_RESPONSE || (status >= 502 && status <= 504);
+    }
+}

@@ -1,0 +1,86 @@
+package dev.packtable.cli.transfer;
+
+import dev.packtable.cli.client.RequestException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Bounds the load that a command puts on the cluster. Thread-safe. A job that meets overload keeps its permit while it
+ * backs off, so the whole command slows down in favor of user traffic.
+ */
+public final class Jobs {
+    private static final Duration INITIAL_BACKOFF = Duration.ofMillis(500);
+    private static final int MAX_ATTEMPT_COUNT = 8;
+
+    private final int jobCount;
+    private final Semaphore permits;
+
+    public interface Job<T> {
+        T run() throws IOException, InterruptedException;
+    }
+
+    public interface Action<T> {
+        void accept(T item) throws IOException, InterruptedException;
+    }
+
+    Jobs(int jobCount) {
+        this.jobCount = jobCount;
+        this.permits = new Semaphore(jobCount, /* fair= */ true);
+    }
+
+    /** Runs {@code job}, and repeats it for about a minute after retryable failures. It must not start another job. */
+    public <T> T runJob(Job<T> job) throws IOException, InterruptedException {
+        permits.acquire();
+        try {
+            for (int attempt = 1; ; attempt++) {
+                try {
+                    return job.run();
+                } catch (RequestException e) {
+                    if (!e.isRetryable() || attempt == MAX_ATTEMPT_COUNT) {
+                        throw e;
+                    }
+                    Duration backoff = INITIAL_BACKOFF.multipliedBy(1L << (attempt - 1));
+                    System.err.println("retrying in " + backoff.toMillis() + " ms: " + e.getMessage());
+                    Thread.sleep(backoff);
+                }
+            }
+        } finally {
+            permits.release();
+        }
+    }
+
+    /** Applies {@code action} to the items concurrently, until one fails. Calls can be nested, since they take no permit. */
+    public <T> void forEach(Collection<T> items, Action<T> action) throws IOException, InterruptedException {
+        Queue<T> queue = new ConcurrentLinkedQueue<>(items);
+        Callable<Boolean> worker = () -> {
+            try {
+                for (T item = queue.poll(); item != null; item = queue.poll()) {
+                    action.accept(item);
+                }
+                return true;
+            } finally {
+                queue.clear();
+            }
+        };
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            for (Future<?> result : executor.invokeAll(Collections.nCopies(Math.min(jobCount, items.size()), worker))) {
+                result.get();
+            }
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof IOException cause) {
+                throw cause;
+            }
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+        }
+    }
+}
