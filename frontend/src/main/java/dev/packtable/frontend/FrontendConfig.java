@@ -1,7 +1,7 @@
 package dev.packtable.frontend;
 
+import dev.packtable.frontend.access.ForgeUrls;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tokenSigningKey at least 32 bytes, and the same on every front end
  * @param allowPlaintext whether to serve HTTP without TLS beyond loopback, as behind a proxy that terminates TLS
- * @param preReceiveUrl the callback that must approve each ref update
  * @param drainDelay how long a shutdown keeps accepting connections, so that load balancers can notice it first
  * @param drainTimeout how long a shutdown takes at most, {@code drainDelay} included
  */
@@ -22,7 +21,7 @@ public record FrontendConfig(
         @Nullable Tls tls,
         boolean allowPlaintext,
         @Nullable Ssh ssh,
-        @Nullable URI preReceiveUrl,
+        ForgeUrls forge,
         Duration drainDelay,
         Duration drainTimeout,
         FrontendLimits limits) {
@@ -48,11 +47,6 @@ public record FrontendConfig(
         if (tls == null && !allowPlaintext && !httpAddress.getAddress().isLoopbackAddress()) {
             throw new IllegalArgumentException("refusing to serve HTTP on " + httpAddress.getHostString()
                     + " without TLS: configure tls, or set allow_plaintext");
-        }
-        if (preReceiveUrl != null
-                && (preReceiveUrl.getHost() == null
-                        || !String.valueOf(preReceiveUrl.getScheme()).matches("https?"))) {
-            throw new IllegalArgumentException("the pre-receive URL must be an absolute http or https URL");
         }
     }
 

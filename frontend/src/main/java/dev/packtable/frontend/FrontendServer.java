@@ -1,8 +1,11 @@
 package dev.packtable.frontend;
 
 import dev.packtable.frontend.access.Authenticator;
+import dev.packtable.frontend.access.ForgeClient;
+import dev.packtable.frontend.access.LfsServer;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
+import dev.packtable.frontend.access.SshAuthorizer;
 import dev.packtable.frontend.access.TokenSigner;
 import dev.packtable.frontend.admission.AdmissionController;
 import dev.packtable.frontend.api.ApiRoutes;
@@ -13,9 +16,11 @@ import dev.packtable.frontend.http.ServerCertificate;
 import dev.packtable.frontend.protocol.GitProtocol;
 import dev.packtable.frontend.request.Heartbeats;
 import dev.packtable.frontend.request.RequestTracker;
+import dev.packtable.frontend.smarthttp.LfsRoutes;
 import dev.packtable.frontend.smarthttp.SmartHttpRoutes;
 import dev.packtable.frontend.ssh.GitSshServer;
 import dev.packtable.frontend.ssh.SshKeyStore;
+import dev.packtable.frontend.ssh.SshServices;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +42,7 @@ public final class FrontendServer implements AutoCloseable {
 
     private final FrontendConfig config;
     private final RequestTracker tracker;
-    private final PushAuthorizer pushAuthorizer;
+    private final ForgeClient forge;
     private final List<Route> routes = new ArrayList<>();
     private final HttpServer httpServer;
     private final @Nullable GitSshServer sshServer;
@@ -58,7 +63,9 @@ public final class FrontendServer implements AutoCloseable {
         TokenSigner signer = new TokenSigner(config.tokenSigningKey());
         Authenticator authenticator = new Authenticator(config.adminToken(), signer);
         RepositoryAccess access = new RepositoryAccess(services.store());
-        pushAuthorizer = new PushAuthorizer(config.preReceiveUrl(), signer);
+        forge = new ForgeClient(signer, ForgeClient.DEFAULT_TIMEOUT);
+        PushAuthorizer pushAuthorizer = new PushAuthorizer(config.forge().preReceiveUrl(), forge);
+        LfsServer lfs = new LfsServer(config.forge().lfsUrl(), access, forge);
         GitProtocol protocol =
                 new GitProtocol(access, pushAuthorizer, admission, heartbeats, limits.advertisementCacheBytes());
         SshKeyStore sshKeys = new SshKeyStore(services.metadata());
@@ -67,11 +74,17 @@ public final class FrontendServer implements AutoCloseable {
         routes.addAll(new SmartHttpRoutes(authenticator, protocol).listRoutes());
         routes.addAll(new ApiRoutes(authenticator, admission)
                 .listRoutes(services.store(), access, pushAuthorizer, sshKeys, heartbeats));
+        routes.addAll(new LfsRoutes(authenticator, admission, lfs).listRoutes());
         routes.addAll(new OperatorRoutes(services, authenticator, statistics, isDraining::get).listRoutes());
         // SSH listens first, so that /readyz cannot succeed while the SSH port still refuses connections.
         sshServer = config.ssh() == null
                 ? null
-                : new GitSshServer(createSshOptions(config.ssh(), limits), sshKeys, protocol, tracker);
+                : new GitSshServer(
+                        createSshOptions(config.ssh(), limits),
+                        sshKeys,
+                        new SshServices(
+                                protocol, lfs, new SshAuthorizer(config.forge().sshAuthorizationUrl(), forge)),
+                        tracker);
         try {
             httpServer = new HttpServer(createHttpOptions(config, certificate), new Router(routes, tracker));
         } catch (IOException | RuntimeException e) {
@@ -124,7 +137,7 @@ public final class FrontendServer implements AutoCloseable {
                 startNanos + timeoutNanos);
         httpServer.close();
         Optional.ofNullable(sshServer).ifPresent(GitSshServer::close);
-        pushAuthorizer.close();
+        forge.close();
         timer.shutdownNow();
     }
 

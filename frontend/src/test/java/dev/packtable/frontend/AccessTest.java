@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.packtable.frontend.access.ForgeUrls;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.TokenSigner;
@@ -149,7 +150,7 @@ final class AccessTest extends FrontendTestBase {
                         null,
                         false,
                         null,
-                        null,
+                        new ForgeUrls(null, null, null),
                         Duration.ZERO,
                         Duration.ZERO,
                         FrontendLimits.createDefault()))

@@ -1,10 +1,16 @@
 package dev.packtable.frontend;
 
+import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
 import java.net.URI;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,12 +22,18 @@ final class PreReceiveTest extends FrontendTestBase {
     private volatile int responseStatus = 200;
     private volatile String responseBody;
     private volatile String requestBody;
+    private volatile Callable<?> inspection = () -> null;
     private String tipId;
 
     @BeforeEach
     void startForgeAndFrontend() throws Exception {
         forge = HttpServer.create(TestFrontend.ANY_PORT, 0, "/", exchange -> {
             requestBody = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+            try {
+                inspection.call();
+            } catch (Exception e) {
+                throw new IOException(e);
+            }
             exchange.sendResponseHeaders(responseStatus, 0);
             exchange.getResponseBody().write(responseBody.replace('\'', '"').getBytes(UTF_8));
             exchange.close();
@@ -78,5 +90,62 @@ final class PreReceiveTest extends FrontendTestBase {
                         "{'updates':[{'name':'refs/heads/topic','old_id':'" + ZERO_ID + "','new_id':'" + tipId + "'}]}")
                 .assertStatus(409);
         assertThat(runGit("ls-remote " + frontend.getGitUrl())).doesNotContain("topic");
+    }
+
+    @Test
+    void describesPushAndLetsOnlyItsTokenReadIt() throws Exception {
+        String large = generateRandomContent(600_000);
+        commitFile("large", large);
+        pushAll();
+        commitFile("large", large + "secret");
+        String newId = commitFile("new", generateRandomContent(700_000));
+        List<String> answers = new CopyOnWriteArrayList<>();
+        inspection = () -> answers.addAll(List.of(
+                readFile(getObjectToken(), newId, "large"),
+                readFile(getObjectToken(), newId, "new"),
+                readFile(ADMIN_TOKEN, newId, "new")));
+        responseBody = "{'rejections':{'refs/heads/main':'a secret'}}";
+
+        assertThat(runFailingGit("-C work push " + frontend.getGitUrl() + " main"))
+                .contains("a secret");
+
+        assertThat(answers.equals(List.of(large + "secret", generateRandomContent(700_000), "404")))
+                .isTrue();
+        assertThat(requestBody).contains("\"fast_forward\":true", "\"object_count\":6", "\"max_object_bytes\":700000");
+        assertThat(readFile(getObjectToken(), newId, "new")).isEqualTo("404");
+        assertThat(readFile(getObjectToken(), tipId, "README")).isEqualTo("404");
+        runFailingGit("-C work push -f -o packtable.import " + frontend.getGitUrl() + " " + tipId + ":main");
+        assertThat(requestBody).contains("\"fast_forward\":false");
+    }
+
+    @Test
+    void tokenReadsOnlyWhatUpdateTakesFromFork() throws Exception {
+        frontend.callApi("POST", "/repositories", "{'name':'user/app','fork_of':'acme/app'}")
+                .assertStatus(201);
+        String takenId = commitFile("file", "taken");
+        String privateId = commitFile("file", "private");
+        runGit("-C work push " + frontend.getGitUrl(ADMIN_TOKEN, "user/app") + " main");
+        List<String> answers = new CopyOnWriteArrayList<>();
+        inspection = () -> answers.addAll(
+                List.of(readFile(getObjectToken(), takenId, "file"), readFile(getObjectToken(), privateId, "file")));
+
+        frontend.callApi(
+                        "POST",
+                        APP + "/-/refs",
+                        "{'source':'user/app','updates':[{'name':'refs/heads/main','old_id':'%s','new_id':'%s'}]}"
+                                .formatted(tipId, takenId))
+                .assertStatus(200);
+
+        assertThat(answers).containsExactly("taken", "404");
+    }
+
+    private String getObjectToken() throws IOException {
+        return new ObjectMapper().readTree(requestBody).get("object_token").asText();
+    }
+
+    /** Returns the content, or the status of a failure. */
+    private String readFile(String token, String commitId, String path) throws Exception {
+        var response = frontend.callApi(token, "GET", APP + "/-/raw?revision=" + commitId + "&path=" + path, "");
+        return response.getStatus() == 200 ? response.getText() : Integer.toString(response.getStatus());
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.packtable.frontend.access.ForgeUrls;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.TokenSigner;
@@ -75,6 +76,8 @@ final class TestFrontend implements AutoCloseable {
     FrontendConfig.Tls tls;
     FrontendConfig.Ssh ssh;
     URI preReceiveUrl;
+    URI lfsUrl;
+    URI sshAuthorizationUrl;
     Duration drainDelay = Duration.ZERO;
     Duration drainTimeout = Duration.ZERO;
     Duration clientTimeout = Duration.ofMinutes(1);
@@ -106,7 +109,7 @@ final class TestFrontend implements AutoCloseable {
                         tls,
                         false,
                         ssh,
-                        preReceiveUrl,
+                        new ForgeUrls(preReceiveUrl, lfsUrl, sshAuthorizationUrl),
                         drainDelay,
                         drainTimeout,
                         limits),

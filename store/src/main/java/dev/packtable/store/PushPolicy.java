@@ -1,6 +1,5 @@
 package dev.packtable.store;
 
-import java.util.List;
 import java.util.Map;
 
 /** The caller's veto over a push. It runs once, after the store's own checks and before anything is published. */
@@ -9,5 +8,5 @@ public interface PushPolicy {
     PushPolicy ALLOW_ALL = _ -> Map.of();
 
     /** Returns the reason for each rejected command, by ref name. */
-    Map<String, String> findRejections(List<RefCommand> commands);
+    Map<String, String> findRejections(PendingPush push);
 }

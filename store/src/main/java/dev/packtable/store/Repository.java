@@ -84,6 +84,12 @@ public interface Repository {
      */
     Map<ObjectId, GitObject> findObjects(Collection<ObjectId> ids);
 
+    /**
+     * Returns this repository with the objects of a pending push added to {@link #findObjects}, or nothing unless that
+     * push's {@link PendingPush.Quarantine} is open.
+     */
+    Optional<Repository> openQuarantine(String quarantineId);
+
     default Optional<GitObject> findObject(ObjectId id) {
         return Optional.ofNullable(findObjects(List.of(id)).get(id));
     }

@@ -5,6 +5,7 @@ import dev.packtable.cluster.Address;
 import dev.packtable.cluster.TableClientConfig;
 import dev.packtable.frontend.FrontendConfig;
 import dev.packtable.frontend.FrontendLimits;
+import dev.packtable.frontend.access.ForgeUrls;
 import dev.packtable.store.StoreOptions;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
@@ -23,6 +24,8 @@ public record FrontendSettings(
         Optional<Boolean> allowPlaintext,
         Optional<Ssh> ssh,
         Optional<URI> preReceiveUrl,
+        Optional<URI> lfsUrl,
+        Optional<URI> sshAuthorizationUrl,
         Optional<Duration> drainDelay,
         Optional<Duration> drainTimeout,
         Optional<ByteSize> memoryLimit,
@@ -56,7 +59,7 @@ public record FrontendSettings(
                                 Addresses.resolve(server.listen()),
                                 server.hostKeyFile().path()))
                         .orElse(null),
-                preReceiveUrl.orElse(null),
+                new ForgeUrls(preReceiveUrl.orElse(null), lfsUrl.orElse(null), sshAuthorizationUrl.orElse(null)),
                 drainDelay.orElse(timeout.dividedBy(4)),
                 timeout,
                 FrontendLimits.createDefault());

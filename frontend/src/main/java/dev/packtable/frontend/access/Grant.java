@@ -7,14 +7,20 @@ import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a caller may do.
  *
  * @param subject who the caller is, in the forge's own terms
  * @param repositories the scope, as patterns: {@code owner/name}, {@code owner/*} (at every depth) or {@code *}
+ * @param quarantineId names the pending push whose objects the pre-receive callback may read
  */
-public record Grant(String subject, Permission permission, List<String> repositories) {
+public record Grant(
+        String subject,
+        Permission permission,
+        List<String> repositories,
+        @Nullable String quarantineId) {
     private static final int MAX_SUBJECT_LENGTH = 255;
     private static final int MAX_PATTERN_COUNT = 1_000;
 
@@ -30,6 +36,10 @@ public record Grant(String subject, Permission permission, List<String> reposito
         }
         repositories = List.copyOf(repositories);
         repositories.forEach(Grant::checkPattern);
+    }
+
+    public Grant(String subject, Permission permission, List<String> repositories) {
+        this(subject, permission, repositories, null);
     }
 
     public boolean allows(Permission required, RepositoryName name) {

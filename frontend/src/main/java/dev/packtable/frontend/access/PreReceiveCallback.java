@@ -1,65 +1,73 @@
 package dev.packtable.frontend.access;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.frontend.request.RefUpdateJson;
+import dev.packtable.store.PendingPush;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RepositoryName;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Asks the forge to approve ref updates. Anything but a timely, well-formed answer rejects them all. Thread-safe. */
-final class PreReceiveCallback implements AutoCloseable {
-    static final Duration TIMEOUT = Duration.ofSeconds(10);
-
+record PreReceiveCallback(URI url, ForgeClient forge) {
     private static final Logger LOG = LoggerFactory.getLogger(PreReceiveCallback.class);
-    /** Proves to the forge that a front end is calling, and grants nothing. */
-    private static final Grant CALLER = new Grant("packtable-pre-receive", Permission.READ, List.of());
+    private static final String SUBJECT = "packtable-pre-receive";
 
-    record Request(String repository, String subject, List<RefUpdateJson> updates, List<String> pushOptions) {}
+    /** It matters only if this front end dies. Otherwise the token stops working when the callback answers. */
+    private static final Duration OBJECT_TOKEN_LIFETIME = Duration.ofMinutes(2);
+
+    /** {@code fastForward} is null for a creation or deletion. */
+    record Update(
+            @JsonUnwrapped RefUpdateJson ref, @Nullable Boolean fastForward) {}
+
+    record Request(
+            String repository,
+            String repositoryId,
+            String subject,
+            List<Update> updates,
+            List<String> pushOptions,
+            long objectCount,
+            long totalObjectBytes,
+            long maxObjectBytes,
+            @Nullable String objectToken) {}
 
     /** {@code rejections} has a reason by ref name, and is empty to approve every update. */
     record Response(@Nullable Map<String, String> rejections) {}
 
-    private final URI url;
-    private final TokenSigner signer;
-    private final Duration timeout;
-    private final HttpClient client =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-
-    PreReceiveCallback(URI url, TokenSigner signer, Duration timeout) {
-        this.url = url;
-        this.signer = signer;
-        this.timeout = timeout;
-    }
-
-    /** As {@link PushPolicy#findRejections}. */
-    Map<String, String> findRejections(
-            RepositoryName name, Grant grant, List<RefCommand> commands, List<String> options) {
-        Request request = new Request(
-                name.value(),
-                grant.subject(),
-                commands.stream().map(RefUpdateJson::from).toList(),
-                options);
+    /** As {@link dev.packtable.store.PushPolicy#findRejections}. */
+    Map<String, String> findRejections(RepositoryName name, Grant grant, PendingPush push, List<String> options) {
+        List<Update> updates = push.commands().stream()
+                .map(command -> new Update(
+                        RefUpdateJson.from(command),
+                        (command.isCreate() || command.isDelete())
+                                ? null
+                                : !push.nonFastForwardRefNames().contains(command.name())))
+                .toList();
+        LongSummaryStatistics sizes = push.objectSizes();
         Map<String, String> rejections = new HashMap<>();
-        try {
-            Map<String, String> reasons = requestReasons(request);
-            for (RefCommand command : commands) {
+        try (PendingPush.Quarantine quarantine = push.quarantine().get().orElse(null)) {
+            Map<String, String> reasons = requestReasons(new Request(
+                    name.value(),
+                    push.repositoryId(),
+                    grant.subject(),
+                    updates,
+                    options,
+                    sizes.getCount(),
+                    sizes.getSum(),
+                    Math.max(0, sizes.getMax()),
+                    quarantine == null ? null : createObjectToken(quarantine)));
+            for (RefCommand command : push.commands()) {
                 String reason = reasons.get(Latin1Strings.toText(command.name()));
                 if (reason != null) {
                     rejections.put(command.name(), "pre-receive callback declined: " + Latin1Strings.fromText(reason));
@@ -67,52 +75,27 @@ final class PreReceiveCallback implements AutoCloseable {
             }
         } catch (IOException | RuntimeException e) {
             LOG.warn("the pre-receive callback failed: {}", e.toString());
-            commands.forEach(command -> rejections.put(command.name(), "pre-receive callback failed, retry later"));
+            push.commands()
+                    .forEach(command -> rejections.put(command.name(), "pre-receive callback failed, retry later"));
         }
         return rejections;
     }
 
-    @Override
-    public void close() {
-        client.shutdownNow();
+    private String createObjectToken(PendingPush.Quarantine quarantine) {
+        return forge.getSigner()
+                .createToken(new Grant(SUBJECT, Permission.READ, List.of(), quarantine.getId()), OBJECT_TOKEN_LIFETIME);
     }
 
     private Map<String, String> requestReasons(Request request) throws IOException {
-        HttpResponse<byte[]> response = postRequest(request);
-        if (response.statusCode() != 200) {
-            throw new IOException("expected status 200, got " + response.statusCode());
-        }
         Map<String, String> reasons = Json.requireField(
-                Json.read(new ByteArrayInputStream(response.body()), Response.class)
-                        .rejections(),
-                "rejections");
+                forge.postJson(url, SUBJECT, request, Response.class).rejections(), "rejections");
         // A misspelled name must not approve the update that it was meant to reject.
         if (!request.updates().stream()
-                .map(RefUpdateJson::name)
+                .map(update -> update.ref().name())
                 .collect(Collectors.toSet())
                 .containsAll(reasons.keySet())) {
             throw new IOException("rejections names a ref that is not in updates");
         }
         return reasons;
-    }
-
-    private HttpResponse<byte[]> postRequest(Request request) throws IOException {
-        ByteArrayOutputStream body = new ByteArrayOutputStream();
-        Json.writeLine(body, request);
-        HttpRequest httpRequest = HttpRequest.newBuilder(url)
-                .header("Content-Type", "application/json")
-                .header("Authorization", "Bearer " + signer.createToken(CALLER, Duration.ofMinutes(5)))
-                .POST(HttpRequest.BodyPublishers.ofByteArray(body.toByteArray()))
-                .build();
-        var response = client.sendAsync(
-                httpRequest, BodyHandlers.limiting(BodyHandlers.ofByteArray(), Json.MAX_DOCUMENT_BYTES));
-        try {
-            // HttpRequest's own timeout does not cover the response body.
-            return response.copy()
-                    .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
-                    .join();
-        } finally {
-            response.cancel(true);
-        }
     }
 }

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the store what a pusher may do: its permission, and the verdict of the pre-receive callback. */
-public final class PushAuthorizer implements AutoCloseable {
+public final class PushAuthorizer {
     /** The commands of one push, and the client's push options. */
     public record Proposal(List<RefCommand> commands, boolean isAtomic, List<String> options) {
         /** Returns whether the push copies a repository from elsewhere, which forces every update. */
@@ -23,10 +23,8 @@ public final class PushAuthorizer implements AutoCloseable {
 
     private final @Nullable PreReceiveCallback callback;
 
-    public PushAuthorizer(@Nullable URI preReceiveUrl, TokenSigner signer) {
-        callback = preReceiveUrl == null
-                ? null
-                : new PreReceiveCallback(preReceiveUrl, signer, PreReceiveCallback.TIMEOUT);
+    public PushAuthorizer(@Nullable URI preReceiveUrl, ForgeClient forge) {
+        callback = preReceiveUrl == null ? null : new PreReceiveCallback(preReceiveUrl, forge);
     }
 
     /** {@code grant} must have write permission on {@code name}. */
@@ -45,8 +43,8 @@ public final class PushAuthorizer implements AutoCloseable {
         if (!forcedRefNames.isEmpty()) {
             grant.requirePermission(Permission.ADMIN, name);
         }
-        PushPolicy policy = commands ->
-                callback == null ? Map.of() : callback.findRejections(name, grant, commands, proposal.options());
+        PushPolicy policy =
+                push -> callback == null ? Map.of() : callback.findRejections(name, grant, push, proposal.options());
         return new PushRequest(
                 proposal.commands(),
                 proposal.isAtomic(),
@@ -54,12 +52,5 @@ public final class PushAuthorizer implements AutoCloseable {
                 policy,
                 (proposal.isImport() ? "import:" : "") + grant.subject(),
                 forcedRefNames);
-    }
-
-    @Override
-    public void close() {
-        if (callback != null) {
-            callback.close();
-        }
     }
 }

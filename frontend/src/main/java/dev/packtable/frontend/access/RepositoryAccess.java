@@ -26,4 +26,14 @@ public final class RepositoryAccess {
         grant.requireAuthenticated();
         throw new RepositoryNotFoundException(name);
     }
+
+    /** Like {@link #openReadable}, and also serves the pre-receive callback's token while its push is pending. */
+    public Repository openBrowsable(Grant grant, RepositoryName name) {
+        if (grant.quarantineId() == null) {
+            return openReadable(grant, name);
+        }
+        return store.open(name)
+                .openQuarantine(grant.quarantineId())
+                .orElseThrow(() -> new RepositoryNotFoundException(name));
+    }
 }

@@ -37,6 +37,7 @@ public final class TokenSigner {
     private static final String AUDIENCE = "packtable";
     private static final String PERMISSION_CLAIM = "permission";
     private static final String REPOSITORIES_CLAIM = "repositories";
+    private static final String QUARANTINE_CLAIM = "quarantine_id";
 
     private final SecretKeySpec key;
     private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
@@ -55,13 +56,29 @@ public final class TokenSigner {
     }
 
     public String createToken(Grant grant, Duration lifetime) {
-        JWTClaimsSet claims = new JWTClaimsSet.Builder()
+        return signClaims(startClaims(grant, lifetime)
                 .audience(AUDIENCE)
+                .claim(QUARANTINE_CLAIM, grant.quarantineId())
+                .build());
+    }
+
+    /** Returns a token for the forge's LFS server. Its audience differs, so no front end accepts it. */
+    String createLfsToken(Grant grant, String repositoryId, Duration lifetime) {
+        return signClaims(startClaims(grant, lifetime)
+                .audience("packtable-lfs")
+                .claim("repository_id", repositoryId)
+                .build());
+    }
+
+    private static JWTClaimsSet.Builder startClaims(Grant grant, Duration lifetime) {
+        return new JWTClaimsSet.Builder()
                 .subject(grant.subject())
                 .expirationTime(Date.from(Instant.now().plus(lifetime)))
                 .claim(PERMISSION_CLAIM, grant.permission().name().toLowerCase(Locale.ROOT))
-                .claim(REPOSITORIES_CLAIM, grant.repositories())
-                .build();
+                .claim(REPOSITORIES_CLAIM, grant.repositories());
+    }
+
+    private String signClaims(JWTClaimsSet claims) {
         SignedJWT jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
         try {
             jwt.sign(new MACSigner(key));
@@ -88,7 +105,8 @@ public final class TokenSigner {
             return Optional.of(new Grant(
                     claims.getSubject(),
                     Permission.valueOf(claims.getStringClaim(PERMISSION_CLAIM).toUpperCase(Locale.ROOT)),
-                    claims.getStringListClaim(REPOSITORIES_CLAIM)));
+                    claims.getStringListClaim(REPOSITORIES_CLAIM),
+                    claims.getStringClaim(QUARANTINE_CLAIM)));
         } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
             return Optional.empty();
         }
@@ -103,6 +121,7 @@ public final class TokenSigner {
             case "sub", PERMISSION_CLAIM -> value instanceof String;
             case "aud" -> value instanceof String || isStringList(value);
             case REPOSITORIES_CLAIM -> isStringList(value);
+            case QUARANTINE_CLAIM -> value instanceof String id && id.matches("[0-9a-f]{32}");
             default -> true;
         };
     }

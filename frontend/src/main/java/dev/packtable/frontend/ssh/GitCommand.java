@@ -1,14 +1,16 @@
 package dev.packtable.frontend.ssh;
 
 import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.protocol.GitCall;
-import dev.packtable.frontend.protocol.GitProtocol;
 import dev.packtable.frontend.protocol.GitService;
 import dev.packtable.frontend.protocol.GitSession;
 import dev.packtable.frontend.protocol.GitStreams;
 import dev.packtable.frontend.request.ActiveRequest;
+import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.RequestTracker;
+import dev.packtable.frontend.request.ResponseStream;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
@@ -18,14 +20,23 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One command line of an SSH client, such as {@code git-upload-pack '/owner/name.git'}. No shell sees it. */
-record GitCommand(String commandLine, Supplier<Grant> grantReader, GitProtocol protocol, RequestTracker tracker) {
+record GitCommand(
+        String commandLine, String keyId, Supplier<Grant> grantReader, SshServices services, RequestTracker tracker) {
     private static final Pattern SYNTAX =
             Pattern.compile("git[- ](upload-pack|receive-pack) '?/?([^']{1,300}?)(?:\\.git)?/?'?");
+
+    private static final Pattern LFS_SYNTAX =
+            Pattern.compile("git-lfs-authenticate '?/?([^' ]{1,300}?)(?:\\.git)?/?'? (download|upload)");
 
     void run(SshChannel channel, ActiveRequest request, @Nullable String protocolParameters) {
         tracker.trackRequest(request, "ssh " + commandLine, () -> {
             try {
-                serveOrRefuse(channel, request, protocolParameters);
+                Matcher lfsCall = LFS_SYNTAX.matcher(commandLine);
+                if (lfsCall.matches()) {
+                    authenticateForLfs(channel, request, lfsCall);
+                } else {
+                    serveOrRefuse(channel, request, protocolParameters);
+                }
             } catch (IOException | RuntimeException | Error e) {
                 request.recordFailure(e);
             }
@@ -36,7 +47,7 @@ record GitCommand(String commandLine, Supplier<Grant> grantReader, GitProtocol p
     private void serveOrRefuse(SshChannel channel, ActiveRequest request, @Nullable String protocolParameters)
             throws IOException {
         GitStreams streams = channel.createStreams();
-        try (GitSession session = protocol.openSession(request, parseCall(protocolParameters), streams)) {
+        try (GitSession session = services.protocol().openSession(request, parseCall(protocolParameters), streams)) {
             try {
                 session.writeAdvertisement();
                 streams.output().flush();
@@ -52,6 +63,24 @@ record GitCommand(String commandLine, Supplier<Grant> grantReader, GitProtocol p
         }
     }
 
+    private void authenticateForLfs(SshChannel channel, ActiveRequest request, Matcher call) throws IOException {
+        request.setKind("lfs");
+        ResponseStream output = channel.createStreams().output();
+        try {
+            RepositoryName name = new RepositoryName(call.group(1));
+            Permission permission = call.group(2).equals("upload") ? Permission.WRITE : Permission.READ;
+            Json.writeLine(
+                    output, services.lfs().authorize(createGrantReader(name).get(), name, permission));
+            output.flush();
+        } catch (RuntimeException e) {
+            channel.writeErrorOutput("packtable: " + request.recordFailure(e).detail() + "\n");
+        }
+    }
+
+    private Supplier<Grant> createGrantReader(RepositoryName name) {
+        return services.authorizer().createGrantReader(keyId, grantReader, name);
+    }
+
     private GitCall parseCall(@Nullable String protocolParameters) {
         Matcher match = SYNTAX.matcher(commandLine);
         if (!match.matches()) {
@@ -59,10 +88,11 @@ record GitCommand(String commandLine, Supplier<Grant> grantReader, GitProtocol p
             throw new InvalidRequestException(
                     "the key is accepted, but this server runs only git-upload-pack and git-receive-pack");
         }
+        RepositoryName name = new RepositoryName(match.group(2));
         return new GitCall(
                 GitService.fromProgramName("git-" + match.group(1)),
-                new RepositoryName(match.group(2)),
-                grantReader,
+                name,
+                createGrantReader(name),
                 protocolParameters,
                 false);
     }

@@ -1,10 +1,10 @@
 package dev.packtable.frontend.ssh;
 
 import dev.packtable.frontend.access.Grant;
-import dev.packtable.frontend.protocol.GitProtocol;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.frontend.request.RequestTracker;
+import dev.packtable.store.Event;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,7 +33,7 @@ import org.apache.sshd.server.channel.ChannelSessionFactory;
 import org.apache.sshd.server.command.CommandFactory;
 import org.apache.sshd.server.session.ServerSession;
 
-/** An SSH server that accepts registered public keys under any user name, and runs only Git's two services. */
+/** An SSH server that accepts registered public keys under any user name, and runs only Git's commands. */
 public final class GitSshServer implements AutoCloseable {
     private static final AttributeKey<String> KEY_ID = new AttributeKey<>();
     private static final int LISTEN_BACKLOG = 4096;
@@ -47,7 +47,7 @@ public final class GitSshServer implements AutoCloseable {
     private final SshKeyStore keys;
     private volatile boolean isAccepting = true;
 
-    public GitSshServer(Options options, SshKeyStore keys, GitProtocol protocol, RequestTracker tracker)
+    public GitSshServer(Options options, SshKeyStore keys, SshServices services, RequestTracker tracker)
             throws IOException {
         this.keys = keys;
         configureTransport(options);
@@ -57,7 +57,12 @@ public final class GitSshServer implements AutoCloseable {
         CommandFactory commands = (channel, commandLine) -> new SshChannel(
                 channel,
                 options.clientTimeout(),
-                new GitCommand(commandLine, () -> readGrant(channel), protocol, tracker));
+                new GitCommand(
+                        commandLine,
+                        channel.getSession().getAttribute(KEY_ID),
+                        () -> readGrant(channel),
+                        services,
+                        tracker));
         server.setCommandFactory(commands);
         server.setShellFactory(channel -> commands.createCommand(channel, ""));
         try {

@@ -7,7 +7,6 @@ import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
-import dev.packtable.frontend.access.TokenSigner;
 import dev.packtable.frontend.admission.AdmissionController;
 import dev.packtable.frontend.admission.AdmissionLimits;
 import dev.packtable.frontend.request.ActiveRequest;
@@ -124,7 +123,7 @@ public final class ProtocolFuzzTest {
         store.create(RepositorySettings.createDefault(NAME));
         return new GitProtocol(
                 new RepositoryAccess(store),
-                new PushAuthorizer(null, new TokenSigner("x".repeat(32))),
+                new PushAuthorizer(null, null),
                 new AdmissionController(AdmissionLimits.createFor(1 << 30, 1), registry),
                 new Heartbeats(),
                 1 << 20);

@@ -2,6 +2,7 @@ package dev.packtable.store.ingest;
 
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
+import dev.packtable.store.PendingPush;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefResult;
@@ -19,6 +20,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.Constants;
 
@@ -110,10 +112,10 @@ final class CommandSet {
     }
 
     /** Asks the caller's policy, the first time only. */
-    void applyPolicy() {
+    void applyPolicy(Supplier<PendingPush> push) {
         if (!isPolicyApplied && !pending.isEmpty()) {
             isPolicyApplied = true;
-            request.policy().findRejections(pending).forEach(rejections::putIfAbsent);
+            request.policy().findRejections(push.get()).forEach(rejections::putIfAbsent);
             removeRejected();
         }
     }

@@ -3,14 +3,17 @@ package dev.packtable.store.ingest;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
+import dev.packtable.store.PendingPush;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RefCommand;
+import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.NumberAllocator;
 import dev.packtable.store.refs.RefSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Decides which commands of a push are acceptable in one snapshot. Writes nothing. Not thread-safe. */
 record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match, CommandSet commands) {
@@ -28,7 +31,14 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
         Set<String> nonFastForwardRefs = findNonFastForwards(history);
         commands.rejectNonFastForwards(snapshot.state(), nonFastForwardRefs);
         checkSizeLimit(history);
-        commands.applyPolicy();
+        commands.applyPolicy(() -> new PendingPush(
+                snapshot.state().getPublicId(),
+                commands.getPending(),
+                nonFastForwardRefs,
+                packIndex.getDistinctEntries().stream()
+                        .mapToLong(packIndex.getPack()::getObjectSize)
+                        .summaryStatistics(),
+                () -> QuarantinedPack.write(snapshot.state(), packIndex.getPack(), findBorrowed(history))));
         if (commands.hasRejections()) {
             // A creation can depend on a rejected deletion, for its name or its space.
             commands.checkAgainst(snapshot.state());
@@ -36,6 +46,21 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
         }
         return new ValidatedPush(
                 snapshot, packIndex, match, history, commands.getPending(), listTipIds(), nonFastForwardRefs);
+    }
+
+    /** Returns what the new refs reach in the source repository alone. */
+    private RoaringBitmap findBorrowed(PushedHistory history) {
+        if (snapshot.source() == null) {
+            return new RoaringBitmap();
+        }
+        NumberedHistory numbered = numberProvisionally(history, listTipIds());
+        RoaringBitmap borrowed = new Graph(snapshot.getPool(), numbered.getNodes())
+                .computeReachable(listTipIds().stream()
+                        .map(id -> numbered.getObject(history.getTipHandle(id)))
+                        .toList());
+        borrowed.and(snapshot.source().getReachable());
+        borrowed.andNot(snapshot.state().getReachable());
+        return borrowed;
     }
 
     private void checkSizeLimit(PushedHistory history) {

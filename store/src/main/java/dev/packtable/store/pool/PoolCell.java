@@ -82,6 +82,9 @@ public final class PoolCell<T> {
     public static final PoolCell<SizeCheckpoint> SIZE =
             defineRecord('z', SizeCheckpoint.parser(), checkpoint -> Stream.of(checkpoint.getObjects()));
 
+    /** By member, time and nonce: a {@code QuarantineRecord}. It is needed for seconds, so it keeps no chunk alive. */
+    public static final PoolCell<StoredValue> QUARANTINE = defineRecord('q', StoredValue.parser(), null);
+
     /** By nonce: condemned objects that a push or fork needs. */
     public static final PoolCell<RoaringBitmap> RESCUE = define('u', Codecs::decodeBitmap, Codecs::encodeBitmap, null);
 
@@ -99,7 +102,7 @@ public final class PoolCell<T> {
 
     /** The kinds whose suffix starts with a member. */
     public static final List<PoolCell<?>> MEMBER_KINDS =
-            List.of(REPOSITORY, REF, REF_LOG, LARGE_REF_LOG, REF_LOG_ARCHIVE, SIZE);
+            List.of(REPOSITORY, REF, REF_LOG, LARGE_REF_LOG, REF_LOG_ARCHIVE, SIZE, QUARANTINE);
 
     private final ByteString prefix;
     private final Function<ByteString, T> decoder;

@@ -7,8 +7,8 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
-import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectLocation;
 import java.io.InputStream;
@@ -26,9 +26,10 @@ record StoredObject(PoolObjects objects, NumberedObject object, ReadAhead readAh
     /** A larger delta takes longer to inflate than a local index takes to read. */
     private static final int MAX_INFLATED_DELTA_BYTES = 64 << 10;
 
-    static Map<ObjectId, GitObject> findAll(RepositoryState state, Collection<ObjectId> ids) {
-        PoolObjects objects = new PoolObjects(state.getPool());
-        Map<ObjectId, NumberedObject> reachable = state.findReachable(ids);
+    static Map<ObjectId, GitObject> createAll(
+            Pool pool, Collection<ObjectId> ids, Map<ObjectId, NumberedObject> reachable) {
+        PoolObjects objects = new PoolObjects(pool);
+
         List<ObjectId> foundIds = ids.stream().filter(reachable::containsKey).toList();
         List<NumberedObject> foundObjects =
                 foundIds.stream().map(id -> requireNonNull(reachable.get(id))).toList();

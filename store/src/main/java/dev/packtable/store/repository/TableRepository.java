@@ -20,11 +20,13 @@ import dev.packtable.store.events.EventFeed;
 import dev.packtable.store.history.GraphHistory;
 import dev.packtable.store.ingest.PushOutcome;
 import dev.packtable.store.ingest.PushProcessor;
+import dev.packtable.store.ingest.QuarantinedPack;
 import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.pack.FetchPlanner;
 import dev.packtable.store.pack.Negotiation;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.DanglingReferenceException;
+import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.refs.RefEntry;
@@ -49,8 +51,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Repository} of one {@link RepositoryState}. */
 record TableRepository(
-        RepositoryState state, PushProcessor pushes, TrailerCache trailers, Maintenance maintenance, EventFeed events)
+        RepositoryState state,
+        PushProcessor pushes,
+        TrailerCache trailers,
+        Maintenance maintenance,
+        EventFeed events,
+        @Nullable QuarantinedPack quarantine)
         implements Repository {
+    TableRepository(
+            RepositoryState state,
+            PushProcessor pushes,
+            TrailerCache trailers,
+            Maintenance maintenance,
+            EventFeed events) {
+        this(state, pushes, trailers, maintenance, events, null);
+    }
+
     @Override
     public String getId() {
         return state.getPublicId();
@@ -142,7 +158,26 @@ record TableRepository(
 
     @Override
     public Map<ObjectId, GitObject> findObjects(Collection<ObjectId> ids) {
-        return StoredObject.findAll(state, ids);
+        if (quarantine == null) {
+            return StoredObject.createAll(state.getPool(), ids, state.findReachable(ids));
+        }
+        Pool pool = state.getPool();
+        Map<ObjectId, GitObject> found = StoredObject.createAll(
+                pool,
+                ids,
+                pool.getIndex()
+                        .find(
+                                pool.getId(),
+                                ids,
+                                number -> state.getReachable().contains(number) || quarantine.isBorrowed(number)));
+        ids.forEach(id -> quarantine.findObject(id).ifPresent(object -> found.putIfAbsent(id, object)));
+        return found;
+    }
+
+    @Override
+    public Optional<Repository> openQuarantine(String quarantineId) {
+        return QuarantinedPack.read(state, quarantineId)
+                .map(pack -> new TableRepository(state, pushes, trailers, maintenance, events, pack));
     }
 
     @Override

@@ -1,0 +1,60 @@
+package dev.packtable.frontend.access;
+
+import dev.packtable.frontend.request.Problem;
+import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.table.UnavailableException;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The forge's Git LFS server. A front end authorizes each caller, and vouches for it with a token. Thread-safe. */
+public record LfsServer(@Nullable URI url, RepositoryAccess access, ForgeClient forge) {
+    public static final String MEDIA_TYPE = "application/vnd.git-lfs+json";
+    private static final Logger LOG = LoggerFactory.getLogger(LfsServer.class);
+    private static final Duration TOKEN_LIFETIME = Duration.ofMinutes(15);
+
+    /** The answer of {@code git-lfs-authenticate}. */
+    public record Endpoint(String href, Map<String, String> header, long expiresIn) {}
+
+    /** Throws unless {@code grant} has {@code permission} on the repository. */
+    public Endpoint authorize(Grant grant, RepositoryName name, Permission permission) {
+        if (url == null) {
+            throw new ProblemException(Problem.NOT_FOUND, "Git LFS is not configured on this server");
+        }
+        if (permission != Permission.READ) {
+            grant.requirePermission(permission, name);
+        }
+        String token = forge.getSigner()
+                .createLfsToken(
+                        new Grant(grant.subject(), permission, List.of(name.value())),
+                        access.openReadable(grant, name).getId(),
+                        TOKEN_LIFETIME);
+        return new Endpoint(
+                url.toString().replaceFirst("/?$", "/") + name + ".git/info/lfs",
+                Map.of("Authorization", "Bearer " + token),
+                TOKEN_LIFETIME.toSeconds());
+    }
+
+    /** Passes on one call of the batch or locking API. {@code target} is its URL-encoded path and query. */
+    public HttpResponse<byte[]> forwardCall(Endpoint endpoint, String method, String target, byte[] body) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(endpoint.href() + target))
+                .header("Accept", MEDIA_TYPE)
+                .header("Content-Type", MEDIA_TYPE)
+                .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+        endpoint.header().forEach(request::header);
+        try {
+            return forge.sendRequest(request.build());
+        } catch (IOException e) {
+            LOG.warn("the LFS server failed: {}", e.toString());
+            throw new UnavailableException("the LFS server did not answer", e);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package dev.packtable.frontend.smarthttp;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.packtable.frontend.access.Authenticator;
+import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.LfsServer;
+import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.admission.AdmissionController;
+import dev.packtable.frontend.admission.AdmissionPermit;
+import dev.packtable.frontend.admission.Workload;
+import dev.packtable.frontend.http.Exchange;
+import dev.packtable.frontend.http.Route;
+import dev.packtable.frontend.request.Json;
+import dev.packtable.frontend.request.Problem;
+import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.RepositoryName;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.QueryStringEncoder;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+
+/** Passes Git LFS's JSON calls to the forge's server. File content goes there directly, by the URLs in its answers. */
+public record LfsRoutes(Authenticator authenticator, AdmissionController admission, LfsServer server) {
+    private static final String BATCH_PATH = "/objects/batch";
+    private static final List<String> LOCK_QUERY_NAMES = List.of("path", "id", "cursor", "limit", "refspec");
+
+    public List<Route> listRoutes() {
+        return List.of(
+                createRoute(POST, BATCH_PATH),
+                createRoute(GET, "/locks"),
+                createRoute(POST, "/locks"),
+                createRoute(POST, "/locks/verify"),
+                createRoute(POST, "/locks/{id}/unlock"));
+    }
+
+    private Route createRoute(HttpMethod method, String path) {
+        return new Route(
+                method, "/{repository}.git/info/lfs" + path, "lfs", exchange -> serveCall(exchange, method, path));
+    }
+
+    private void serveCall(Exchange exchange, HttpMethod method, String path) throws IOException {
+        RepositoryName name = new RepositoryName(exchange.getPathParameter("repository"));
+        boolean isPost = method.equals(POST);
+        // A cross-site form cannot send this type.
+        if (isPost
+                && !String.valueOf(exchange.getHeader(HttpHeaderNames.CONTENT_TYPE))
+                        .startsWith(LfsServer.MEDIA_TYPE)) {
+            throw new ProblemException(Problem.UNSUPPORTED_MEDIA_TYPE, "Content-Type must be " + LfsServer.MEDIA_TYPE);
+        }
+        try (AdmissionPermit permit = admission.createPermit(exchange.getRequest(), name.value())) {
+            permit.acquireSlot(Workload.SMALL);
+            ByteArrayOutputStream body = new ByteArrayOutputStream();
+            boolean isRead = !isPost;
+            if (isPost) {
+                JsonNode json = Json.read(exchange.getRequestBody(), JsonNode.class);
+                isRead = path.equals(BATCH_PATH)
+                        && json.path("operation").asText().equals("download");
+                Json.writeLine(body, json);
+            }
+            Grant grant = authenticator.authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
+            LfsServer.Endpoint endpoint = server.authorize(grant, name, isRead ? Permission.READ : Permission.WRITE);
+            // A slow LFS server must not take the slots of Git requests, so memory bounds the waiting calls.
+            permit.reserveMemory(Json.MAX_DOCUMENT_BYTES + 2 * body.size());
+            permit.releaseSlot();
+            var response =
+                    server.forwardCall(endpoint, method.name(), formatTarget(exchange, path), body.toByteArray());
+            exchange.setStatus(response.statusCode());
+            response.headers()
+                    .firstValue("Retry-After")
+                    .ifPresent(delay -> exchange.setHeader(HttpHeaderNames.RETRY_AFTER, delay));
+            exchange.openResponse(LfsServer.MEDIA_TYPE).write(response.body());
+            exchange.finish();
+        }
+    }
+
+    private static String formatTarget(Exchange exchange, String path) {
+        String lockId = path.contains("{id}") ? exchange.getPathParameter("id") : "";
+        if (!lockId.matches("[\\w=-]*")) {
+            throw new InvalidRequestException("a lock ID may have only letters, digits, '_', '=' and '-'");
+        }
+        QueryStringEncoder target = new QueryStringEncoder(path.replace("{id}", lockId), ISO_8859_1);
+        for (String name : LOCK_QUERY_NAMES) {
+            if (!exchange.getQueryParameter(name, "").isEmpty()) {
+                target.addParam(name, exchange.getQueryParameter(name, ""));
+            }
+        }
+        return target.toString();
+    }
+}

@@ -1,0 +1,125 @@
+package dev.packtable.frontend;
+
+import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
+import static dev.packtable.frontend.TestFrontend.createToken;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpServer;
+import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.ssh.HostKeys;
+import java.net.URI;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Git LFS and SSH authorization, with a forge on loopback. */
+final class DelegationTest extends FrontendTestBase {
+    private record ForgeRequest(String target, String authorization, String body) {}
+
+    private final List<ForgeRequest> requests = new CopyOnWriteArrayList<>();
+    private HttpServer forge;
+    private volatile String responseBody = "{}";
+
+    @BeforeEach
+    void startForgeAndFrontend() throws Exception {
+        forge = HttpServer.create(TestFrontend.ANY_PORT, 0, "/", exchange -> {
+            requests.add(new ForgeRequest(
+                    exchange.getRequestURI().toString(),
+                    exchange.getRequestHeaders().getFirst("Authorization"),
+                    new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(responseBody.replace('\'', '"').getBytes(UTF_8));
+            exchange.close();
+        });
+        forge.start();
+        frontend.lfsUrl = URI.create("http://127.0.0.1:" + forge.getAddress().getPort() + "/lfs");
+        frontend.sshAuthorizationUrl = frontend.lfsUrl.resolve("/ssh");
+        HostKeys.generate(directory.resolve("host_key"));
+        frontend.ssh = new FrontendConfig.Ssh(TestFrontend.ANY_PORT, directory.resolve("host_key"));
+        frontend.start(directory);
+    }
+
+    @AfterEach
+    void stopForge() {
+        forge.stop(0);
+    }
+
+    @Test
+    void forwardsOnlyAuthorizedLfsCalls() throws Exception {
+        callBatchApi(null, "download").assertStatus(401);
+        callBatchApi(createToken(Permission.WRITE, "other/*"), "download").assertStatus(404);
+        callBatchApi(createToken(Permission.READ, "*"), "upload").assertStatus(403);
+        assertThat(requests).isEmpty();
+
+        assertThat(callBatchApi(ADMIN_TOKEN, "upload").assertStatus(200).getText())
+                .isEqualTo(responseBody);
+        frontend.sendGet(ADMIN_TOKEN, "/acme/app.git/info/lfs/locks?path=a%26%C3%A9")
+                .assertStatus(200);
+
+        assertThat(requests)
+                .extracting(ForgeRequest::target)
+                .containsExactly(
+                        "/lfs/acme/app.git/info/lfs/objects/batch", "/lfs/acme/app.git/info/lfs/locks?path=a%26%C3%A9");
+        assertLfsToken(requests.getFirst().authorization(), "write");
+        assertLfsToken(requests.getLast().authorization(), "read");
+    }
+
+    @Test
+    void forgeDecidesWhatSshKeyMayDo() throws Exception {
+        runProcess("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", "key");
+        frontend.callApi(
+                        "POST",
+                        "/ssh-keys",
+                        "{'subject':'user-1','permission':'admin','repositories':['*'],'public_key':'%s'}"
+                                .formatted(Files.readString(directory.resolve("key.pub"))
+                                        .strip()))
+                .assertStatus(201);
+        String ssh = "ssh -F none -i key -o StrictHostKeyChecking=no -o UserKnownHostsFile=known_hosts -p "
+                + frontend.server.getSshPort().orElseThrow();
+        environment.put("GIT_SSH_COMMAND", ssh);
+
+        responseBody = "{'permission':null}";
+        assertThat(runFailingGit("ls-remote git@127.0.0.1:acme/app")).contains("not found");
+        responseBody = "<html>";
+        assertThat(runFailingGit("ls-remote git@127.0.0.1:acme/app")).contains("retry later");
+        responseBody = "{'permission':'read'}";
+        runGit("ls-remote git@127.0.0.1:acme/app");
+        assertThat(requests)
+                .hasSize(3)
+                .allMatch(request -> request.body().contains("\"subject\":\"user-1\",\"repository\":\"acme/app\""));
+
+        String authenticate = ssh + " git@127.0.0.1 git-lfs-authenticate acme/app.git ";
+        assertThat(runProcess((authenticate + "upload").split(" ")).output()).contains("needs write permission");
+        JsonNode endpoint = new ObjectMapper().readTree(runSuccessfully(authenticate + "download"));
+        assertThat(endpoint.get("href").asText()).isEqualTo(frontend.lfsUrl + "/acme/app.git/info/lfs");
+        assertLfsToken(endpoint.at("/header/Authorization").asText(), "read");
+    }
+
+    private void assertLfsToken(String authorization, String permission) throws Exception {
+        String token = authorization.substring("Bearer ".length());
+        assertThat(SignedJWT.parse(token).getPayload().toJSONObject())
+                .containsEntry("permission", permission)
+                .containsEntry("repositories", List.of("acme/app"))
+                .containsEntry(
+                        "repository_id",
+                        frontend.callApi("GET", APP, "").getJson().get("id").asText());
+        frontend.callApi(token, "GET", APP, "").assertStatus(401);
+    }
+
+    private TestFrontend.Response callBatchApi(String token, String operation) throws Exception {
+        return frontend.send(
+                token,
+                "POST",
+                "/acme/app.git/info/lfs/objects/batch",
+                ("{\"operation\":\"" + operation + "\",\"objects\":[]}").getBytes(UTF_8),
+                "Content-Type",
+                "application/vnd.git-lfs+json; charset=utf-8");
+    }
+}
