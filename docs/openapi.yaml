@@ -707,6 +707,7 @@ components:
           description: Object IDs by ref name. Each character of a name stands for one byte.
           additionalProperties: {$ref: "#/components/schemas/ObjectId"}
     MaintenanceReport:
+      description: The counts and object IDs need admin permission on *.
       type: object
       properties:
         removed_object_count: {type: integer}

@@ -101,6 +101,10 @@ final class RepositoryApiTest extends FrontendTestBase {
                 frontend.callApi(token, "POST", "/repositories", "{'name':'acme/fork','fork_of':'acme/app'}"))) {
             assertThat(response.getJson().get("pool").fieldNames()).toIterable().containsExactly("id");
         }
+        assertThat(frontend.callApi(token, "POST", APP + "/-/maintenance", "{'tasks':['gc','verify']}")
+                        .assertStatus(200)
+                        .getText())
+                .doesNotContain("_count");
     }
 
     @Test

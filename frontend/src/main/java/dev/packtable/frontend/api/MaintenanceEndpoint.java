@@ -1,5 +1,6 @@
 package dev.packtable.frontend.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.admission.Workload;
@@ -30,21 +31,22 @@ final class MaintenanceEndpoint {
 
     record Body(@Nullable Set<MaintenanceTask> tasks) {}
 
+    @JsonInclude(JsonInclude.Include.NON_NULL)
     record ReportJson(
-            long removedObjectCount,
-            long verifiedObjectCount,
-            long repairedCopyCount,
-            long lostObjectCount,
+            @Nullable Long removedObjectCount,
+            @Nullable Long verifiedObjectCount,
+            @Nullable Long repairedCopyCount,
+            @Nullable Long lostObjectCount,
             List<String> lostObjectIds,
             List<String> affectedRepositories,
             List<String> repairedRepositories) {
-        /** The report covers the whole pool, so names and object IDs are limited to what {@code grant} may read. */
+        /** The report covers the whole pool, so counts, names and IDs are limited to what {@code grant} may see. */
         static ReportJson from(MaintenanceReport report, Grant grant) {
             return new ReportJson(
-                    report.removedObjectCount(),
-                    report.verifiedObjectCount(),
-                    report.repairedCopyCount(),
-                    report.lostObjectCount(),
+                    grant.isClusterAdmin() ? report.removedObjectCount() : null,
+                    grant.isClusterAdmin() ? report.verifiedObjectCount() : null,
+                    grant.isClusterAdmin() ? report.repairedCopyCount() : null,
+                    grant.isClusterAdmin() ? report.lostObjectCount() : null,
                     grant.isClusterAdmin()
                             ? report.lostObjectIds().stream()
                                     .map(ObjectId::name)
@@ -77,8 +79,9 @@ final class MaintenanceEndpoint {
             throw new InvalidRequestException("tasks must have at least one of compact, gc, verify and detach");
         }
         call.permit().acquireSlot(Workload.LARGE);
-        Function<ProgressListener, ReportJson> maintenance =
-                progress -> ReportJson.from(store.runMaintenance(name, tasks, progress), call.grant());
+        Function<ProgressListener, ReportJson> maintenance = progress -> ReportJson.from(
+                store.runMaintenance(name, tasks, call.grant().isClusterAdmin() ? progress : ProgressListener.NONE),
+                call.grant());
         if (String.valueOf(call.exchange().getHeader(HttpHeaderNames.ACCEPT)).contains(STREAM_TYPE)) {
             streamProgress(call.exchange(), maintenance);
         } else {
