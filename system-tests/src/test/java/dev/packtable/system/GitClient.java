@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 
 /** Stock git in one directory, isolated from the user's and the system's configuration. */
 record GitClient(Path directory, Protocol protocol, Map<String, String> environment) {
+    private static final String PROGRAM_VARIABLE = "PACKTABLE_TEST_GIT";
+
     static GitClient initBare(Path directory, Protocol protocol) throws IOException {
         GitClient git = new GitClient(Files.createDirectories(directory), protocol, Map.of());
         git.run("init", "--bare", "--template=", "--initial-branch=main");
@@ -40,6 +42,10 @@ record GitClient(Path directory, Protocol protocol, Map<String, String> environm
         return new GitClient(directory, protocol, extended);
     }
 
+    GitClient withProgram(String gitProgram) {
+        return withEnvironment(PROGRAM_VARIABLE, gitProgram);
+    }
+
     String run(String... arguments) {
         return execute(arguments).expectSuccess();
     }
@@ -49,8 +55,12 @@ record GitClient(Path directory, Protocol protocol, Map<String, String> environm
     }
 
     Execution executeWithInput(byte[] input, String... arguments) {
-        List<String> command = new ArrayList<>(
-                List.of("git", "-c", "protocol.version=" + protocol.getVersion(), "-c", "maintenance.auto=false"));
+        List<String> command = new ArrayList<>(List.of(
+                environment.getOrDefault(PROGRAM_VARIABLE, "git"),
+                "-c",
+                "protocol.version=" + protocol.getVersion(),
+                "-c",
+                "maintenance.auto=false"));
         command.addAll(List.of(arguments));
         ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
         builder.environment().keySet().removeIf(name -> name.startsWith("GIT_"));

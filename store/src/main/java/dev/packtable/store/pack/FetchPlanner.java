@@ -66,9 +66,10 @@ public final class FetchPlanner {
             haves.add(new NumberedObject(commit.getNumber(), OBJ_COMMIT));
             commit.getParentsList().forEach(parent -> tips.add(new NumberedObject(parent, OBJ_COMMIT)));
         }
-        ShallowClosure closure = new ShallowClosure(pool);
-        RoaringBitmap common = closure.compute(haves, clientShallows);
-        RoaringBitmap reachable = closure.compute(tips, RoaringBitmap.or(clientShallows, shallow.boundary()));
+        ClientObjects client = new ClientObjects(pool, haves, clientShallows);
+        RoaringBitmap reachable = new ShallowClosure(pool)
+                .compute(tips, RoaringBitmap.or(clientShallows, shallow.boundary()), client::tryAddEdge);
+        RoaringBitmap common = client.computeKnownObjects(reachable);
         RoaringBitmap selected = RoaringBitmap.andNot(reachable, common);
         boolean isFiltered = !request.filter().equals(ObjectFilter.NONE);
         if (isFiltered) {
@@ -105,7 +106,12 @@ public final class FetchPlanner {
             case Deepen.ByDepth byDepth
             when byDepth.depth() == Integer.MAX_VALUE -> new ShallowBoundary(new RoaringBitmap(), clientShallows);
             case Deepen.ByDepth byDepth
-            when byDepth.isRelative() -> ShallowBoundary.computeByDepth(graph, clientShallows, byDepth.depth() + 1);
+            when byDepth.isRelative() ->
+                ShallowBoundary.computeByRelativeDepth(
+                        graph,
+                        findWantedCommits(),
+                        RoaringBitmap.and(clientShallows, graph.computeReachable(wants)),
+                        byDepth.depth());
             case Deepen.ByDepth byDepth -> ShallowBoundary.computeByDepth(graph, findWantedCommits(), byDepth.depth());
             case Deepen.ByRevisions revisions -> {
                 RoaringBitmap excluded = graph.computeReachable(objects.findAll(revisions.excludedIds()));

@@ -5,6 +5,7 @@ import dev.packtable.store.graph.Graph;
 import dev.packtable.store.proto.GraphNode;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -21,17 +22,23 @@ record ShallowBoundary(RoaringBitmap boundary, RoaringBitmap interior) {
 
     /** Cuts at the commits whose shortest path from {@code tips} has {@code depth} commits. */
     static ShallowBoundary computeByDepth(Graph graph, RoaringBitmap tips, int depth) {
-        RoaringBitmap interior = new RoaringBitmap();
-        RoaringBitmap level = tips;
-        for (int i = 1; i < depth && !level.isEmpty(); i++) {
-            interior.or(level);
-            RoaringBitmap parents = new RoaringBitmap();
-            graph.getNodes(IntList.of(level.toArray()))
-                    .forEach(node -> node.getParentsList().forEach(parents::add));
-            parents.andNot(interior);
-            level = parents;
+        ShallowBoundary cut = new ShallowBoundary(tips.clone(), new RoaringBitmap());
+        cut.moveDown(graph, depth - 1);
+        return cut;
+    }
+
+    /** Cuts {@code depth} commits below the one of {@code shallowCommits} that is closest to {@code tips}, which reach them all. */
+    static ShallowBoundary computeByRelativeDepth(
+            Graph graph, RoaringBitmap tips, RoaringBitmap shallowCommits, int depth) {
+        if (shallowCommits.isEmpty()) {
+            return createUnchanged();
         }
-        return new ShallowBoundary(level, interior);
+        ShallowBoundary cut = computeByDepth(graph, tips, 1);
+        while (!cut.boundary.isEmpty() && !RoaringBitmap.intersects(cut.boundary, shallowCommits)) {
+            cut.moveDown(graph, 1);
+        }
+        cut.moveDown(graph, depth);
+        return cut;
     }
 
     /** Keeps the commits that {@code tips} reach through commits for which {@code isKept} holds. */
@@ -53,5 +60,16 @@ record ShallowBoundary(RoaringBitmap boundary, RoaringBitmap interior) {
             throw new InvalidRequestException("no commits selected for shallow requests");
         }
         return new ShallowBoundary(boundary, RoaringBitmap.andNot(kept, boundary));
+    }
+
+    /** Moves this boundary {@code levelCount} commits further from the tips. */
+    private void moveDown(Graph graph, int levelCount) {
+        for (int i = 0; i < levelCount && !boundary.isEmpty(); i++) {
+            List<GraphNode> nodes = graph.getNodes(IntList.of(boundary.toArray()));
+            interior.or(boundary);
+            boundary.clear();
+            nodes.forEach(node -> node.getParentsList().forEach(boundary::add));
+            boundary.andNot(interior);
+        }
     }
 }

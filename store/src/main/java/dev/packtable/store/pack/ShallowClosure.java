@@ -10,6 +10,7 @@ import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.support.Codecs;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Computes reachability in a history in which some commits have no parents. */
@@ -25,8 +26,11 @@ final class ShallowClosure {
         graph = new Graph(pool);
     }
 
-    /** Returns what {@code tips} reach without passing from a commit of {@code cutCommits} to its parents. */
-    RoaringBitmap compute(List<NumberedObject> tips, RoaringBitmap cutCommits) {
+    /**
+     * Returns what {@code tips} reach without passing from a commit of {@code cutCommits} to its parents. What a commit
+     * for which {@code isEdge} holds reaches may be omitted.
+     */
+    RoaringBitmap compute(List<NumberedObject> tips, RoaringBitmap cutCommits, IntPredicate isEdge) {
         if (cutCommits.isEmpty() || tips.isEmpty()) {
             return graph.computeReachable(tips);
         }
@@ -41,6 +45,10 @@ final class ShallowClosure {
                 .min()
                 .orElseThrow();
         graph.walkCommits(RequestedObjects.filterCommits(peeled), node -> {
+            if (isEdge.test(node.getNumber())) {
+                partial.add(node.getNumber());
+                return false;
+            }
             if (cutCommits.contains(node.getNumber())) {
                 partial.add(node.getNumber());
                 wholeTrees.add(node.getRoot());

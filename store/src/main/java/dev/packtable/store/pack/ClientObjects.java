@@ -1,0 +1,93 @@
+package dev.packtable.store.pack;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.proto.GraphNode;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The objects that a fetching client has. Not thread-safe.
+ *
+ * <p>Bitmaps tell what the haves reach, and what the parents of a shallow client's boundary reach. The client has the
+ * difference. Whether it has an object of the intersection takes a walk from the haves to the boundary, which is made only
+ * if the fetch meets such a commit, or if the walk is short in relation to what it can save. Otherwise the trees of the haves
+ * decide, as in stock git.
+ */
+final class ClientObjects {
+    private static final int WALKED_OBJECTS_PER_UNDECIDED_OBJECT = 1000;
+
+    private final Graph graph;
+    private final ShallowClosure closure;
+    private final List<NumberedObject> haves;
+    private final RoaringBitmap shallowCommits;
+    private final RoaringBitmap known;
+    private final RoaringBitmap undecided;
+
+    /** The haves, and the client's commits at which the fetch has stopped. */
+    private final RoaringBitmap edgeCommits;
+
+    ClientObjects(Pool pool, List<NumberedObject> haves, RoaringBitmap shallowCommits) {
+        this.haves = haves;
+        this.shallowCommits = shallowCommits;
+        graph = new Graph(pool);
+        closure = new ShallowClosure(pool);
+        edgeCommits = RequestedObjects.filterCommits(haves);
+        known = graph.computeReachable(haves);
+        RoaringBitmap omittedParents = new RoaringBitmap();
+        getNodes(RoaringBitmap.and(shallowCommits, known))
+                .forEach(node -> node.getParentsList().forEach(omittedParents::add));
+        undecided = graph.computeReachable(toCommits(omittedParents));
+        known.andNot(undecided);
+        known.or(edgeCommits);
+    }
+
+    /** Returns whether the client has {@code commit}, and if so, includes its tree in {@link #computeKnownObjects}. */
+    boolean tryAddEdge(int commit) {
+        if (!known.contains(commit) && undecided.contains(commit)) {
+            walkToBoundary();
+        }
+        boolean isKnown = known.contains(commit);
+        if (isKnown) {
+            edgeCommits.add(commit);
+        }
+        return isKnown;
+    }
+
+    /** Returns objects that the client has. The result can omit a few of {@code candidates} that a shallow client has. */
+    RoaringBitmap computeKnownObjects(RoaringBitmap candidates) {
+        if (!undecided.isEmpty()) {
+            RoaringBitmap oldestEdges = RoaringBitmap.and(edgeCommits, shallowCommits);
+            getNodes(edgeCommits).stream()
+                    .filter(node -> !node.getParentsList().stream().allMatch(edgeCommits::contains))
+                    .forEach(node -> oldestEdges.add(node.getNumber()));
+            known.or(closure.compute(toCommits(edgeCommits), oldestEdges, _ -> false));
+            long undecidedCount = RoaringBitmap.andNotCardinality(RoaringBitmap.and(candidates, undecided), known);
+            if (undecidedCount > 0
+                    && RoaringBitmap.andNotCardinality(known, undecided)
+                            <= WALKED_OBJECTS_PER_UNDECIDED_OBJECT * undecidedCount) {
+                walkToBoundary();
+            }
+        }
+        return known;
+    }
+
+    private void walkToBoundary() {
+        known.or(closure.compute(haves, shallowCommits, _ -> false));
+        undecided.clear();
+    }
+
+    private List<GraphNode> getNodes(RoaringBitmap commits) {
+        return graph.getNodes(IntList.of(commits.toArray()));
+    }
+
+    private static List<NumberedObject> toCommits(RoaringBitmap numbers) {
+        return numbers.stream()
+                .mapToObj(number -> new NumberedObject(number, OBJ_COMMIT))
+                .toList();
+    }
+}

@@ -1,0 +1,21 @@
+"""Usage: python libgit2_client.py clone|shallow-clone|fetch|push URL TOKEN, in the work tree."""
+
+import sys
+
+import pygit2
+
+operation, url, token = sys.argv[1:]
+callbacks = pygit2.RemoteCallbacks(credentials=pygit2.UserPass("git", token))
+
+
+def open_remote():
+    return pygit2.Repository(".").remotes["origin"]
+
+
+operations = {
+    "clone": lambda: pygit2.clone_repository(url, ".", callbacks=callbacks),
+    "shallow-clone": lambda: pygit2.clone_repository(url, ".", callbacks=callbacks, depth=1),
+    "fetch": lambda: open_remote().fetch(callbacks=callbacks),
+    "push": lambda: open_remote().push(["refs/heads/main"], callbacks=callbacks),
+}
+operations[operation]()
