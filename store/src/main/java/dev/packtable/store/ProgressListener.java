@@ -6,4 +6,7 @@ public interface ProgressListener {
     ProgressListener NONE = (_, _, _) -> {};
 
     void onProgress(String phase, long completedCount, long totalCount);
+
+    /** Receives one line for the user about work that succeeded. */
+    default void onWarning(String message) {}
 }

@@ -11,6 +11,7 @@ import java.util.Set;
  * @param isAdmin whether the client may update hidden and protected refs
  * @param subject who pushes, for the ref log
  * @param forcedRefNames the refs that may move backward even if the repository allows no force push
+ * @param isImport whether objects with defects that are not dangerous are accepted, and reported as warnings
  */
 public record PushRequest(
         List<RefCommand> commands,
@@ -18,9 +19,10 @@ public record PushRequest(
         boolean isAdmin,
         PushPolicy policy,
         String subject,
-        Set<String> forcedRefNames) {
+        Set<String> forcedRefNames,
+        boolean isImport) {
     public PushRequest(
             List<RefCommand> commands, boolean isAtomic, boolean isAdmin, PushPolicy policy, String subject) {
-        this(commands, isAtomic, isAdmin, policy, subject, Set.of());
+        this(commands, isAtomic, isAdmin, policy, subject, Set.of(), false);
     }
 }

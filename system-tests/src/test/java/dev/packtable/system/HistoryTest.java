@@ -100,7 +100,6 @@ class HistoryTest extends ProtocolTestBase {
                 "refs/heads/long-time-zone", createDefectiveCommit("+0000", "+051800"),
                 "refs/heads/bad-time-zone", createDefectiveCommit("+0000", "--700"),
                 "refs/heads/no-space-before-date", createDefectiveCommit("> ", ">"),
-                "refs/heads/no-name", createDefectiveCommit("Test ", ""),
                 "refs/tags/no-tagger", createTag("no-tagger", createCommit(tree), "")));
 
         assertSurvivesCompaction();

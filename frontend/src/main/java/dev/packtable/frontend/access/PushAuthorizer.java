@@ -51,6 +51,7 @@ public final class PushAuthorizer {
                 grant.allows(Permission.ADMIN, name),
                 policy,
                 (proposal.isImport() ? "import:" : "") + grant.subject(),
-                forcedRefNames);
+                forcedRefNames,
+                proposal.isImport());
     }
 }

@@ -6,6 +6,7 @@ import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.request.LatestProgress;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * One push. See gitprotocol-pack(5). A ref is reported as rejected only if it is known to be unchanged; any other
@@ -30,6 +32,7 @@ final class ReceivePack {
     private final PushAuthorizer authorizer;
     private final PacketWriter writer;
     private final PushArguments arguments = new PushArguments();
+    private final List<String> warnings = new CopyOnWriteArrayList<>();
     private String unpackStatus = "ok";
     private boolean hasShownProgress;
 
@@ -55,6 +58,9 @@ final class ReceivePack {
         session.getPermit().releaseSlot();
         if (hasShownProgress) {
             writer.writeProgress("Processing the push: done.\n");
+        }
+        for (String warning : warnings) {
+            writer.writeProgress("warning: " + warning + "\n");
         }
         if (isReportRequested()) {
             writeReport(results);
@@ -88,7 +94,7 @@ final class ReceivePack {
                     session.getCall().repositoryName(),
                     session.getGrant(),
                     new PushAuthorizer.Proposal(arguments.getCommands(), isAtomic, arguments.getOptions()));
-            return repository.push(request, pack, progress);
+            return repository.push(request, pack, new PushListener(progress, warnings));
         }
     }
 
@@ -120,5 +126,17 @@ final class ReceivePack {
 
     private void writeReportLine(String line) throws IOException {
         writer.getDataStream().write(PacketWriter.encodePacket(line + "\n"));
+    }
+
+    private record PushListener(ProgressListener progress, List<String> warnings) implements ProgressListener {
+        @Override
+        public void onProgress(String phase, long completedCount, long totalCount) {
+            progress.onProgress(phase, completedCount, totalCount);
+        }
+
+        @Override
+        public void onWarning(String message) {
+            warnings.add(message);
+        }
     }
 }

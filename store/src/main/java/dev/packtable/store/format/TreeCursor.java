@@ -11,7 +11,8 @@ import org.eclipse.jgit.util.Paths;
 public final class TreeCursor {
     private static final int TYPE_MASK = 0170000;
     private static final int TYPE_TREE = 0040000;
-    private static final int TYPE_GITLINK = 0160000;
+    private static final int TYPE_REGULAR_FILE = 0100000;
+    private static final int TYPE_SYMLINK = 0120000;
 
     private final byte[] tree;
     private int start;
@@ -52,9 +53,13 @@ public final class TreeCursor {
         return (mode & TYPE_MASK) == TYPE_TREE;
     }
 
-    /** Returns whether the entry is a submodule's commit, which the repository does not hold. */
+    /** Returns whether the entry is a submodule's commit, which the repository does not hold. Git takes any unknown type for one. */
     public boolean isGitlink() {
-        return (mode & TYPE_MASK) == TYPE_GITLINK;
+        return !isTree() && !isRegularFile() && (mode & TYPE_MASK) != TYPE_SYMLINK;
+    }
+
+    public boolean isRegularFile() {
+        return (mode & TYPE_MASK) == TYPE_REGULAR_FILE;
     }
 
     public byte[] getName() {

@@ -1,11 +1,16 @@
 package dev.packtable.store.ingest;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.Limits;
+import dev.packtable.store.fsck.HeaderRules;
+import dev.packtable.store.fsck.TreeRules;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.PoolObjects;
@@ -13,6 +18,7 @@ import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.ProgressCounter;
+import dev.packtable.store.support.ScratchSpace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -29,9 +35,16 @@ final class DeltaResolver {
     private final RepositoryState state;
     private final SpooledPack pack;
     private final DeltaChildren children;
+    private final PushDefects defects;
     private final ProgressCounter progress;
 
-    DeltaResolver(RepositoryState state, SpooledPack pack, DeltaChildren children, ProgressListener listener) {
+    DeltaResolver(
+            RepositoryState state,
+            SpooledPack pack,
+            DeltaChildren children,
+            PushDefects defects,
+            ProgressListener listener) {
+        this.defects = defects;
         this.state = state;
         this.pack = pack;
         this.children = children;
@@ -60,6 +73,7 @@ final class DeltaResolver {
             throw new InvalidRequestException("the pack has unresolved deltas: base "
                     + Collections.min(missingBases).name() + " is missing");
         }
+        defects.refuseNewDefects();
     }
 
     private boolean isParallel() {
@@ -70,7 +84,7 @@ final class DeltaResolver {
         int batchSize = isParallel() ? ROOT_BATCH_SIZE : Math.max(1, rootCount);
         Parallel.forEachIndex(pack.getRuntime(), rootCount, batchSize, () -> {
             ContentReader reader = pack.createDepthFirstReader();
-            ObjectRules rules = new ObjectRules();
+            TreeRules rules = new TreeRules();
             IntArrayList pending = new IntArrayList();
             return i -> {
                 pushRoot.accept(pending, i);
@@ -82,14 +96,19 @@ final class DeltaResolver {
         });
     }
 
-    private ObjectId resolveEntry(int entry, ContentReader reader, ObjectRules rules) {
+    private ObjectId resolveEntry(int entry, ContentReader reader, TreeRules rules) {
         int type = pack.getType(entry);
         if (type != OBJ_BLOB) {
             Limits.checkObjectSize(pack.getObjectSize(entry), Limits.MAX_NON_BLOB_BYTES);
         }
         ByteBuffer content = reader.read(entry);
         ObjectId id = state.getPool().getHasher().computeId(type, content);
-        rules.checkObject(id, type, content);
+        switch (type) {
+            case OBJ_TREE -> rules.checkTree(ScratchSpace.toArray(content), defects.forObject(type, id));
+            case OBJ_COMMIT -> HeaderRules.checkCommit(ScratchSpace.toArray(content), defects.forObject(type, id));
+            case OBJ_TAG -> HeaderRules.checkTag(ScratchSpace.toArray(content), defects.forObject(type, id));
+            default -> {}
+        }
         pack.setId(entry, id);
         progress.increment();
         return id;

@@ -10,7 +10,7 @@ import java.io.InputStream;
 import java.time.Duration;
 
 /** Reads a client's pack into a spool, and resolves, hashes and checks its objects. Stores nothing. */
-record PackIngester(SpooledPack pack, long maxPackBytes, ProgressListener progress) {
+record PackIngester(SpooledPack pack, long maxPackBytes, PushDefects defects, ProgressListener progress) {
     private static final Duration MAX_STATE_AGE = Duration.ofSeconds(1);
 
     /** Reads what follows {@code header}, and returns the state in which the bases of a thin pack were found. */
@@ -27,7 +27,8 @@ record PackIngester(SpooledPack pack, long maxPackBytes, ProgressListener progre
             state = state.refresh();
         }
         pack.setPool(state.getPool());
-        new DeltaResolver(state, pack, deltas, progress).resolveAll();
+        defects.setState(state);
+        new DeltaResolver(state, pack, deltas, defects, progress).resolveAll();
         return state;
     }
 }

@@ -10,7 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to apply a parsed push to one snapshot. Only its {@link Retry} passes anything on to the next. */
 record PushAttempt(
-        PushSnapshot snapshot, PackIndex packIndex, String subject, SegmentStager stager, ProgressListener listener) {
+        PushSnapshot snapshot,
+        PackIndex packIndex,
+        PushDefects defects,
+        String subject,
+        SegmentStager stager,
+        ProgressListener listener) {
     sealed interface Result {}
 
     record Finished(PushOutcome outcome) implements Result {}
@@ -60,7 +65,7 @@ record PushAttempt(
         PoolMatch match = assumesAllNew ? PoolMatch.assumeAllNew(packIndex) : PoolMatch.compute(pool, packIndex);
         // Counts of new objects would tell the client which of its objects a sibling fork has.
         ProgressListener progress = pool.getManifest().getSegments().isEmpty() ? listener : ProgressListener.NONE;
-        ValidatedPush validated = new PushValidator(snapshot, packIndex, match, commands).validate(progress);
+        ValidatedPush validated = new PushValidator(snapshot, packIndex, match, commands).validate(defects, progress);
         if (validated.commands().isEmpty()) {
             return new Finished(new PushOutcome(commands.getResults(), null, false));
         }

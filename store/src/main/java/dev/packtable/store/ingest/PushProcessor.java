@@ -40,7 +40,7 @@ public final class PushProcessor {
         this.stager = stager;
     }
 
-    /** Returns a processor of packs that were read from another pool, and so have passed collision detection. */
+    /** Returns a processor of packs that were read from another pool, and so need no collision detection and may have any defect. */
     public PushProcessor forStoredPacks() {
         return new PushProcessor(
                 runtime, memory, maxPackBytes, new SegmentStager(stager.numbers(), /* needsCollisionCheck= */ false));
@@ -59,22 +59,35 @@ public final class PushProcessor {
             ProgressListener progress)
             throws IOException {
         PackHeader header = input == null ? PackHeader.of(0) : PackHeader.read(input);
+        PushDefects defects = new PushDefects(selectTolerance(request), state);
         Callable<PushOutcome> task = () -> {
             try (SpooledPack pack = new SpooledPack(state.getPool(), memory, header.objectCount())) {
                 RepositoryState current = input == null
                         ? state
-                        : new PackIngester(pack, maxPackBytes, progress).ingest(state, header, input);
+                        : new PackIngester(pack, maxPackBytes, defects, progress).ingest(state, header, input);
                 PushSnapshot snapshot = source.getId().equals(state.getId())
                         ? new PushSnapshot(current, null)
                         : new PushSnapshot(current, source).refresh();
-                return runAttempts(snapshot, request, PackIndex.build(pack), progress);
+                return runAttempts(snapshot, request, PackIndex.build(pack), defects, progress);
             }
         };
         return Tasks.call(runtime, runtime.exceeds(Threshold.INLINE_PUSH_OBJECT_COUNT, header.objectCount()), task);
     }
 
+    private PushDefects.Tolerance selectTolerance(PushRequest request) {
+        boolean isStoredPack = !stager.needsCollisionCheck();
+        if (isStoredPack) {
+            return PushDefects.Tolerance.ALL;
+        }
+        return request.isImport() ? PushDefects.Tolerance.IMPORTABLE : PushDefects.Tolerance.NONE;
+    }
+
     private PushOutcome runAttempts(
-            PushSnapshot firstSnapshot, PushRequest request, PackIndex packIndex, ProgressListener progress) {
+            PushSnapshot firstSnapshot,
+            PushRequest request,
+            PackIndex packIndex,
+            PushDefects defects,
+            ProgressListener progress) {
         cacheOldTips(firstSnapshot.state(), request);
         PushSnapshot snapshot = firstSnapshot;
         var retry = PushAttempt.Retry.fromStart(new CommandSet(request), /* isFirst= */ true);
@@ -82,8 +95,9 @@ public final class PushProcessor {
                 ;
                 backoff.awaitRetry(), snapshot = snapshot.refresh()) {
             packIndex.getPack().setPool(snapshot.getPool());
-            switch (new PushAttempt(snapshot, packIndex, request.subject(), stager, progress).run(retry)) {
+            switch (new PushAttempt(snapshot, packIndex, defects, request.subject(), stager, progress).run(retry)) {
                 case PushAttempt.Finished finished -> {
+                    defects.listWarnings().forEach(progress::onWarning);
                     return finished.outcome();
                 }
                 case PushAttempt.Retry next -> retry = next;

@@ -18,8 +18,8 @@ import org.roaringbitmap.RoaringBitmap;
 /** Decides which commands of a push are acceptable in one snapshot. Writes nothing. Not thread-safe. */
 record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match, CommandSet commands) {
     /** Rejects in {@code commands} what fails a check, and returns the history of the others. */
-    ValidatedPush validate(ProgressListener progress) {
-        PushedHistory history = PushedHistory.compute(snapshot, packIndex, match, listTipIds(), progress);
+    ValidatedPush validate(PushDefects defects, ProgressListener progress) {
+        PushedHistory history = PushedHistory.compute(snapshot, packIndex, match, defects, listTipIds(), progress);
         commands.rejectIf(
                 command -> !command.isDelete() && !history.isConnected(history.getTipHandle(command.newId())),
                 "missing necessary objects");

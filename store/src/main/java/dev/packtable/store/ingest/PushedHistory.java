@@ -44,6 +44,7 @@ final class PushedHistory {
     private final PushSnapshot snapshot;
     private final SpooledPack pack;
     private final PoolMatch match;
+    private final PushDefects defects;
     private final ObjectReferences references;
     private final Graph graph;
     private final AtomicLong remainingTreeBytes;
@@ -51,7 +52,8 @@ final class PushedHistory {
     private final Int2ObjectMap<PushedNode> nodes = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, Boolean> connectedDuplicates = new HashMap<>();
 
-    private PushedHistory(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match) {
+    private PushedHistory(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match, PushDefects defects) {
+        this.defects = defects;
         this.snapshot = snapshot;
         this.match = match;
         pack = packIndex.getPack();
@@ -67,9 +69,10 @@ final class PushedHistory {
             PushSnapshot snapshot,
             PackIndex packIndex,
             PoolMatch match,
+            PushDefects defects,
             List<ObjectId> tipIds,
             ProgressListener progress) {
-        PushedHistory history = new PushedHistory(snapshot, packIndex, match);
+        PushedHistory history = new PushedHistory(snapshot, packIndex, match, defects);
         history.checkConnectivity(tipIds, progress);
         return history;
     }
@@ -83,6 +86,7 @@ final class PushedHistory {
                 .forEach(tip -> nodes.put(tip, PushedNode.ofTree(tip)));
         List<PushedNode> order = sortParentsFirst(tips);
         diffNodes(order, progress);
+        defects.refuseNewDefects();
         references.resolvePending();
         for (PushedNode node : order) {
             node.isConnected = Arrays.stream(node.parents).allMatch(this::isConnected)
@@ -144,8 +148,8 @@ final class PushedHistory {
 
     /** Returns the handles of a connected tree and of everything below it. */
     int[] listTreeClosure(int tree) {
-        int[] handles =
-                new TreeDiffer(references, pack.createReader(), remainingTreeBytes).findIntroduced(tree, IntList.of());
+        int[] handles = new TreeDiffer(references, pack.createReader(), remainingTreeBytes, defects)
+                .findIntroduced(tree, IntList.of());
         references.resolvePending();
         return handles;
     }
@@ -192,7 +196,7 @@ final class PushedHistory {
         int batchSize =
                 Math.max(MIN_BATCH_SIZE, order.size() / (pack.getRuntime().getWorkerCount() * BATCHES_PER_WORKER));
         Parallel.forEachIndex(pack.getRuntime(), order.size(), batchSize, () -> {
-            TreeDiffer differ = new TreeDiffer(references, pack.createReader(), remainingTreeBytes);
+            TreeDiffer differ = new TreeDiffer(references, pack.createReader(), remainingTreeBytes, defects);
             return i -> {
                 diffNode(order.get(i), differ);
                 countLinks(order.get(i).introduced.length);

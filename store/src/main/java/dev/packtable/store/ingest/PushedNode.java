@@ -6,7 +6,6 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
-import dev.packtable.store.InvalidRequestException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.stream.IntStream;
@@ -17,6 +16,10 @@ import org.eclipse.jgit.util.RawParseUtils;
 /** A new commit or tag, or a tree that a ref names, with its references as handles. */
 final class PushedNode {
     private static final int[] NO_HANDLES = {};
+    private static final byte[] PARENT_PREFIX = "parent ".getBytes(US_ASCII);
+    private static final byte[] AUTHOR_PREFIX = "author ".getBytes(US_ASCII);
+    private static final byte[] COMMITTER_PREFIX = "committer ".getBytes(US_ASCII);
+
     private static final int ID_LINE_BYTES = Constants.OBJECT_ID_STRING_LENGTH + 1;
 
     final int handle;
@@ -53,12 +56,14 @@ final class PushedNode {
         int offset = "tree ".length();
         int tree = references.getHandle(ObjectId.fromString(commit, offset), OBJ_TREE);
         IntList parents = new IntArrayList(1);
-        for (offset += ID_LINE_BYTES; commit[offset] == 'p'; offset += ID_LINE_BYTES) {
-            offset += "parent ".length();
+        for (offset += ID_LINE_BYTES;
+                RawParseUtils.match(commit, offset, PARENT_PREFIX) >= 0;
+                offset += ID_LINE_BYTES) {
+            offset += PARENT_PREFIX.length;
             parents.add(references.getHandle(ObjectId.fromString(commit, offset), OBJ_COMMIT));
         }
-        int committerStart = RawParseUtils.nextLF(commit, offset);
-        return new PushedNode(entry, OBJ_COMMIT, tree, parents.toIntArray(), parseTime(commit, committerStart));
+
+        return new PushedNode(entry, OBJ_COMMIT, tree, parents.toIntArray(), parseTime(commit, offset));
     }
 
     /** Parses a tag that has passed the fsck rules. */
@@ -69,15 +74,19 @@ final class PushedNode {
                         RawParseUtils.match(tag, typeOffset, (Constants.typeString(type) + '\n').getBytes(US_ASCII))
                                 >= 0)
                 .findFirst()
-                .orElseThrow(() -> new InvalidRequestException(
-                        "tag " + references.getId(entry).name() + " fails fsck: invalid type"));
+                .orElseThrow();
         int target = references.getHandle(ObjectId.fromString(tag, "object ".length()), targetType);
         boolean hasNode = targetType == OBJ_COMMIT || targetType == OBJ_TAG;
         return new PushedNode(entry, OBJ_TAG, target, hasNode ? new int[] {target} : NO_HANDLES, 0);
     }
 
-    /** Reads the number after the line's last {@code >}. As in Git, a malformed date is 0. */
-    private static long parseTime(byte[] commit, int lineStart) {
+    /** Reads the number after the committer's last {@code >}. As in Git, it is 0 if it is malformed, or if one author line does not precede it. */
+    private static long parseTime(byte[] commit, int authorStart) {
+        int lineStart = RawParseUtils.nextLF(commit, authorStart);
+        if (RawParseUtils.match(commit, authorStart, AUTHOR_PREFIX) < 0
+                || RawParseUtils.match(commit, lineStart, COMMITTER_PREFIX) < 0) {
+            return 0;
+        }
         int offset = RawParseUtils.nextLF(commit, lineStart);
         while (offset > lineStart && commit[offset - 1] != '>') {
             offset--;

@@ -8,15 +8,23 @@ import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Limits;
 import dev.packtable.store.format.TreeCursor;
+import dev.packtable.store.fsck.Defect;
+import dev.packtable.store.fsck.ReservedName;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** Finds the objects that a tree has and its parents' trees do not have at the same path. Not thread-safe. */
 final class TreeDiffer {
@@ -26,10 +34,12 @@ final class TreeDiffer {
     private final AtomicLong remainingTreeBytes;
     private final ObjectReferences references;
     private final ContentReader reader;
-    private final ObjectRules rules = new ObjectRules();
+    private final PushDefects defects;
+    private final Map<ReservedFile, Set<Defect>> defectsByFile = new HashMap<>();
 
     /** {@code remainingTreeBytes} is what all differs of a push may still read. */
-    TreeDiffer(ObjectReferences references, ContentReader reader, AtomicLong remainingTreeBytes) {
+    TreeDiffer(ObjectReferences references, ContentReader reader, AtomicLong remainingTreeBytes, PushDefects defects) {
+        this.defects = defects;
         this.remainingTreeBytes = remainingTreeBytes;
         this.references = references;
         this.reader = reader;
@@ -62,7 +72,9 @@ final class TreeDiffer {
             if (skipIfInherited(cursor, parents)) {
                 continue;
             }
-            rules.checkFileName(references.getId(tree), cursor.getName());
+            for (ReservedName name : ReservedName.findMatches(cursor.getName())) {
+                checkReservedEntry(tree, cursor, name);
+            }
             if (!cursor.isGitlink()) {
                 int child = references.getHandle(cursor.getId(), cursor.isTree() ? OBJ_TREE : OBJ_BLOB);
                 if (introduced.add(child) && cursor.isTree()) {
@@ -70,6 +82,29 @@ final class TreeDiffer {
                 }
             }
         }
+    }
+
+    /** A defect of the file's content counts as one of {@code tree}, because only the name makes it a defect. */
+    private void checkReservedEntry(int tree, TreeCursor entry, ReservedName name) {
+        Consumer<Defect> treeDefects = defects.forObject(OBJ_TREE, references.getId(tree));
+        name.checkEntry(entry, treeDefects);
+        if (name != ReservedName.GIT && entry.isRegularFile()) {
+            defectsByFile
+                    .computeIfAbsent(
+                            new ReservedFile(name, references.getHandle(entry.getId(), OBJ_BLOB)), this::findDefects)
+                    .forEach(treeDefects);
+        }
+    }
+
+    private Set<Defect> findDefects(ReservedFile file) {
+        Set<Defect> found = EnumSet.noneOf(Defect.class);
+        int key = references.findContentKey(file.handle());
+        if (key != DeltaSource.NO_BASE) {
+            ByteBuffer content = reader.read(key);
+            countReadBytes(content.remaining());
+            file.name().checkContent(content, found::add);
+        }
+        return found;
     }
 
     private List<TreeCursor> openParentTrees(IntList keys) {
@@ -87,11 +122,15 @@ final class TreeDiffer {
 
     private byte[] readTree(int key) {
         byte[] tree = reader.readBytes(key);
-        if (remainingTreeBytes.addAndGet(-tree.length) < 0) {
+        countReadBytes(tree.length);
+        return tree;
+    }
+
+    private void countReadBytes(int byteCount) {
+        if (remainingTreeBytes.addAndGet(-byteCount) < 0) {
             throw new InvalidRequestException(
                     "the pushed commits exceed the limit on compared tree bytes; push the history in parts");
         }
-        return tree;
     }
 
     /** Returns whether a parent has the same entry as {@code cursor}, and moves that parent past it. */
@@ -117,4 +156,6 @@ final class TreeDiffer {
     }
 
     private record Comparison(int tree, IntList parentTreeKeys, int depth) {}
+
+    private record ReservedFile(ReservedName name, int handle) {}
 }
