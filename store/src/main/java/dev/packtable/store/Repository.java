@@ -42,6 +42,9 @@ public interface Repository {
     /** Returns those of {@code ids} that this repository reaches, with one batched lookup. */
     Set<ObjectId> findReachable(Collection<ObjectId> ids);
 
+    /** Like {@link #findReachable}, for the haves of a fetch. It also prefetches what the rest of the fetch needs. */
+    Set<ObjectId> findCommon(Collection<ObjectId> haves);
+
     /** Returns whether negotiation can stop, because each wanted commit has an ancestor that the client has. */
     boolean hasCommonBase(Collection<ObjectId> wants, Collection<ObjectId> haves);
 

@@ -3,6 +3,7 @@ package dev.packtable.frontend.protocol;
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.Repository;
+import dev.packtable.store.ShallowUpdate;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -22,6 +23,9 @@ final class UploadPackV0 {
     private final PacketWriter writer;
     private final FetchArguments arguments;
     private final LinkedHashSet<ObjectId> commonIds = new LinkedHashSet<>();
+
+    /** Any branch of the client can hold history below the boundary, so negotiation then continues to its last have. */
+    private boolean isUnshallowing;
 
     UploadPackV0(GitSession session) {
         this.session = session;
@@ -45,8 +49,9 @@ final class UploadPackV0 {
         session.getRequest().setKind("negotiate");
         Repository repository = session.openRepository(Workload.SMALL);
         if (arguments.isDeepening()) {
-            PackSender.writeShallowUpdate(
-                    writer, repository.computeShallowUpdate(arguments.createRequest(repository, List.of())));
+            ShallowUpdate update = repository.computeShallowUpdate(arguments.createRequest(repository, List.of()));
+            isUnshallowing = !update.unshallowIds().isEmpty();
+            PackSender.writeShallowUpdate(writer, update);
             writer.writeFlushPacket();
         }
         if (negotiate(repository)) {
@@ -92,7 +97,7 @@ final class UploadPackV0 {
     }
 
     private void acknowledgeHaves(Repository repository, List<ObjectId> haves) throws IOException {
-        Set<ObjectId> reachableIds = haves.isEmpty() ? Set.of() : repository.findReachable(haves);
+        Set<ObjectId> reachableIds = haves.isEmpty() ? Set.of() : repository.findCommon(haves);
         for (ObjectId id : haves) {
             if (!reachableIds.contains(id) || !commonIds.add(id)) {
                 continue;
@@ -106,8 +111,10 @@ final class UploadPackV0 {
     }
 
     private boolean endRound(Repository repository) throws IOException {
-        boolean isReady =
-                isDetailed() && !commonIds.isEmpty() && repository.hasCommonBase(arguments.getWants(), commonIds);
+        boolean isReady = isDetailed()
+                && !isUnshallowing
+                && !commonIds.isEmpty()
+                && repository.hasCommonBase(arguments.getWants(), commonIds);
         if (isReady) {
             writer.writeLine("ACK " + commonIds.getLast().name() + " ready");
         }

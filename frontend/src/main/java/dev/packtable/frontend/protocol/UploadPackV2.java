@@ -93,7 +93,7 @@ final class UploadPackV2 {
 
     /** Returns whether the pack follows in this response. */
     private boolean acknowledgeHaves(Repository repository, boolean isWaitingForDone) throws IOException {
-        haves.retainAll(repository.findReachable(haves));
+        haves.retainAll(repository.findCommon(haves));
         boolean isReady =
                 !isWaitingForDone && !haves.isEmpty() && repository.hasCommonBase(arguments.getWants(), haves);
         writer.writeLine("acknowledgments");

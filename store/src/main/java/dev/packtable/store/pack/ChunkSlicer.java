@@ -32,6 +32,7 @@ final class ChunkSlicer {
     private final BitSet entries;
     private final DataChunk chunk;
     private final PackOutput output;
+    private final NewDeltaCandidates candidates;
     private final BitSet deferredEntries = new BitSet();
     private final Int2ObjectMap<List<ByteBuffer>> preencodedEntries = new Int2ObjectOpenHashMap<>();
     private final long[] outputOffsets;
@@ -45,6 +46,7 @@ final class ChunkSlicer {
         this.chunk = chunk;
         this.output = output;
         entries = selection.entries();
+        candidates = new NewDeltaCandidates(plan, chunk);
         outputOffsets = new long[entries.length()];
     }
 
@@ -117,7 +119,9 @@ final class ChunkSlicer {
         boolean isLocalBaseWritten = localBase >= 0 && outputOffsets[localBase] != PackOffsets.UNKNOWN;
         if (isLocalBaseWritten || base == NO_BASE || isUsableBase(base)) {
             int storedBytes = chunk.getEntrySize(entry);
-            if (!plan.qualifiesForNewDelta(storedBytes) || !tryWriteNewDelta(entry, storedBytes)) {
+            if (!plan.qualifiesForNewDelta(storedBytes)
+                    || !isNewDeltaCandidate(entry)
+                    || !tryWriteNewDelta(entry, storedBytes)) {
                 writeStoredPayload(entry, isLocalBaseWritten ? outputOffsets[localBase] : output.getOffset(base));
             }
         } else if (plan.isSelected(base) && !output.isWritten(base)) {
@@ -125,6 +129,11 @@ final class ChunkSlicer {
         } else if (!plan.isThin() || !tryWriteNewDelta(entry, Integer.MAX_VALUE)) {
             writeWholeObject(entry);
         }
+    }
+
+    private boolean isNewDeltaCandidate(int entry) throws IOException {
+        flushRun();
+        return candidates.contains(entry, readInfo(entry));
     }
 
     private boolean isUsableBase(int base) {

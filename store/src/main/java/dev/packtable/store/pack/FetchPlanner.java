@@ -87,8 +87,9 @@ public final class FetchPlanner {
         ClientBases clientBases = request.isThin() && !isFiltered
                 ? new ClientBases(pool, selected, RoaringBitmap.andNot(common, selected), findClosestHave(reachable))
                 : new ClientBases(pool, selected, new RoaringBitmap(), DeltaSource.NO_BASE);
-        return new PackStreamer(
-                new PackPlan(pool, selected, clientBases, request.useOffsetDeltas()), getShallowUpdate(), trailers);
+        PackPlan plan = new PackPlan(pool, selected, clientBases, request.useOffsetDeltas());
+        new ThinPackPrefetch(plan).run();
+        return new PackStreamer(plan, getShallowUpdate(), trailers);
     }
 
     /** Returns the newest have that the wants reach, or else the newest one. */

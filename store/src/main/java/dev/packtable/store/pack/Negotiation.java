@@ -8,6 +8,7 @@ import dev.packtable.store.refs.RepositoryState;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -15,7 +16,12 @@ import org.roaringbitmap.RoaringBitmap;
 public final class Negotiation {
     private Negotiation() {}
 
-    /** Returns whether the client has each wanted commit, or the commit reaches a have or the parent of one. */
+    /** Returns those of {@code haves} that the repository reaches, and prefetches what the rest of the fetch needs. */
+    public static Set<ObjectId> findCommon(RepositoryState state, Collection<ObjectId> haves) {
+        return new ColdPoolPrefetch(state).findReachable(haves).keySet();
+    }
+
+    /** Returns whether each wanted commit reaches a have or the parent of one. That a have reaches a want is not enough, because the client may be shallow. */
     public static boolean hasCommonBase(RepositoryState state, Collection<ObjectId> wants, Collection<ObjectId> haves) {
         RequestedObjects objects = new RequestedObjects(state, wants, haves);
         Graph graph = new Graph(state.getPool());
@@ -34,9 +40,8 @@ public final class Negotiation {
         }
         graph.getNodes(IntList.of(bases.toArray()))
                 .forEach(node -> node.getParentsList().forEach(bases::add));
-        RoaringBitmap common = graph.computeReachable(objects.findAll(haves));
-        return unmatchedWants.stream()
-                .allMatch(want -> common.contains(want.number()) || reachesAny(graph, want, bases));
+
+        return unmatchedWants.stream().allMatch(want -> reachesAny(graph, want, bases));
     }
 
     private static boolean reachesAny(Graph graph, NumberedObject commit, RoaringBitmap numbers) {

@@ -125,6 +125,11 @@ record TableRepository(
     }
 
     @Override
+    public Set<ObjectId> findCommon(Collection<ObjectId> haves) {
+        return Negotiation.findCommon(state, haves);
+    }
+
+    @Override
     public boolean hasCommonBase(Collection<ObjectId> wants, Collection<ObjectId> haves) {
         return Negotiation.hasCommonBase(state, wants, haves);
     }

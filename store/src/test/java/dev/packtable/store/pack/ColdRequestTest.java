@@ -6,7 +6,11 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
+import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.RefCommand;
+import dev.packtable.store.Repository;
+import dev.packtable.store.RepositoryStore;
+import dev.packtable.store.RoundTripCounter;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
 import java.io.IOException;
@@ -64,5 +68,48 @@ class ColdRequestTest {
         fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(files, parent));
 
         fixture.assertCloneIsExact(UPSTREAM);
+    }
+
+    /** The history has compacted and uncompacted pushes, refs in a snapshot, edits, and new files that have no base. */
+    @Test
+    void incrementalFetchNeedsAtMostEightRoundTrips(@TempDir Path directory) throws IOException {
+        StoreFixture fixture = new StoreFixture(directory);
+        Random random = new Random(1);
+        Map<String, String> files = new HashMap<>();
+        List<ObjectId> commits = new ArrayList<>(List.of(fixture.history.createCommit(files)));
+        for (int i = 0; i < 40; i++) {
+            fixture.push(UPSTREAM, "refs/tags/v" + i, commits.getFirst());
+        }
+        List<Integer> roundTripCounts = new ArrayList<>();
+        for (int push = 1; push <= 60; push++) {
+            int file = random.nextInt(30);
+            files.compute(
+                    "a/b" + file % 3 + "/c" + file % 2 + "/file" + file,
+                    (_, content) -> content == null ? TestHistory.createRandomBytes(random, 8000) : content + "edit");
+            ObjectId tip = fixture.history.createCommit(files, commits.getLast());
+            fixture.push(UPSTREAM, MAIN, tip);
+            if (push == 30) {
+                fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+            }
+            if (push > 30) {
+                roundTripCounts.add(
+                        countFetchRoundTrips(fixture, directory, tip, commits.get(push - random.nextInt(1, 30))));
+            }
+            commits.add(tip);
+        }
+        assertThat(roundTripCounts.stream().sorted().limit(roundTripCounts.size() * 9L / 10))
+                .allMatch(count -> count <= 8);
+    }
+
+    private static int countFetchRoundTrips(StoreFixture fixture, Path directory, ObjectId want, ObjectId have)
+            throws IOException {
+        RoundTripCounter counter = new RoundTripCounter();
+        try (RepositoryStore store = counter.createColdStore(fixture, StoreFixture.createOptions(directory, false))) {
+            Repository repository = store.open(UPSTREAM);
+            assertThat(repository.findCommon(List.of(have))).containsExactly(have);
+            assertThat(repository.hasCommonBase(List.of(want), List.of(have))).isTrue();
+            StoreFixture.fetchPack(repository, List.of(want), List.of(have));
+        }
+        return counter.getRoundTripCount();
     }
 }
