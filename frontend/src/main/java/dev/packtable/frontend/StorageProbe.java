@@ -14,16 +14,17 @@ final class StorageProbe {
     /** One answer suffices, so that one Raft group without a quorum does not take every front end out of service. */
     private static final int PARTITION_COUNT = 8;
 
-    private final MetadataTable metadata;
+    private final MetadataTable metadata; private volatile boolean hasFailed;
     private CompletableFuture<Boolean> lastResult = CompletableFuture.completedFuture(false);
 
     StorageProbe(MetadataTable metadata) {
         this.metadata = metadata;
     }
 
-    boolean isReachable() {
-        return getRunningProbe().join();
-    }
+    boolean isReachable() { boolean isReachable = getRunningProbe().join(); hasFailed = !isReachable; return isReachable; }
+
+/** Returns whether the last probe failed. Reads nothing. */
+boolean hasFailed() { return hasFailed; }
 
     private synchronized CompletableFuture<Boolean> getRunningProbe() {
         if (lastResult.isDone()) {
