@@ -37,7 +37,9 @@ final class OperatorRoutes {
         this.statusPage = new StatusPage(services, requests);
         this.storageProbe = new StorageProbe(services.metadata());
         this.isDraining = isDraining;
-        Gauge.builder("packtable.frontend.ready", () -> services.isReady().getAsBoolean() && !storageProbe.hasFailed() ? 1 : 0)
+        Gauge.builder(
+                        "packtable.frontend.ready",
+                        () -> services.isReady().getAsBoolean() && !storageProbe.hasFailed() ? 1 : 0)
                 .register(services.registry());
     }
 

@@ -14,17 +14,24 @@ final class StorageProbe {
     /** One answer suffices, so that one Raft group without a quorum does not take every front end out of service. */
     private static final int PARTITION_COUNT = 8;
 
-    private final MetadataTable metadata; private volatile boolean hasFailed;
+    private final MetadataTable metadata;
+    private volatile boolean hasFailed;
     private CompletableFuture<Boolean> lastResult = CompletableFuture.completedFuture(false);
 
     StorageProbe(MetadataTable metadata) {
         this.metadata = metadata;
     }
 
-    boolean isReachable() { boolean isReachable = getRunningProbe().join(); hasFailed = !isReachable; return isReachable; }
+    boolean isReachable() {
+        boolean isReachable = getRunningProbe().join();
+        hasFailed = !isReachable;
+        return isReachable;
+    }
 
-/** Returns whether the last probe failed. Reads nothing. */
-boolean hasFailed() { return hasFailed; }
+    /** Returns whether the last probe failed. Reads nothing. */
+    boolean hasFailed() {
+        return hasFailed;
+    }
 
     private synchronized CompletableFuture<Boolean> getRunningProbe() {
         if (lastResult.isDone()) {
