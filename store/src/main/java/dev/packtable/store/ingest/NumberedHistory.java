@@ -1,5 +1,7 @@
 package dev.packtable.store.ingest;
 
+import dev.packtable.store.layout.ExpansionBudget;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
@@ -37,7 +39,8 @@ final class NumberedHistory {
     private final int[] tips;
     private final int[] numbers;
     private final BitSet numberedEntries = new BitSet();
-    private final int[] supersedingEntries;
+    private final BitSet newEntries;
+private final int[] supersedingEntries;
     private final GraphBuilder graph;
 
     /**
@@ -65,6 +68,7 @@ final class NumberedHistory {
         this.history = history;
         tips = history.getTipHandles(tipIds);
         numbers = match.numbers().clone();
+newEntries = match.newEntries();
         supersedingEntries = match.listSupersedingEntries()
                 .filter(entry -> history.findNode(entry) == null || history.isConnected(entry))
                 .toArray();
@@ -142,7 +146,7 @@ final class NumberedHistory {
                 _ -> group,
                 computeTipTree(),
                 listSuperseded(),
-                graph.listStoredNodes()));
+                graph.listStoredNodes(), /* isPushed= */ true));
     }
 
     private RoaringBitmap computeTipTree() {
@@ -173,13 +177,27 @@ final class NumberedHistory {
             addIfNew.accept(node.handle);
         }
         Arrays.stream(tips).forEach(addIfNew);
+if (!new ExpansionBudget(pack).tryCharge(entries.intStream().filter(this::hasUnreferencedBase).mapToLong(pack::getObjectSize).sum())) {
+    // The list grows, so this also reaches the bases of the added bases.
+    for (int i = 0; i < entries.size(); i++) {
+        if (hasUnreferencedBase(entries.getInt(i))) {
+            addIfNew.accept(pack.getBaseKey(entries.getInt(i)));
+        }
+    }
+}
         int firstNumber = allocator.applyAsInt(entries.size());
         for (int i = 0; i < entries.size(); i++) {
             numbers[entries.getInt(i)] = firstNumber + i;
         }
     }
 
-    private void addGraphNode(PushedNode node) {
+    /** Only a blob can be stored without a referrer: the pool must hold all that any other object refers to. */
+private boolean hasUnreferencedBase(int entry) {
+    int base = pack.getBaseKey(entry);
+    return pack.getType(entry) == OBJ_BLOB && base >= 0 && newEntries.get(base) && !numberedEntries.get(base);
+}
+
+private void addGraphNode(PushedNode node) {
         NumberedObject root = getObject(node.root);
         GraphNode.Builder builder = GraphNode.newBuilder()
                 .setNumber(getObject(node.handle).number())

@@ -18,7 +18,8 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * <p>It keeps the client's deltas, with three exceptions. An entry is stored whole if its base is unavailable, if its
  * chain is too long, or if it is in the tip tree and its base is not. Such an entry keeps its former base as a hint, and
- * a later compaction makes it a delta again when the reason has passed.
+ * a later compaction makes it a delta again when the reason has passed. The last two exceptions end with the
+ * {@link ExpansionBudget}.
  */
 final class DeltaPlan {
     private static final int NO_BASE = DeltaSource.NO_BASE;
@@ -36,6 +37,7 @@ final class DeltaPlan {
     private final int[] baseKeys;
     private final int[] baseHints;
     private final byte[] depths;
+private final ExpansionBudget budget;
     private final Int2ObjectMap<ObjectInfo> externalBases;
 
     DeltaPlan(Pool pool, SegmentContent content) {
@@ -48,6 +50,8 @@ final class DeltaPlan {
         Arrays.setAll(baseKeys, this::findUsableBase);
         Arrays.setAll(baseHints, content.baseHints());
         Arrays.fill(depths, UNVISITED);
+budget = new ExpansionBudget(pack);
+content.storedEntries().stream().filter(entry -> baseKeys[entry] == NO_BASE && !isPayloadReusable(entry)).forEach(entry -> budget.charge(pack.getObjectSize(entry)));
         applyBaseHints();
         if (!content.tipTree().isEmpty()) {
             content.storedEntries().stream().filter(content::isInTipTree).forEach(this::storeTipEntryWhole);
@@ -94,11 +98,13 @@ final class DeltaPlan {
         // Older segments can have deltas against a superseded object, so a delta in its place could close a cycle.
         if (!content.storedEntries().get(entry)
                 || number == SegmentContent.NO_NUMBER
-                || content.superseded().contains(content.getNumber(entry))
-                || pool.getDead().contains(number)) {
-            return NO_BASE;
-        }
-        return key >= 0 && content.storedEntries().get(key) ? key : SpooledPack.toPoolKey(number);
+                || content.superseded().contains(content.getNumber(entry))) {
+return NO_BASE;
+}
+if (key >= 0 && content.storedEntries().get(key)) {
+return key;
+}
+return pool.getDead().contains(number) ? NO_BASE : SpooledPack.toPoolKey(number);
     }
 
     private void applyBaseHints() {
@@ -119,7 +125,7 @@ final class DeltaPlan {
     /** Stores a tip tree entry whole, and in exchange makes the whole object at the root of its chain a delta against it. */
     private void storeTipEntryWhole(int entry) {
         int base = baseKeys[entry];
-        if (base == NO_BASE || content.isInTipTree(base) || pack.getObjectSize(entry) > Deltas.MAX_ENCODABLE_BYTES) {
+        if (base == NO_BASE || content.isInTipTree(base) || pack.getObjectSize(entry) > Deltas.MAX_ENCODABLE_BYTES || !budget.tryCharge(pack.getObjectSize(entry))) {
             return;
         }
         storeWhole(entry);
@@ -159,12 +165,12 @@ final class DeltaPlan {
             int baseDepth = base >= 0
                     ? depths[base]
                     : externalBases.get(SpooledPack.toNumber(base)).deltaDepth();
-            if (baseDepth == VISITING
-                    || baseDepth >= ((base >= 0 && isPayloadReusable(next)) ? MAX_DEPTH : MAX_NEW_DELTA_DEPTH)) {
+            int maxDepth = base >= 0 && isPayloadReusable(next) ? MAX_DEPTH : MAX_NEW_DELTA_DEPTH;
+if (baseDepth == VISITING || (baseDepth >= maxDepth && budget.tryCharge(pack.getObjectSize(next)))) {
                 storeWhole(next);
                 depths[next] = 0;
             } else {
-                depths[next] = (byte) (baseDepth + 1);
+                depths[next] = (byte) Math.min(baseDepth + 1, Byte.MAX_VALUE);
             }
         }
     }

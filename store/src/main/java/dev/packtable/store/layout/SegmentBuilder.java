@@ -1,5 +1,9 @@
 package dev.packtable.store.layout;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.chunk.WriteId;
@@ -40,6 +44,7 @@ public final class SegmentBuilder {
     private final DeltaPlan deltas;
     private final ChunkWriter chunks;
     private final SegmentWriter writer;
+private long payloadBytes;
 
     private SegmentBuilder(Pool pool, WriteId writeId, SegmentContent content) {
         this.pool = pool;
@@ -62,7 +67,7 @@ public final class SegmentBuilder {
             int end = start;
             IntList reencodedEntries = new IntArrayList();
             for (long bytes = 0; end < order.length && bytes < MAX_WINDOW_REENCODED_BYTES; end++) {
-                if (!deltas.isPayloadReusable(order[end])) {
+                if (!isCopied(order[end])) {
                     reencodedEntries.add(order[end]);
                     bytes += pack.getObjectSize(order[end]);
                 }
@@ -74,13 +79,7 @@ public final class SegmentBuilder {
                 if (start > 0 && getGroupKey(entry) != getGroupKey(order[start - 1])) {
                     writer.finishGroup();
                 }
-                addEntry(
-                        entry,
-                        deltas.isPayloadReusable(entry)
-                                ? new DeltaSource.Entry(
-                                        deltas.getBaseKey(entry),
-                                        pack.getEntry(entry).payload())
-                                : reencoded.next());
+                addEntry(entry, isCopied(entry) ? getSpooledEntry(entry) : reencoded.next());
                 progress.increment();
             }
         }
@@ -105,16 +104,40 @@ public final class SegmentBuilder {
                 | (pack.getType(entry) - 1);
     }
 
-    private List<DeltaSource.Entry> reencodeAll(IntList entries) {
+    private boolean isCopied(int entry) {
+return deltas.isPayloadReusable(entry) && !(content.isPushed() && PayloadCheck.needsCheck(pack, entry));
+}
+
+private DeltaSource.Entry getSpooledEntry(int entry) {
+return new DeltaSource.Entry(deltas.getBaseKey(entry), pack.getEntry(entry).payload());
+}
+
+private List<DeltaSource.Entry> reencodeAll(IntList entries) {
         DeltaSource.Entry[] results = new DeltaSource.Entry[entries.size()];
         Parallel.forEachIndex(pool.getRuntime(), entries.size(), REENCODE_BATCH_SIZE, () -> {
             ContentReader reader = pack.createReader();
-            return i -> results[i] = reencode(entries.getInt(i), reader);
+            return i -> results[i] = deltas.isPayloadReusable(entries.getInt(i)) ? shrinkEntry(entries.getInt(i), reader) : reencode(entries.getInt(i), reader);
         });
         return List.of(results);
     }
 
-    private DeltaSource.Entry reencode(int entry, ContentReader reader) {
+    /** Returns the smallest of the pushed payload, that payload compressed again, and a new encoding of the object. */
+private DeltaSource.Entry shrinkEntry(int entry, ContentReader reader) {
+    ScratchSpace scratch = pool.getScratch();
+    DeltaSource.Entry pushed = getSpooledEntry(entry);
+    if (!new PayloadCheck(pack, reader, scratch).mayShrink(entry)) {
+        return pushed;
+    }
+    List<DeltaSource.Entry> candidates = new ArrayList<>(List.of(pushed));
+    candidates.add(new DeltaSource.Entry(pushed.baseKey(), Payload.deflate(pushed.payload().inflate(scratch), scratch)));
+    if (PayloadCheck.isOversizedDelta(pack, entry)
+            || (pushed.baseKey() != NO_BASE && pushed.payload().deflated().remaining() > PayloadCheck.MAX_UNSAMPLED_BYTES)) {
+        candidates.add(reencode(entry, reader));
+    }
+    return Collections.min(candidates, Comparator.comparingInt(candidate -> candidate.payload().deflated().remaining()));
+}
+
+private DeltaSource.Entry reencode(int entry, ContentReader reader) {
         ScratchSpace scratch = pool.getScratch();
         ByteBuffer object = reader.read(entry);
         pack.verifyId(entry, object);
@@ -126,7 +149,12 @@ public final class SegmentBuilder {
     }
 
     private void addEntry(int entry, DeltaSource.Entry encoded) {
-        int baseKey = encoded.baseKey();
+        payloadBytes += encoded.payload().deflated().remaining();
+if (content.isPushed() && content.superseded().isEmpty() && payloadBytes > ExpansionBudget.getMaxStoredBytes(pack)) {
+    throw new InvalidRequestException("without the delta bases that no pushed ref reaches, the objects exceed the limit of "
+        + ExpansionBudget.getMaxStoredBytes(pack) + " bytes for a pack of this size");
+}
+int baseKey = encoded.baseKey();
         ObjectInfo info = new ObjectInfo(
                 pack.getId(entry),
                 content.getNumber(entry),

@@ -17,6 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param tipTree the objects that a depth-1 clone should be able to copy: they are kept together, and are deltas only
  *     against each other
  * @param superseded the objects that replace lost copies
+ * @param isPushed whether a client made the payloads
  */
 public record SegmentContent(
         SpooledPack pack,
@@ -26,7 +27,7 @@ public record SegmentContent(
         IntUnaryOperator groups,
         RoaringBitmap tipTree,
         RoaringBitmap superseded,
-        List<GraphNode> nodes) {
+        List<GraphNode> nodes, boolean isPushed) {
     public static final int NO_NUMBER = DeltaSource.NO_BASE;
 
     int getNumber(int key) {

@@ -1,5 +1,9 @@
 package dev.packtable.store.maintenance;
 
+import dev.packtable.store.layout.ExpansionBudget;
+import java.util.stream.IntStream;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.layout.SegmentContent;
@@ -29,31 +33,31 @@ final class CompactionInput {
     private final int[] numbers;
     private final int[] baseHints;
     private final int[] groups;
-    private final int entryCount;
+    
 
-    private CompactionInput(Pool pool, int entryCount, SpooledPack pack) {
-        this.pool = pool;
-        this.pack = pack;
-        this.entryCount = entryCount;
-        numbers = new int[entryCount];
-        baseHints = new int[entryCount];
-        groups = new int[entryCount];
+    private CompactionInput(Pool pool, int maxEntryCount, SpooledPack pack) {
+this.pool = pool;
+this.pack = pack;
+numbers = new int[maxEntryCount];
+baseHints = new int[maxEntryCount];
+groups = new int[maxEntryCount];
     }
 
-    /** Adds {@code objects} to the empty {@code pack}. */
-    static CompactionInput read(Pool pool, RoaringBitmap objects, SpooledPack pack) {
-        CompactionInput input = new CompactionInput(pool, objects.getCardinality(), pack);
-        pool.selectEntries(objects).stream()
-                .gather(Gatherers.windowFixed(CHUNK_BATCH_SIZE))
-                .forEach(input::spoolChunks);
-        pack.getSpool().seal();
+    /** Adds {@code objects} to the empty {@code pack}, and those of {@code droppable} that must stay as delta bases. */
+static CompactionInput read(Pool pool, RoaringBitmap objects, RoaringBitmap droppable, SpooledPack pack) {
+CompactionInput input = new CompactionInput(pool, objects.getCardinality() + droppable.getCardinality(), pack);
+input.spoolObjects(objects);
+if (!droppable.isEmpty() && input.needsDeadBases(droppable)) {
+    input.spoolDeadBases(droppable);
+}
+pack.getSpool().seal();
         input.linkBases();
         return input;
     }
 
     /** Resolves every delta, and hashes every object again. */
     void verifyIds(ProgressListener listener) {
-        ProgressCounter progress = new ProgressCounter(listener, "Hashing objects", entryCount);
+        ProgressCounter progress = new ProgressCounter(listener, "Hashing objects", pack.getEntryCount());
         pack.forEachContent(_ -> true, (content, entry) -> {
             pack.verifyId(entry, content);
             progress.increment();
@@ -69,7 +73,7 @@ final class CompactionInput {
             List<GraphNode> nodes) {
         Arrays.setAll(groups, entry -> regrouped.contains(numbers[entry]) ? newGroup : groups[entry]);
         BitSet allEntries = new BitSet();
-        allEntries.set(0, entryCount);
+        allEntries.set(0, pack.getEntryCount());
         return new SegmentContent(
                 pack,
                 allEntries,
@@ -77,9 +81,41 @@ final class CompactionInput {
                 entry -> baseHints[entry],
                 entry -> groups[entry],
                 tipTree,
-                superseded,
-                nodes);
+                superseded, nodes, /* isPushed= */ false); }
+
+/** Returns whether the blobs that are deltas against {@code droppable} are far larger whole than with their bases. */
+private boolean needsDeadBases(RoaringBitmap droppable) {
+    long blobBytes = findDependentBlobs(0, droppable).mapToLong(pack::getObjectSize).sum();
+    if (new ExpansionBudget(pack).tryCharge(blobBytes)) {
+        return false;
     }
+    // An ordinary edit has the size of its base. That base is dropped, since it may hold a secret that the edit removed.
+    return blobBytes > 2 * new PoolObjects(pool).readInfos(findBases(0, droppable)).values().stream().mapToLong(ObjectInfo::size).sum();
+}
+
+private void spoolDeadBases(RoaringBitmap droppable) {
+    RoaringBitmap unspooled = droppable.clone();
+    for (int start = 0; start < pack.getEntryCount(); ) {
+        RoaringBitmap bases = findBases(start, unspooled);
+        start = pack.getEntryCount();
+        unspooled.andNot(bases);
+        spoolObjects(bases);
+    }
+}
+
+private RoaringBitmap findBases(int firstEntry, RoaringBitmap candidates) {
+    return RoaringBitmap.bitmapOfUnordered(findDependentBlobs(firstEntry, candidates)
+            .map(entry -> SpooledPack.toNumber(pack.getBaseKey(entry))).toArray());
+}
+
+private IntStream findDependentBlobs(int firstEntry, RoaringBitmap bases) {
+    return IntStream.range(firstEntry, pack.getEntryCount())
+            .filter(entry -> pack.getType(entry) == OBJ_BLOB && bases.contains(SpooledPack.toNumber(pack.getBaseKey(entry))));
+}
+
+private void spoolObjects(RoaringBitmap objects) {
+    pool.selectEntries(objects).stream().gather(Gatherers.windowFixed(CHUNK_BATCH_SIZE)).forEach(this::spoolChunks);
+}
 
     private void spoolChunks(List<ChunkSelection> selections) {
 
@@ -114,6 +150,7 @@ final class CompactionInput {
     }
 
     private void linkBases() {
+int entryCount = pack.getEntryCount();
         Int2IntMap entriesByPoolKey = new Int2IntOpenHashMap(entryCount);
         for (int entry = 0; entry < entryCount; entry++) {
             entriesByPoolKey.put(SpooledPack.toPoolKey(numbers[entry]), entry);

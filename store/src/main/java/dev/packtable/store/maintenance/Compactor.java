@@ -1,5 +1,9 @@
 package dev.packtable.store.maintenance;
 
+import dev.packtable.store.pool.DanglingReferenceException;
+import dev.packtable.table.DataLossException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.graph.Graph;
@@ -26,20 +30,27 @@ import java.util.Optional;
 import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Rewrites consecutive segments as one, without their dead objects. Thread-safe. */
+/** Rewrites consecutive segments as one. Thread-safe. */
 record Compactor(MemoryBudget memory, DeletionQueue deletions) {
-    /** A compaction of at least this fraction of a pool hashes every object again, and lays out upstream's tip tree. */
+    private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+
+/** A compaction of at least this fraction of a pool hashes every object again, and lays out upstream's tip tree. */
     private static final int LARGE_FRACTION_DIVISOR = 32;
 
-    /** Returns false, and changes nothing, if another writer replaced one of {@code inputs} meanwhile. */
+    /**
+     * Returns false, and changes nothing, if another writer replaced one of {@code inputs} meanwhile. Dropping dead objects
+     * needs a read of every member, so only a large compaction or the rewrite of one segment drops them.
+     */
     boolean compact(Pool pool, List<SegmentEntry> inputs, ProgressListener progress) {
         pool.loadSegments(inputs);
         WriteId writeId = pool.createWriteId();
-        RoaringBitmap kept = findKeptObjects(pool, inputs);
+        RoaringBitmap served = findServedObjects(pool, inputs);
+RoaringBitmap droppable = findDroppableObjects(pool, inputs, served);
+RoaringBitmap kept = RoaringBitmap.andNot(served, droppable);
         SegmentBuilder.Result output;
-        try (SpooledPack pack = new SpooledPack(pool, memory, kept.getCardinality())) {
+        try (SpooledPack pack = new SpooledPack(pool, memory, served.getCardinality())) {
             reserveKeptNodes(pack, inputs, pool.filterGraphObjects(kept).getCardinality());
-            CompactionInput input = CompactionInput.read(pool, kept, pack);
+            CompactionInput input = CompactionInput.read(pool, kept, droppable, pack);
             if (isLarge(pool, inputs)) {
                 input.verifyIds(progress);
             }
@@ -71,23 +82,41 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         pack.reserveNodes(keptCount, nodeBytes / Math.max(1, nodeCount) * keptCount);
     }
 
-    /** Returns the objects that {@code inputs} serve and that are live, or are a delta base for another segment. */
-    private static RoaringBitmap findKeptObjects(Pool pool, List<SegmentEntry> inputs) {
-        Set<SegmentEntry> inputSet = Set.copyOf(inputs);
-        RoaringBitmap kept = pool.listNumbers(inputs);
-        RoaringBitmap dropped = RoaringBitmap.and(kept, pool.getDead());
-        for (SegmentEntry other : pool.getManifest().getSegments()) {
-            if (!dropped.isEmpty() && !inputSet.contains(other)) {
-                dropped.andNot(pool.getSegment(other).getExternalBases());
-            }
-            if (other.record().getIsSuperseding()
-                    && other.getMinRank() > inputs.getLast().getMaxRank()) {
-                kept.andNot(pool.getSegment(other).getNumbers());
-            }
+    /** Returns the objects of {@code inputs} that no newer segment supersedes. */
+private static RoaringBitmap findServedObjects(Pool pool, List<SegmentEntry> inputs) {
+    RoaringBitmap served = pool.listNumbers(inputs);
+    for (SegmentEntry other : pool.getManifest().getSegments()) {
+        if (other.record().getIsSuperseding() && other.getMinRank() > inputs.getLast().getMaxRank()) {
+            served.andNot(pool.getSegment(other).getNumbers());
         }
-        kept.andNot(dropped);
-        return kept;
     }
+    return served;
+}
+
+/** Returns the dead objects among {@code served} that neither another segment's deltas nor a repair can need. */
+private static RoaringBitmap findDroppableObjects(Pool pool, List<SegmentEntry> inputs, RoaringBitmap served) {
+    if (inputs.size() > 1 && !isLarge(pool, inputs)) {
+        return new RoaringBitmap();
+    }
+    Set<SegmentEntry> inputSet = Set.copyOf(inputs);
+    RoaringBitmap droppable = RoaringBitmap.and(served, pool.getDead());
+    for (SegmentEntry other : pool.getManifest().getSegments()) {
+        if (!droppable.isEmpty() && !inputSet.contains(other)) {
+            droppable.andNot(pool.getSegment(other).getExternalBases());
+        }
+    }
+    return droppable.isEmpty() || isConsistent(pool) ? droppable : new RoaringBitmap();
+}
+
+private static boolean isConsistent(Pool pool) {
+    try {
+        new PoolMembers(pool.getPools(), pool.getId()).forEach(new ConsistencyCheck(pool)::checkMember);
+        return true;
+    } catch (DanglingReferenceException | DataLossException e) {
+        LOG.error("the compaction keeps the dead objects of pool {}: {}", pool.getId(), e.getMessage());
+        return false;
+    }
+}
 
     private static SegmentContent planContent(
             Pool pool, List<SegmentEntry> inputs, RoaringBitmap kept, CompactionInput input) {

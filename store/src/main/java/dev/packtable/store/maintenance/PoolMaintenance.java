@@ -1,5 +1,6 @@
 package dev.packtable.store.maintenance;
 
+import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.Pool;
@@ -118,11 +119,11 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
         return majorLease.isPresent();
     }
 
-    /** Returns whether all {@code inputs} were compacted. If one has lost data, the newer ones are still merged. */
+    /** Returns whether all {@code inputs} were compacted. If one has lost or invalid data, the newer ones are merged. */
     private boolean compactReadable(Pool pool, List<SegmentEntry> inputs) {
         try {
             return inputs.size() > 1 && compactor.compact(pool, inputs, ProgressListener.NONE);
-        } catch (DataLossException e) {
+        } catch (DataLossException | IllegalStateException | InvalidRequestException e) {
             LOG.error("cannot compact {} segments of pool {}; run verify: {}", inputs.size(), poolId, e.getMessage());
             compactReadable(pool, inputs.subList(inputs.size() / 2, inputs.size()));
             return false;

@@ -1,0 +1,34 @@
+package dev.packtable.store.layout;
+
+/**
+ * Bounds the bytes that a segment gains when deltas are stored whole. A delta of a few bytes can describe a gigabyte. Not
+ * thread-safe.
+ */
+public final class ExpansionBudget {
+    private static final int MAX_STORED_BYTES_PER_INPUT_BYTE = 10;
+    private static final int BASE_STORED_BYTES = 1 << 20;
+
+    private long remainingBytes;
+
+    /** Leaves a part of {@link #getMaxStoredBytes} to the copied entries, the indexes and the graph data. */
+    public ExpansionBudget(SpooledPack pack) {
+        remainingBytes = getMaxStoredBytes(pack) / 3 * 2;
+    }
+
+    static long getMaxStoredBytes(SpooledPack pack) {
+        return MAX_STORED_BYTES_PER_INPUT_BYTE * pack.getSpool().getSize() + BASE_STORED_BYTES;
+    }
+
+    /** Deducts {@code objectBytes} if that much remains. */
+    public boolean tryCharge(long objectBytes) {
+        if (objectBytes > remainingBytes) {
+            return false;
+        }
+        charge(objectBytes);
+        return true;
+    }
+
+    void charge(long objectBytes) {
+        remainingBytes -= objectBytes;
+    }
+}

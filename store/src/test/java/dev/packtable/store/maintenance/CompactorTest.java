@@ -1,0 +1,122 @@
+package dev.packtable.store.maintenance;
+
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import java.nio.ByteBuffer;
+import static dev.packtable.store.MaintenanceTask.COMPACT;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.format.Deltas;
+import java.io.IOException;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.List;
+import dev.packtable.store.support.MemoryBudget;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import org.eclipse.jgit.lib.ObjectId;
+import java.nio.file.Path;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.Pools;
+import dev.packtable.store.ProgressListener;
+import java.util.Random;
+import org.roaringbitmap.RoaringBitmap;
+import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.StoreFixture;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import dev.packtable.store.TestHistory;
+import dev.packtable.store.layout.TestPack;
+import dev.packtable.store.runtime.Threshold;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+class CompactorTest {
+    private StoreFixture fixture;
+    private Pools pools;
+    private PoolId poolId;
+
+    @BeforeEach
+    void createFixture(@TempDir Path directory) {
+        fixture = new StoreFixture(directory);
+        pools = fixture.createPools();
+        poolId = fixture.getMemberId(UPSTREAM).pool();
+    }
+
+    @Test
+    void emptyFileThatWasPushedAsADeltaIsCompacted() throws IOException {
+        byte[] base = "content".getBytes(UTF_8);
+        byte[] empty = {};
+        assertThat(Deltas.create(ByteBuffer.wrap(base), ByteBuffer.wrap(empty), readPool().getScratch())).isNull();
+
+        // Padded sizes give the delta the 4 bytes that git requires.
+        new TestPack().addObject(OBJ_BLOB, base).pushTag(fixture.store.open(UPSTREAM), TestPack.computeBlobId(base));
+        new TestPack().addDelta(TestPack.computeBlobId(base), new byte[] {(byte) 0x87, 0, (byte) 0x80, 0})
+                .pushTag(fixture.store.open(UPSTREAM), TestPack.computeBlobId(empty));
+        fixture.runMaintenance(UPSTREAM, COMPACT);
+
+        assertThat(readPool().getManifest().getSegments()).hasSize(1);
+    }
+
+    @Test
+    void objectWithAWrongIdDoesNotStopTheMergeOfNewerSegments() throws IOException {
+        ObjectId wrongId = ObjectId.fromString("1".repeat(40));
+        new TestPack().addObject(OBJ_BLOB, new byte[1])
+                .pushTag(fixture.createStore(fixture.tables, false, (_, _) -> wrongId).open(UPSTREAM), wrongId);
+        int pushCount = Threshold.COMPACTION_INPUT_COUNT.getDefaultValue();
+        for (int i = 0; i < pushCount; i++) {
+            pushBlob("blob" + i);
+        }
+
+        new PoolMaintenance(pools, pools.getRuntime(), poolId, createCompactor()).compactWhileDue(Runnable::run);
+
+        assertThat(readPool().getManifest().getSegments()).hasSizeLessThan(pushCount * 2 / 3);
+    }
+
+    @Test
+    void deadObjectThatARefReachesIsKept() throws IOException {
+        pushBlob("reachable");
+        Pool pool = readPool();
+        RoaringBitmap numbers = pool.listLiveNumbers();
+        assertThat(new PoolWrite(pool).putEpoch(pool.getManifest().getEpoch().toBuilder().setDead(pool.writeValue(Codecs.encodeBitmap(numbers)))).tryCommit()).isTrue();
+
+        compactFrom(0);
+
+        assertThat(readPool().isStored(numbers.first())).isTrue();
+    }
+
+    @Test
+    void onlyALargeCompactionDropsDeadObjects() throws IOException {
+        pushBlob(TestHistory.createRandomBytes(new Random(1), 50_000));
+        pushBlob("live");
+        ObjectId id = pushBlob("dead");
+        fixture.push(UPSTREAM, "refs/tags/" + id.name(), ObjectId.zeroId());
+        assertThat(new GarbageCollector(readPool()).collect()).isOne();
+        int deadNumber = readPool().getDead().first();
+
+        compactFrom(1);
+        assertThat(readPool().isStored(deadNumber)).isTrue();
+        compactFrom(0);
+        assertThat(readPool().isStored(deadNumber)).isFalse();
+    }
+
+    private ObjectId pushBlob(String text) throws IOException {
+        byte[] content = text.getBytes(ISO_8859_1);
+        ObjectId id = TestPack.computeBlobId(content);
+        new TestPack().addObject(OBJ_BLOB, content).pushTag(fixture.store.open(UPSTREAM), id);
+        return id;
+    }
+
+    private void compactFrom(int firstSegmentIndex) {
+        Pool pool = readPool();
+        List<SegmentEntry> segments = pool.getManifest().getSegments();
+        assertThat(createCompactor().compact(pool, segments.subList(firstSegmentIndex, segments.size()), ProgressListener.NONE)).isTrue();
+    }
+
+    private Compactor createCompactor() {
+        return new Compactor(new MemoryBudget(1 << 20), new DeletionQueue(fixture.chunks, Duration.ofHours(1), new BackgroundTasks(pools.getRuntime()), 1 << 20));
+    }
+
+    private Pool readPool() {
+        return pools.readOrThrow(poolId).pool();
+    }
+}
