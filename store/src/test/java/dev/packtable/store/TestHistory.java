@@ -119,6 +119,11 @@ public final class TestHistory {
         return sizeBytes;
     }
 
+    public byte[] readObject(ObjectId id) throws IOException {
+        inserter.flush();
+        return repository.open(id).getBytes();
+    }
+
     public ObjectId getTree(ObjectId commit) throws IOException {
         try (ObjectWalk walk = createWalk()) {
             return walk.parseCommit(commit).getTree().copy();

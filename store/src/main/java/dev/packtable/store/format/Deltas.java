@@ -93,7 +93,10 @@ public final class Deltas {
             throw new UncheckedIOException(e);
         }
         ByteBuffer delta = ByteBuffer.wrap(output.toByteArray());
-        return delta.remaining() >= MIN_DELTA_BYTES && apply(base, delta, scratch).equals(result) ? delta : null;
+        return delta.remaining() >= MIN_DELTA_BYTES
+                        && apply(base, delta, scratch).equals(result)
+                ? delta
+                : null;
     }
 
     /** Reads the little-endian integer of which only the bytes in {@code byteMask} are present. */

@@ -1,14 +1,14 @@
 package dev.packtable.store.ingest;
 
-import dev.packtable.store.layout.ExpansionBudget;
-import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static java.util.Objects.requireNonNull;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
-import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.graph.GraphBuilder;
 import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.layout.EntryEncoding;
+import dev.packtable.store.layout.ExpansionBudget;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.PoolObjects;
@@ -40,7 +40,7 @@ final class NumberedHistory {
     private final int[] numbers;
     private final BitSet numberedEntries = new BitSet();
     private final BitSet newEntries;
-private final int[] supersedingEntries;
+    private final int[] supersedingEntries;
     private final GraphBuilder graph;
 
     /**
@@ -68,7 +68,7 @@ private final int[] supersedingEntries;
         this.history = history;
         tips = history.getTipHandles(tipIds);
         numbers = match.numbers().clone();
-newEntries = match.newEntries();
+        newEntries = match.newEntries();
         supersedingEntries = match.listSupersedingEntries()
                 .filter(entry -> history.findNode(entry) == null || history.isConnected(entry))
                 .toArray();
@@ -142,11 +142,12 @@ newEntries = match.newEntries();
                 pack,
                 storedEntries,
                 numbers,
-                _ -> DeltaSource.NO_BASE,
+                EntryEncoding.ofPush(pack),
                 _ -> group,
+                group,
                 computeTipTree(),
                 listSuperseded(),
-                graph.listStoredNodes(), /* isPushed= */ true));
+                graph.listStoredNodes()));
     }
 
     private RoaringBitmap computeTipTree() {
@@ -177,14 +178,18 @@ newEntries = match.newEntries();
             addIfNew.accept(node.handle);
         }
         Arrays.stream(tips).forEach(addIfNew);
-if (!new ExpansionBudget(pack).tryCharge(entries.intStream().filter(this::hasUnreferencedBase).mapToLong(pack::getObjectSize).sum())) {
-    // The list grows, so this also reaches the bases of the added bases.
-    for (int i = 0; i < entries.size(); i++) {
-        if (hasUnreferencedBase(entries.getInt(i))) {
-            addIfNew.accept(pack.getBaseKey(entries.getInt(i)));
+        if (!new ExpansionBudget(pack)
+                .tryCharge(entries.intStream()
+                        .filter(this::hasUnreferencedBase)
+                        .mapToLong(pack::getObjectSize)
+                        .sum())) {
+            // The list grows, so this also reaches the bases of the added bases.
+            for (int i = 0; i < entries.size(); i++) {
+                if (hasUnreferencedBase(entries.getInt(i))) {
+                    addIfNew.accept(pack.getBaseKey(entries.getInt(i)));
+                }
+            }
         }
-    }
-}
         int firstNumber = allocator.applyAsInt(entries.size());
         for (int i = 0; i < entries.size(); i++) {
             numbers[entries.getInt(i)] = firstNumber + i;
@@ -192,12 +197,12 @@ if (!new ExpansionBudget(pack).tryCharge(entries.intStream().filter(this::hasUnr
     }
 
     /** Only a blob can be stored without a referrer: the pool must hold all that any other object refers to. */
-private boolean hasUnreferencedBase(int entry) {
-    int base = pack.getBaseKey(entry);
-    return pack.getType(entry) == OBJ_BLOB && base >= 0 && newEntries.get(base) && !numberedEntries.get(base);
-}
+    private boolean hasUnreferencedBase(int entry) {
+        int base = pack.getBaseKey(entry);
+        return pack.getType(entry) == OBJ_BLOB && base >= 0 && newEntries.get(base) && !numberedEntries.get(base);
+    }
 
-private void addGraphNode(PushedNode node) {
+    private void addGraphNode(PushedNode node) {
         NumberedObject root = getObject(node.root);
         GraphNode.Builder builder = GraphNode.newBuilder()
                 .setNumber(getObject(node.handle).number())

@@ -16,7 +16,7 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * Chooses the delta base of each entry of a new segment. Immutable once constructed.
  *
- * <p>It keeps the client's deltas, with three exceptions. An entry is stored whole if its base is unavailable, if its
+ * <p>It follows the {@link EntryEncoding}, with three exceptions. An entry is stored whole if its base is unavailable, if its
  * chain is too long, or if it is in the tip tree and its base is not. Such an entry keeps its former base as a hint, and
  * a later compaction makes it a delta again when the reason has passed. The last two exceptions end with the
  * {@link ExpansionBudget}.
@@ -26,7 +26,7 @@ final class DeltaPlan {
     private static final int MAX_DEPTH = 100;
 
     /** The lower limit for a delta that is computed here, or that extends another segment's chain. */
-    private static final int MAX_NEW_DELTA_DEPTH = 50;
+    static final int MAX_NEW_DELTA_DEPTH = 50;
 
     private static final byte UNVISITED = -1;
     private static final byte VISITING = -2;
@@ -37,7 +37,7 @@ final class DeltaPlan {
     private final int[] baseKeys;
     private final int[] baseHints;
     private final byte[] depths;
-private final ExpansionBudget budget;
+    private final ExpansionBudget budget;
     private final Int2ObjectMap<ObjectInfo> externalBases;
 
     DeltaPlan(Pool pool, SegmentContent content) {
@@ -48,12 +48,16 @@ private final ExpansionBudget budget;
         baseHints = new int[pack.getEntryCount()];
         depths = new byte[pack.getEntryCount()];
         Arrays.setAll(baseKeys, this::findUsableBase);
-        Arrays.setAll(baseHints, content.baseHints());
+        Arrays.setAll(baseHints, content.encoding().baseHints());
         Arrays.fill(depths, UNVISITED);
-budget = new ExpansionBudget(pack);
-content.storedEntries().stream().filter(entry -> baseKeys[entry] == NO_BASE && !isPayloadReusable(entry)).forEach(entry -> budget.charge(pack.getObjectSize(entry)));
-        applyBaseHints();
+        budget = new ExpansionBudget(pack);
+        content.storedEntries().stream()
+                .filter(entry -> baseKeys[entry] == NO_BASE && !isPayloadReusable(entry))
+                .forEach(entry -> budget.charge(pack.getObjectSize(entry)));
         if (!content.tipTree().isEmpty()) {
+            if (content.encoding().origin() == EntryEncoding.Origin.INPUT_SEGMENTS) {
+                applyBaseHints();
+            }
             content.storedEntries().stream().filter(content::isInTipTree).forEach(this::storeTipEntryWhole);
         }
         RoaringBitmap externalNumbers = new RoaringBitmap();
@@ -77,7 +81,7 @@ content.storedEntries().stream().filter(entry -> baseKeys[entry] == NO_BASE && !
     }
 
     int getBaseHint(int entry) {
-        return baseKeys[entry] == NO_BASE ? baseHints[entry] : NO_BASE;
+        return baseHints[entry] == content.getNumber(baseKeys[entry]) ? NO_BASE : baseHints[entry];
     }
 
     int getDepth(int entry) {
@@ -86,6 +90,9 @@ content.storedEntries().stream().filter(entry -> baseKeys[entry] == NO_BASE && !
 
     /** Returns whether the entry's spooled payload is valid for its planned base. */
     boolean isPayloadReusable(int entry) {
+        if (content.encoding().reencodedEntries().get(entry)) {
+            return false;
+        }
         int spooledBase = pack.getBaseKey(entry);
         return (spooledBase == NO_BASE || baseKeys[entry] == NO_BASE)
                 ? spooledBase == baseKeys[entry]
@@ -93,24 +100,26 @@ content.storedEntries().stream().filter(entry -> baseKeys[entry] == NO_BASE && !
     }
 
     private int findUsableBase(int entry) {
-        int key = pack.getBaseKey(entry);
+        int key = content.encoding().baseKeys().applyAsInt(entry);
         int number = content.getNumber(key);
         // Older segments can have deltas against a superseded object, so a delta in its place could close a cycle.
         if (!content.storedEntries().get(entry)
                 || number == SegmentContent.NO_NUMBER
                 || content.superseded().contains(content.getNumber(entry))) {
-return NO_BASE;
-}
-if (key >= 0 && content.storedEntries().get(key)) {
-return key;
-}
-return pool.getDead().contains(number) ? NO_BASE : SpooledPack.toPoolKey(number);
+            return NO_BASE;
+        }
+        if (key >= 0 && content.storedEntries().get(key)) {
+            return key;
+        }
+        return pool.getDead().contains(number) ? NO_BASE : SpooledPack.toPoolKey(number);
     }
 
     private void applyBaseHints() {
         int[] hintedEntries = content.storedEntries().stream()
-                .filter(entry ->
-                        baseHints[entry] != NO_BASE && !content.isInTipTree(entry) && pool.isLive(baseHints[entry]))
+                .filter(entry -> baseKeys[entry] == NO_BASE
+                        && baseHints[entry] != NO_BASE
+                        && !content.isInTipTree(entry)
+                        && pool.isLive(baseHints[entry]))
                 .toArray();
         Int2IntMap keysByNumber = new Int2IntOpenHashMap();
         for (int entry : hintedEntries) {
@@ -125,7 +134,10 @@ return pool.getDead().contains(number) ? NO_BASE : SpooledPack.toPoolKey(number)
     /** Stores a tip tree entry whole, and in exchange makes the whole object at the root of its chain a delta against it. */
     private void storeTipEntryWhole(int entry) {
         int base = baseKeys[entry];
-        if (base == NO_BASE || content.isInTipTree(base) || pack.getObjectSize(entry) > Deltas.MAX_ENCODABLE_BYTES || !budget.tryCharge(pack.getObjectSize(entry))) {
+        if (base == NO_BASE
+                || content.isInTipTree(base)
+                || pack.getObjectSize(entry) > Deltas.MAX_ENCODABLE_BYTES
+                || !budget.tryCharge(pack.getObjectSize(entry))) {
             return;
         }
         storeWhole(entry);
@@ -166,7 +178,7 @@ return pool.getDead().contains(number) ? NO_BASE : SpooledPack.toPoolKey(number)
                     ? depths[base]
                     : externalBases.get(SpooledPack.toNumber(base)).deltaDepth();
             int maxDepth = base >= 0 && isPayloadReusable(next) ? MAX_DEPTH : MAX_NEW_DELTA_DEPTH;
-if (baseDepth == VISITING || (baseDepth >= maxDepth && budget.tryCharge(pack.getObjectSize(next)))) {
+            if (baseDepth == VISITING || (baseDepth >= maxDepth && budget.tryCharge(pack.getObjectSize(next)))) {
                 storeWhole(next);
                 depths[next] = 0;
             } else {

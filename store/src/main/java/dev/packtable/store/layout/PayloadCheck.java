@@ -1,10 +1,11 @@
 package dev.packtable.store.layout;
 
-import java.nio.ByteBuffer;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.support.ScratchSpace;
+import java.nio.ByteBuffer;
+
 /**
  * Finds entries that may be far larger than this server would make them: uncompressed or padded zlib streams, and deltas
  * that save nothing. Compressing every object again would cost more than the rest of a push, so it tests the sizes, and

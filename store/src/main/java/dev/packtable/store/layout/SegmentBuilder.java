@@ -1,8 +1,5 @@
 package dev.packtable.store.layout;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.ChunkWriter;
@@ -25,7 +22,10 @@ import dev.packtable.store.support.ScratchSpace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,7 +44,7 @@ public final class SegmentBuilder {
     private final DeltaPlan deltas;
     private final ChunkWriter chunks;
     private final SegmentWriter writer;
-private long payloadBytes;
+    private long payloadBytes;
 
     private SegmentBuilder(Pool pool, WriteId writeId, SegmentContent content) {
         this.pool = pool;
@@ -99,45 +99,55 @@ private long payloadBytes;
     }
 
     private long getGroupKey(int entry) {
-        return (Integer.toUnsignedLong(content.groups().applyAsInt(entry)) << 3)
+        return (Integer.toUnsignedLong(content.groups().applyAsInt(entry) - content.firstGroup()) << 3)
                 | (content.isInTipTree(entry) ? 0 : 4)
                 | (pack.getType(entry) - 1);
     }
 
     private boolean isCopied(int entry) {
-return deltas.isPayloadReusable(entry) && !(content.isPushed() && PayloadCheck.needsCheck(pack, entry));
-}
+        return deltas.isPayloadReusable(entry)
+                && (content.encoding().origin() == EntryEncoding.Origin.INPUT_SEGMENTS
+                        || !PayloadCheck.needsCheck(pack, entry));
+    }
 
-private DeltaSource.Entry getSpooledEntry(int entry) {
-return new DeltaSource.Entry(deltas.getBaseKey(entry), pack.getEntry(entry).payload());
-}
+    private DeltaSource.Entry getSpooledEntry(int entry) {
+        return new DeltaSource.Entry(
+                deltas.getBaseKey(entry), pack.getEntry(entry).payload());
+    }
 
-private List<DeltaSource.Entry> reencodeAll(IntList entries) {
+    private List<DeltaSource.Entry> reencodeAll(IntList entries) {
         DeltaSource.Entry[] results = new DeltaSource.Entry[entries.size()];
         Parallel.forEachIndex(pool.getRuntime(), entries.size(), REENCODE_BATCH_SIZE, () -> {
             ContentReader reader = pack.createReader();
-            return i -> results[i] = deltas.isPayloadReusable(entries.getInt(i)) ? shrinkEntry(entries.getInt(i), reader) : reencode(entries.getInt(i), reader);
+            return i -> results[i] = deltas.isPayloadReusable(entries.getInt(i))
+                    ? shrinkEntry(entries.getInt(i), reader)
+                    : reencode(entries.getInt(i), reader);
         });
         return List.of(results);
     }
 
     /** Returns the smallest of the pushed payload, that payload compressed again, and a new encoding of the object. */
-private DeltaSource.Entry shrinkEntry(int entry, ContentReader reader) {
-    ScratchSpace scratch = pool.getScratch();
-    DeltaSource.Entry pushed = getSpooledEntry(entry);
-    if (!new PayloadCheck(pack, reader, scratch).mayShrink(entry)) {
-        return pushed;
+    private DeltaSource.Entry shrinkEntry(int entry, ContentReader reader) {
+        ScratchSpace scratch = pool.getScratch();
+        DeltaSource.Entry pushed = getSpooledEntry(entry);
+        if (!new PayloadCheck(pack, reader, scratch).mayShrink(entry)) {
+            return pushed;
+        }
+        List<DeltaSource.Entry> candidates = new ArrayList<>(List.of(pushed));
+        candidates.add(new DeltaSource.Entry(
+                pushed.baseKey(), Payload.deflate(pushed.payload().inflate(scratch), scratch)));
+        if (PayloadCheck.isOversizedDelta(pack, entry)
+                || (pushed.baseKey() != NO_BASE
+                        && pushed.payload().deflated().remaining() > PayloadCheck.MAX_UNSAMPLED_BYTES)) {
+            candidates.add(reencode(entry, reader));
+        }
+        return Collections.min(
+                candidates,
+                Comparator.comparingInt(
+                        candidate -> candidate.payload().deflated().remaining()));
     }
-    List<DeltaSource.Entry> candidates = new ArrayList<>(List.of(pushed));
-    candidates.add(new DeltaSource.Entry(pushed.baseKey(), Payload.deflate(pushed.payload().inflate(scratch), scratch)));
-    if (PayloadCheck.isOversizedDelta(pack, entry)
-            || (pushed.baseKey() != NO_BASE && pushed.payload().deflated().remaining() > PayloadCheck.MAX_UNSAMPLED_BYTES)) {
-        candidates.add(reencode(entry, reader));
-    }
-    return Collections.min(candidates, Comparator.comparingInt(candidate -> candidate.payload().deflated().remaining()));
-}
 
-private DeltaSource.Entry reencode(int entry, ContentReader reader) {
+    private DeltaSource.Entry reencode(int entry, ContentReader reader) {
         ScratchSpace scratch = pool.getScratch();
         ByteBuffer object = reader.read(entry);
         pack.verifyId(entry, object);
@@ -150,11 +160,14 @@ private DeltaSource.Entry reencode(int entry, ContentReader reader) {
 
     private void addEntry(int entry, DeltaSource.Entry encoded) {
         payloadBytes += encoded.payload().deflated().remaining();
-if (content.isPushed() && content.superseded().isEmpty() && payloadBytes > ExpansionBudget.getMaxStoredBytes(pack)) {
-    throw new InvalidRequestException("without the delta bases that no pushed ref reaches, the objects exceed the limit of "
-        + ExpansionBudget.getMaxStoredBytes(pack) + " bytes for a pack of this size");
-}
-int baseKey = encoded.baseKey();
+        if (content.encoding().origin() == EntryEncoding.Origin.CLIENT
+                && content.superseded().isEmpty()
+                && payloadBytes > ExpansionBudget.getMaxStoredBytes(pack)) {
+            throw new InvalidRequestException(
+                    "without the delta bases that no pushed ref reaches, the objects exceed the limit of "
+                            + ExpansionBudget.getMaxStoredBytes(pack) + " bytes for a pack of this size");
+        }
+        int baseKey = encoded.baseKey();
         ObjectInfo info = new ObjectInfo(
                 pack.getId(entry),
                 content.getNumber(entry),

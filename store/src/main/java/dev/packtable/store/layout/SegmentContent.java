@@ -12,23 +12,28 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param storedEntries the entries to store
  * @param numbers each entry's object number, or {@link #NO_NUMBER}; an entry that is not stored can have one
- * @param baseHints the number of a similar object, or {@link DeltaSource#NO_BASE}
  * @param groups the repository that an entry is laid out for
+ * @param firstGroup the group that is stored first, since the others have deltas against it
  * @param tipTree the objects that a depth-1 clone should be able to copy: they are kept together, and are deltas only
  *     against each other
  * @param superseded the objects that replace lost copies
- * @param isPushed whether a client made the payloads
  */
 public record SegmentContent(
         SpooledPack pack,
         BitSet storedEntries,
         int[] numbers,
-        IntUnaryOperator baseHints,
+        EntryEncoding encoding,
         IntUnaryOperator groups,
+        int firstGroup,
         RoaringBitmap tipTree,
         RoaringBitmap superseded,
-        List<GraphNode> nodes, boolean isPushed) {
+        List<GraphNode> nodes) {
     public static final int NO_NUMBER = DeltaSource.NO_BASE;
+
+    public SegmentContent withEncoding(EntryEncoding newEncoding) {
+        return new SegmentContent(
+                pack, storedEntries, numbers, newEncoding, groups, firstGroup, tipTree, superseded, nodes);
+    }
 
     int getNumber(int key) {
         return key >= 0 ? numbers[key] : SpooledPack.toNumber(key);

@@ -1,14 +1,16 @@
 package dev.packtable.store.maintenance;
 
-import dev.packtable.store.layout.ExpansionBudget;
-import java.util.stream.IntStream;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
-import dev.packtable.store.pool.PoolObjects;
+
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.format.Payload;
+import dev.packtable.store.layout.EntryEncoding;
+import dev.packtable.store.layout.ExpansionBudget;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.layout.Upstream;
 import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
@@ -16,11 +18,11 @@ import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.ProgressCounter;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -33,24 +35,23 @@ final class CompactionInput {
     private final int[] numbers;
     private final int[] baseHints;
     private final int[] groups;
-    
 
     private CompactionInput(Pool pool, int maxEntryCount, SpooledPack pack) {
-this.pool = pool;
-this.pack = pack;
-numbers = new int[maxEntryCount];
-baseHints = new int[maxEntryCount];
-groups = new int[maxEntryCount];
+        this.pool = pool;
+        this.pack = pack;
+        numbers = new int[maxEntryCount];
+        baseHints = new int[maxEntryCount];
+        groups = new int[maxEntryCount];
     }
 
     /** Adds {@code objects} to the empty {@code pack}, and those of {@code droppable} that must stay as delta bases. */
-static CompactionInput read(Pool pool, RoaringBitmap objects, RoaringBitmap droppable, SpooledPack pack) {
-CompactionInput input = new CompactionInput(pool, objects.getCardinality() + droppable.getCardinality(), pack);
-input.spoolObjects(objects);
-if (!droppable.isEmpty() && input.needsDeadBases(droppable)) {
-    input.spoolDeadBases(droppable);
-}
-pack.getSpool().seal();
+    static CompactionInput read(Pool pool, RoaringBitmap objects, RoaringBitmap droppable, SpooledPack pack) {
+        CompactionInput input = new CompactionInput(pool, objects.getCardinality() + droppable.getCardinality(), pack);
+        input.spoolObjects(objects);
+        if (!droppable.isEmpty() && input.needsDeadBases(droppable)) {
+            input.spoolDeadBases(droppable);
+        }
+        pack.getSpool().seal();
         input.linkBases();
         return input;
     }
@@ -64,58 +65,76 @@ pack.getSpool().seal();
         });
     }
 
-    /** Lays out the objects of {@code regrouped} for {@code newGroup}, and the others as they were. */
-    SegmentContent toContent(
-            RoaringBitmap regrouped,
-            int newGroup,
-            RoaringBitmap tipTree,
-            RoaringBitmap superseded,
-            List<GraphNode> nodes) {
-        Arrays.setAll(groups, entry -> regrouped.contains(numbers[entry]) ? newGroup : groups[entry]);
+    /** Lays out what {@code upstream} reaches for it, and the other objects as they were. */
+    SegmentContent toContent(Upstream upstream, RoaringBitmap superseded, List<GraphNode> nodes) {
         BitSet allEntries = new BitSet();
         allEntries.set(0, pack.getEntryCount());
         return new SegmentContent(
                 pack,
                 allEntries,
                 numbers,
-                entry -> baseHints[entry],
-                entry -> groups[entry],
-                tipTree,
-                superseded, nodes, /* isPushed= */ false); }
-
-/** Returns whether the blobs that are deltas against {@code droppable} are far larger whole than with their bases. */
-private boolean needsDeadBases(RoaringBitmap droppable) {
-    long blobBytes = findDependentBlobs(0, droppable).mapToLong(pack::getObjectSize).sum();
-    if (new ExpansionBudget(pack).tryCharge(blobBytes)) {
-        return false;
+                EntryEncoding.ofInputSegments(pack, entry -> baseHints[entry]),
+                entry -> upstream.reachable().contains(numbers[entry]) ? upstream.group() : groups[entry],
+                upstream.group(),
+                upstream.tipTree(),
+                superseded,
+                nodes);
     }
-    // An ordinary edit has the size of its base. That base is dropped, since it may hold a secret that the edit removed.
-    return blobBytes > 2 * new PoolObjects(pool).readInfos(findBases(0, droppable)).values().stream().mapToLong(ObjectInfo::size).sum();
-}
 
-private void spoolDeadBases(RoaringBitmap droppable) {
-    RoaringBitmap unspooled = droppable.clone();
-    for (int start = 0; start < pack.getEntryCount(); ) {
-        RoaringBitmap bases = findBases(start, unspooled);
-        start = pack.getEntryCount();
-        unspooled.andNot(bases);
-        spoolObjects(bases);
+    /** Returns the entries that {@code upstream} reaches and that were stored for another repository. */
+    BitSet findForeignEntries(Upstream upstream) {
+        BitSet entries = new BitSet();
+        IntStream.range(0, pack.getEntryCount())
+                .filter(entry -> groups[entry] != upstream.group()
+                        && upstream.reachable().contains(numbers[entry]))
+                .forEach(entries::set);
+        return entries;
     }
-}
 
-private RoaringBitmap findBases(int firstEntry, RoaringBitmap candidates) {
-    return RoaringBitmap.bitmapOfUnordered(findDependentBlobs(firstEntry, candidates)
-            .map(entry -> SpooledPack.toNumber(pack.getBaseKey(entry))).toArray());
-}
+    /** Returns whether the blobs that are deltas against {@code droppable} are far larger whole than with their bases. */
+    private boolean needsDeadBases(RoaringBitmap droppable) {
+        long blobBytes =
+                findDependentBlobs(0, droppable).mapToLong(pack::getObjectSize).sum();
+        if (new ExpansionBudget(pack).tryCharge(blobBytes)) {
+            return false;
+        }
+        // An ordinary edit has the size of its base. That base is dropped, since it may hold a secret that the edit
+        // removed.
+        return blobBytes
+                > 2
+                        * new PoolObjects(pool)
+                                .readInfos(findBases(0, droppable)).values().stream()
+                                        .mapToLong(ObjectInfo::size)
+                                        .sum();
+    }
 
-private IntStream findDependentBlobs(int firstEntry, RoaringBitmap bases) {
-    return IntStream.range(firstEntry, pack.getEntryCount())
-            .filter(entry -> pack.getType(entry) == OBJ_BLOB && bases.contains(SpooledPack.toNumber(pack.getBaseKey(entry))));
-}
+    private void spoolDeadBases(RoaringBitmap droppable) {
+        RoaringBitmap unspooled = droppable.clone();
+        for (int start = 0; start < pack.getEntryCount(); ) {
+            RoaringBitmap bases = findBases(start, unspooled);
+            start = pack.getEntryCount();
+            unspooled.andNot(bases);
+            spoolObjects(bases);
+        }
+    }
 
-private void spoolObjects(RoaringBitmap objects) {
-    pool.selectEntries(objects).stream().gather(Gatherers.windowFixed(CHUNK_BATCH_SIZE)).forEach(this::spoolChunks);
-}
+    private RoaringBitmap findBases(int firstEntry, RoaringBitmap candidates) {
+        return RoaringBitmap.bitmapOfUnordered(findDependentBlobs(firstEntry, candidates)
+                .map(entry -> SpooledPack.toNumber(pack.getBaseKey(entry)))
+                .toArray());
+    }
+
+    private IntStream findDependentBlobs(int firstEntry, RoaringBitmap bases) {
+        return IntStream.range(firstEntry, pack.getEntryCount())
+                .filter(entry -> pack.getType(entry) == OBJ_BLOB
+                        && bases.contains(SpooledPack.toNumber(pack.getBaseKey(entry))));
+    }
+
+    private void spoolObjects(RoaringBitmap objects) {
+        pool.selectEntries(objects).stream()
+                .gather(Gatherers.windowFixed(CHUNK_BATCH_SIZE))
+                .forEach(this::spoolChunks);
+    }
 
     private void spoolChunks(List<ChunkSelection> selections) {
 
@@ -150,7 +169,7 @@ private void spoolObjects(RoaringBitmap objects) {
     }
 
     private void linkBases() {
-int entryCount = pack.getEntryCount();
+        int entryCount = pack.getEntryCount();
         Int2IntMap entriesByPoolKey = new Int2IntOpenHashMap(entryCount);
         for (int entry = 0; entry < entryCount; entry++) {
             entriesByPoolKey.put(SpooledPack.toPoolKey(numbers[entry]), entry);

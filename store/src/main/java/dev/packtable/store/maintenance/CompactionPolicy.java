@@ -5,11 +5,15 @@ import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.store.support.Search;
 import java.util.List;
 
 /**
  * Chooses segments to merge. A segment is merged once the newer ones together are 5 times its size, so a byte is
  * rewritten O(log n) times and a pool has O(log n) segments.
+ *
+ * <p>Two more rules keep clones small. Recent pushes are merged as soon as they are a large fraction of the pool, since
+ * they may have no deltas. A pool that one delta search can hold is merged as a whole when it has grown by a quarter.
  */
 final class CompactionPolicy {
     /** Bounds the size of the write that publishes a compaction. */
@@ -21,11 +25,60 @@ final class CompactionPolicy {
 
     private static final long MAX_OUTPUT_BYTES = 4L << 30;
 
+    private static final int LARGE_FRACTION_DIVISOR = 32;
+    private static final int FULL_MERGE_GROWTH_DIVISOR = 4;
+
     private CompactionPolicy() {}
 
-    /** Returns the consecutive {@code segments}, sorted by rank, that are due for a merge. */
-    static List<SegmentEntry> selectDue(StoreRuntime runtime, List<SegmentEntry> segments, int maxObjectCount) {
-        List<SegmentEntry> mergeable = selectLargestMergeable(segments, maxObjectCount);
+    /** Returns those of a pool's {@code segments} above {@code claimedRank} that are due for a merge. They are consecutive. */
+    static List<SegmentEntry> selectDue(
+            StoreRuntime runtime, List<SegmentEntry> segments, long claimedRank, int maxObjectCount) {
+        List<SegmentEntry> mergeable = selectLargestMergeable(
+                segments.subList(
+                        Search.findFirst(segments.size(), i -> segments.get(i).getMinRank() > claimedRank),
+                        segments.size()),
+                maxObjectCount);
+        int start =
+                Math.min(findSizeTieredStart(runtime, mergeable), findUnsearchedStart(runtime, mergeable, segments));
+        return start < mergeable.size() && mergeable.size() == segments.size() && isFullMergeDue(runtime, segments)
+                ? mergeable
+                : mergeable.subList(start, mergeable.size());
+    }
+
+    static boolean isLarge(List<SegmentEntry> inputs, List<SegmentEntry> segments) {
+        return getStoredBytes(inputs) >= getStoredBytes(segments) / LARGE_FRACTION_DIVISOR;
+    }
+
+    static boolean isSearchable(StoreRuntime runtime, List<SegmentEntry> segments) {
+        return !runtime.exceeds(
+                Threshold.DELTA_SEARCH_OBJECT_COUNT,
+                segments.stream()
+                        .mapToLong(segment -> segment.record().getObjectCount())
+                        .sum());
+    }
+
+    private static boolean isFullMergeDue(StoreRuntime runtime, List<SegmentEntry> segments) {
+        long oldestBytes = segments.getFirst().record().getStoredBytes();
+        return getStoredBytes(segments) - oldestBytes >= oldestBytes / FULL_MERGE_GROWTH_DIVISOR
+                && isSearchable(runtime, segments);
+    }
+
+    /** Ignores the oldest segment, so that an import is not rewritten after its first few pushes. */
+    private static int findUnsearchedStart(
+            StoreRuntime runtime, List<SegmentEntry> mergeable, List<SegmentEntry> segments) {
+        int start = mergeable.size();
+        while (start > 1 && !mergeable.get(start - 1).isCompacted()) {
+            start--;
+        }
+        List<SegmentEntry> pushes = mergeable.subList(start, mergeable.size());
+        boolean isDue = pushes.size() > 1
+                && runtime.exceeds(Threshold.UNSEARCHED_PUSH_BYTES, getStoredBytes(pushes))
+                && isLarge(pushes, segments)
+                && isSearchable(runtime, pushes);
+        return isDue ? start : mergeable.size();
+    }
+
+    private static int findSizeTieredStart(StoreRuntime runtime, List<SegmentEntry> mergeable) {
         int start = mergeable.size();
         long newerBytes = 0;
         for (int i = mergeable.size() - 1; i >= 0; i--) {
@@ -37,7 +90,7 @@ final class CompactionPolicy {
             }
             newerBytes += bytes;
         }
-        return mergeable.subList(start, mergeable.size());
+        return start;
     }
 
     /** Returns the longest suffix of {@code segments} that one compaction can hold. */

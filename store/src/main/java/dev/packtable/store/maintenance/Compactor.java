@@ -1,27 +1,29 @@
 package dev.packtable.store.maintenance;
 
-import dev.packtable.store.pool.DanglingReferenceException;
-import dev.packtable.table.DataLossException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.graph.TreeWalker;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.layout.DeltaSearch;
 import dev.packtable.store.layout.SegmentBuilder;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.layout.Upstream;
+import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.table.Condition;
+import dev.packtable.table.DataLossException;
 import dev.packtable.table.Mutation;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -29,13 +31,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Rewrites consecutive segments as one. Thread-safe. */
 record Compactor(MemoryBudget memory, DeletionQueue deletions) {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
-
-/** A compaction of at least this fraction of a pool hashes every object again, and lays out upstream's tip tree. */
-    private static final int LARGE_FRACTION_DIVISOR = 32;
 
     /**
      * Returns false, and changes nothing, if another writer replaced one of {@code inputs} meanwhile. Dropping dead objects
@@ -45,8 +46,8 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         pool.loadSegments(inputs);
         WriteId writeId = pool.createWriteId();
         RoaringBitmap served = findServedObjects(pool, inputs);
-RoaringBitmap droppable = findDroppableObjects(pool, inputs, served);
-RoaringBitmap kept = RoaringBitmap.andNot(served, droppable);
+        RoaringBitmap droppable = findDroppableObjects(pool, inputs, served);
+        RoaringBitmap kept = RoaringBitmap.andNot(served, droppable);
         SegmentBuilder.Result output;
         try (SpooledPack pack = new SpooledPack(pool, memory, served.getCardinality())) {
             reserveKeptNodes(pack, inputs, pool.filterGraphObjects(kept).getCardinality());
@@ -54,7 +55,8 @@ RoaringBitmap kept = RoaringBitmap.andNot(served, droppable);
             if (isLarge(pool, inputs)) {
                 input.verifyIds(progress);
             }
-            output = SegmentBuilder.writeSegment(pool, writeId, planContent(pool, inputs, kept, input), progress);
+            output = SegmentBuilder.writeSegment(
+                    pool, writeId, planContent(pool, inputs, kept, input, progress), progress);
         }
         MeterRegistry metrics = pool.getRuntime().getMetrics();
         metrics.counter("packtable.maintenance.compaction.written.bytes")
@@ -83,72 +85,100 @@ RoaringBitmap kept = RoaringBitmap.andNot(served, droppable);
     }
 
     /** Returns the objects of {@code inputs} that no newer segment supersedes. */
-private static RoaringBitmap findServedObjects(Pool pool, List<SegmentEntry> inputs) {
-    RoaringBitmap served = pool.listNumbers(inputs);
-    for (SegmentEntry other : pool.getManifest().getSegments()) {
-        if (other.record().getIsSuperseding() && other.getMinRank() > inputs.getLast().getMaxRank()) {
-            served.andNot(pool.getSegment(other).getNumbers());
+    private static RoaringBitmap findServedObjects(Pool pool, List<SegmentEntry> inputs) {
+        RoaringBitmap served = pool.listNumbers(inputs);
+        for (SegmentEntry other : pool.getManifest().getSegments()) {
+            if (other.record().getIsSuperseding()
+                    && other.getMinRank() > inputs.getLast().getMaxRank()) {
+                served.andNot(pool.getSegment(other).getNumbers());
+            }
+        }
+        return served;
+    }
+
+    /** Returns the dead objects among {@code served} that neither another segment's deltas nor a repair can need. */
+    private static RoaringBitmap findDroppableObjects(Pool pool, List<SegmentEntry> inputs, RoaringBitmap served) {
+        if (inputs.size() > 1 && !isLarge(pool, inputs)) {
+            return new RoaringBitmap();
+        }
+        Set<SegmentEntry> inputSet = Set.copyOf(inputs);
+        RoaringBitmap droppable = RoaringBitmap.and(served, pool.getDead());
+        for (SegmentEntry other : pool.getManifest().getSegments()) {
+            if (!droppable.isEmpty() && !inputSet.contains(other)) {
+                droppable.andNot(pool.getSegment(other).getExternalBases());
+            }
+        }
+        return droppable.isEmpty() || isConsistent(pool) ? droppable : new RoaringBitmap();
+    }
+
+    private static boolean isConsistent(Pool pool) {
+        try {
+            new PoolMembers(pool.getPools(), pool.getId()).forEach(new ConsistencyCheck(pool)::checkMember);
+            return true;
+        } catch (DanglingReferenceException | DataLossException e) {
+            LOG.error("the compaction keeps the dead objects of pool {}: {}", pool.getId(), e.getMessage());
+            return false;
         }
     }
-    return served;
-}
-
-/** Returns the dead objects among {@code served} that neither another segment's deltas nor a repair can need. */
-private static RoaringBitmap findDroppableObjects(Pool pool, List<SegmentEntry> inputs, RoaringBitmap served) {
-    if (inputs.size() > 1 && !isLarge(pool, inputs)) {
-        return new RoaringBitmap();
-    }
-    Set<SegmentEntry> inputSet = Set.copyOf(inputs);
-    RoaringBitmap droppable = RoaringBitmap.and(served, pool.getDead());
-    for (SegmentEntry other : pool.getManifest().getSegments()) {
-        if (!droppable.isEmpty() && !inputSet.contains(other)) {
-            droppable.andNot(pool.getSegment(other).getExternalBases());
-        }
-    }
-    return droppable.isEmpty() || isConsistent(pool) ? droppable : new RoaringBitmap();
-}
-
-private static boolean isConsistent(Pool pool) {
-    try {
-        new PoolMembers(pool.getPools(), pool.getId()).forEach(new ConsistencyCheck(pool)::checkMember);
-        return true;
-    } catch (DanglingReferenceException | DataLossException e) {
-        LOG.error("the compaction keeps the dead objects of pool {}: {}", pool.getId(), e.getMessage());
-        return false;
-    }
-}
 
     private static SegmentContent planContent(
-            Pool pool, List<SegmentEntry> inputs, RoaringBitmap kept, CompactionInput input) {
+            Pool pool,
+            List<SegmentEntry> inputs,
+            RoaringBitmap kept,
+            CompactionInput input,
+            ProgressListener progress) {
         List<SegmentEntry> segments = pool.getManifest().getSegments();
+        List<SegmentEntry> olderSegments = segments.subList(0, segments.indexOf(inputs.getFirst()));
         List<GraphNode> nodes = new ArrayList<>();
         new Graph(pool).forEachNode(pool.filterGraphObjects(kept), nodes::add);
-        RoaringBitmap superseded = inputs.stream()
-                        .anyMatch(segment -> segment.record().getIsSuperseding())
-                ? RoaringBitmap.and(kept, pool.listNumbers(segments.subList(0, segments.indexOf(inputs.getFirst()))))
-                : new RoaringBitmap();
-        Optional<RepositoryState> upstream =
-                isLarge(pool, inputs) ? new PoolMembers(pool.getPools(), pool.getId()).findOldest() : Optional.empty();
-        return input.toContent(
-                upstream.map(RepositoryState::getReachable).orElseGet(RoaringBitmap::new),
-                upstream.map(state -> state.getId().getLayoutGroup()).orElse(0),
-                upstream.flatMap(Compactor::findTipTree).orElseGet(RoaringBitmap::new),
-                superseded,
-                nodes);
+        RoaringBitmap superseded =
+                inputs.stream().anyMatch(segment -> segment.record().getIsSuperseding())
+                        ? RoaringBitmap.and(kept, pool.listNumbers(olderSegments))
+                        : new RoaringBitmap();
+        if (!isLarge(pool, inputs)) {
+            return input.toContent(Upstream.createEmpty(), superseded, nodes);
+        }
+        // A newer segment pays for its tip tree with whole copies. A searchable pool is soon merged as a whole instead.
+        boolean needsTipTree = olderSegments.isEmpty() || !CompactionPolicy.isSearchable(pool.getRuntime(), segments);
+        Upstream upstream = new PoolMembers(pool.getPools(), pool.getId())
+                .findOldest()
+                .map(state -> readUpstream(state, needsTipTree))
+                .orElseGet(Upstream::createEmpty);
+        SegmentContent content = input.toContent(upstream, superseded, nodes);
+        // An older segment can have deltas against a superseding one, so a new delta could close a cycle.
+        boolean mayCloseCycle = inputs.size() < segments.size()
+                && segments.stream().anyMatch(segment -> segment.record().getIsSuperseding());
+        if (mayCloseCycle || !CompactionPolicy.isSearchable(pool.getRuntime(), inputs)) {
+            return content;
+        }
+        RoaringBitmap olderObjects = RoaringBitmap.andNot(pool.listNumbers(olderSegments), pool.getDead());
+        try {
+            return content.withEncoding(DeltaSearch.findEncoding(
+                    pool, content, upstream, olderObjects, input.findForeignEntries(upstream), progress));
+        } catch (DataLossException e) {
+            LOG.error(
+                    "the compaction of pool {} keeps its stored deltas; run verify: {}", pool.getId(), e.getMessage());
+            return content;
+        }
     }
 
+    /** A large compaction hashes every object again, and searches for deltas. */
     private static boolean isLarge(Pool pool, List<SegmentEntry> inputs) {
-        return CompactionPolicy.getStoredBytes(inputs)
-                >= CompactionPolicy.getStoredBytes(pool.getManifest().getSegments()) / LARGE_FRACTION_DIVISOR;
+        return CompactionPolicy.isLarge(inputs, pool.getManifest().getSegments());
     }
 
-    private static Optional<RoaringBitmap> findTipTree(RepositoryState state) {
-        return state.getRefs()
-                .find(state.getSettings().getHeadTarget())
-                .map(tip -> new TreeWalker(state.getPool())
-                        .getClosure(new Graph(state.getPool())
-                                .getNode(tip.record().getNumber())
-                                .getRoot()));
+    private static Upstream readUpstream(RepositoryState state, boolean needsTipTree) {
+        Graph graph = new Graph(state.getPool());
+        Optional<NumberedObject> tip =
+                state.getRefs().find(state.getSettings().getHeadTarget()).map(RefEntry::getTarget);
+        return new Upstream(
+                state.getId().getLayoutGroup(),
+                state.getReachable(),
+                graph.computeReachable(tip.stream().toList()),
+                tip.filter(_ -> needsTipTree)
+                        .map(commit -> new TreeWalker(state.getPool())
+                                .getClosure(graph.getNode(commit.number()).getRoot()))
+                        .orElseGet(RoaringBitmap::new));
     }
 
     private static boolean publish(

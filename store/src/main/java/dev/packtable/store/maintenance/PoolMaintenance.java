@@ -29,7 +29,8 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
     private static final double AUTOMATIC_GARBAGE_FRACTION = 0.1;
 
     boolean isCompactionDue(Pool pool) {
-        return !CompactionPolicy.selectDue(runtime, pool.getManifest().getSegments(), getMaxObjectCount())
+        return !CompactionPolicy.selectDue(
+                        runtime, pool.getManifest().getSegments(), /* claimedRank= */ 0, getMaxObjectCount())
                 .isEmpty();
     }
 
@@ -98,11 +99,7 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                 .map(LeaseRecord::getMaxRank)
                 .orElse(0L);
         return CompactionPolicy.selectDue(
-                runtime,
-                read.pool().getManifest().getSegments().stream()
-                        .filter(segment -> segment.getMinRank() > claimedRank)
-                        .toList(),
-                getMaxObjectCount());
+                runtime, read.pool().getManifest().getSegments(), claimedRank, getMaxObjectCount());
     }
 
     /** Called under the minor lease, so that no running minor compaction replaces an input and wastes the work. */
@@ -113,7 +110,8 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                 Pool pool = readPool();
                 compactReadable(
                         pool,
-                        CompactionPolicy.selectDue(runtime, lease.listClaimedSegments(pool), getMaxObjectCount()));
+                        CompactionPolicy.selectDue(
+                                runtime, lease.listClaimedSegments(pool), /* claimedRank= */ 0, getMaxObjectCount()));
             }
         }));
         return majorLease.isPresent();

@@ -30,6 +30,10 @@ public record SegmentEntry(ByteString key, long version, SegmentRecord record) i
         return record.getMaxRank() == 0 ? version : record.getMaxRank();
     }
 
+    public boolean isCompacted() {
+        return record.getMinRank() != 0;
+    }
+
     public ByteString getWriteId() {
         return record.getHeader().getWriteId();
     }

@@ -38,6 +38,10 @@ public enum Threshold {
     CHUNK_BYTES(256 << 10),
     /** This many small segments are due for a compaction. */
     COMPACTION_INPUT_COUNT(32),
+    /** Recent pushes of more bytes are due for a delta search, if they are a large fraction of their pool. */
+    UNSEARCHED_PUSH_BYTES(64 << 10),
+    /** A compaction of more objects keeps their stored deltas. */
+    DELTA_SEARCH_OBJECT_COUNT(500_000),
     /** A larger compaction takes the major lease. */
     MINOR_COMPACTION_BYTES(32 << 20);
 

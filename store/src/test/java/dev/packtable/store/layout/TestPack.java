@@ -1,21 +1,22 @@
 package dev.packtable.store.layout;
 
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import dev.packtable.store.support.Codecs;
-import java.util.zip.Deflater;
-import dev.packtable.store.format.EntryHeader;
-import java.io.IOException;
-import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
-import dev.packtable.store.format.ObjectHasher;
-import org.eclipse.jgit.lib.ObjectId;
-import dev.packtable.store.format.PackHeader;
-import dev.packtable.store.format.Payload;
-import dev.packtable.store.Repository;
-import dev.packtable.store.StoreFixture;
 import static dev.packtable.store.StoreFixture.UPDATED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+
+import dev.packtable.store.Repository;
+import dev.packtable.store.StoreFixture;
+import dev.packtable.store.format.EntryHeader;
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.format.PackHeader;
+import dev.packtable.store.format.Payload;
+import dev.packtable.store.support.Codecs;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** Builds a pack entry by entry, with the encodings that a test chooses. */
 public final class TestPack {
@@ -28,7 +29,8 @@ public final class TestPack {
 
     public static byte[] deflate(byte[] content, int level) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        try (Deflater deflater = new Deflater(level); var stream = new DeflaterOutputStream(output, deflater)) {
+        try (Deflater deflater = new Deflater(level);
+                var stream = new DeflaterOutputStream(output, deflater)) {
             stream.write(content);
         }
         return output.toByteArray();
@@ -44,7 +46,8 @@ public final class TestPack {
             delta.write(size);
         }
         for (int i = 0; i < copyCount; i++) {
-            delta.writeBytes(new byte[] {(byte) 0xf0, (byte) baseSize, (byte) (baseSize >> 8), (byte) (baseSize >> 16)});
+            delta.writeBytes(
+                    new byte[] {(byte) 0xf0, (byte) baseSize, (byte) (baseSize >> 8), (byte) (baseSize >> 16)});
         }
         for (int offset = 0; offset < suffix.length; offset += 0x7f) {
             int length = Math.min(0x7f, suffix.length - offset);
@@ -55,7 +58,8 @@ public final class TestPack {
     }
 
     public TestPack addObject(int type, byte[] content) throws IOException {
-        return addEntry(EntryHeader.ofWholeObject(type, content.length), deflate(content, Deflater.DEFAULT_COMPRESSION));
+        return addEntry(
+                EntryHeader.ofWholeObject(type, content.length), deflate(content, Deflater.DEFAULT_COMPRESSION));
     }
 
     public TestPack addDelta(ObjectId baseId, byte[] delta) throws IOException {
@@ -78,6 +82,7 @@ public final class TestPack {
 
     /** Pushes this pack as the tag {@code refs/tags/ID}, and expects success. */
     public void pushTag(Repository repository, ObjectId id) throws IOException {
-        assertThat(StoreFixture.pushPack(repository, "refs/tags/" + id.name(), id, toBytes())).isEqualTo(UPDATED);
+        assertThat(StoreFixture.pushPack(repository, "refs/tags/" + id.name(), id, toBytes()))
+                .isEqualTo(UPDATED);
     }
 }

@@ -1,35 +1,32 @@
 package dev.packtable.store.maintenance;
 
-import java.time.Duration;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.ByteBuffer;
 import static dev.packtable.store.MaintenanceTask.COMPACT;
-import dev.packtable.store.support.Codecs;
-import dev.packtable.store.format.Deltas;
-import java.io.IOException;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.List;
-import dev.packtable.store.support.MemoryBudget;
-import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
-import org.eclipse.jgit.lib.ObjectId;
-import java.nio.file.Path;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.chunk.PoolId;
-import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.Pools;
-import dev.packtable.store.ProgressListener;
-import java.util.Random;
-import org.roaringbitmap.RoaringBitmap;
-import dev.packtable.store.pool.SegmentEntry;
-import dev.packtable.store.StoreFixture;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import dev.packtable.store.TestHistory;
-import dev.packtable.store.layout.TestPack;
-import dev.packtable.store.runtime.Threshold;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+
+import dev.packtable.store.StoreFixture;
+import dev.packtable.store.TestHistory;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.format.Deltas;
+import dev.packtable.store.layout.TestPack;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.Pools;
+import dev.packtable.store.runtime.Threshold;
+import dev.packtable.store.support.Codecs;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Random;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
+
 class CompactorTest {
     private StoreFixture fixture;
     private Pools pools;
@@ -46,11 +43,16 @@ class CompactorTest {
     void emptyFileThatWasPushedAsADeltaIsCompacted() throws IOException {
         byte[] base = "content".getBytes(UTF_8);
         byte[] empty = {};
-        assertThat(Deltas.create(ByteBuffer.wrap(base), ByteBuffer.wrap(empty), readPool().getScratch())).isNull();
+        assertThat(Deltas.create(
+                        ByteBuffer.wrap(base),
+                        ByteBuffer.wrap(empty),
+                        readPool().getScratch()))
+                .isNull();
 
         // Padded sizes give the delta the 4 bytes that git requires.
         new TestPack().addObject(OBJ_BLOB, base).pushTag(fixture.store.open(UPSTREAM), TestPack.computeBlobId(base));
-        new TestPack().addDelta(TestPack.computeBlobId(base), new byte[] {(byte) 0x87, 0, (byte) 0x80, 0})
+        new TestPack()
+                .addDelta(TestPack.computeBlobId(base), new byte[] {(byte) 0x87, 0, (byte) 0x80, 0})
                 .pushTag(fixture.store.open(UPSTREAM), TestPack.computeBlobId(empty));
         fixture.runMaintenance(UPSTREAM, COMPACT);
 
@@ -60,14 +62,18 @@ class CompactorTest {
     @Test
     void objectWithAWrongIdDoesNotStopTheMergeOfNewerSegments() throws IOException {
         ObjectId wrongId = ObjectId.fromString("1".repeat(40));
-        new TestPack().addObject(OBJ_BLOB, new byte[1])
-                .pushTag(fixture.createStore(fixture.tables, false, (_, _) -> wrongId).open(UPSTREAM), wrongId);
+        new TestPack()
+                .addObject(OBJ_BLOB, new byte[1])
+                .pushTag(
+                        fixture.createStore(fixture.tables, false, (_, _) -> wrongId)
+                                .open(UPSTREAM),
+                        wrongId);
         int pushCount = Threshold.COMPACTION_INPUT_COUNT.getDefaultValue();
         for (int i = 0; i < pushCount; i++) {
             pushBlob("blob" + i);
         }
 
-        new PoolMaintenance(pools, pools.getRuntime(), poolId, createCompactor()).compactWhileDue(Runnable::run);
+        TestMaintenance.compactWhileDue(fixture);
 
         assertThat(readPool().getManifest().getSegments()).hasSizeLessThan(pushCount * 2 / 3);
     }
@@ -77,9 +83,13 @@ class CompactorTest {
         pushBlob("reachable");
         Pool pool = readPool();
         RoaringBitmap numbers = pool.listLiveNumbers();
-        assertThat(new PoolWrite(pool).putEpoch(pool.getManifest().getEpoch().toBuilder().setDead(pool.writeValue(Codecs.encodeBitmap(numbers)))).tryCommit()).isTrue();
+        assertThat(new PoolWrite(pool)
+                        .putEpoch(pool.getManifest().getEpoch().toBuilder()
+                                .setDead(pool.writeValue(Codecs.encodeBitmap(numbers))))
+                        .tryCommit())
+                .isTrue();
 
-        compactFrom(0);
+        TestMaintenance.compactFrom(fixture, 0);
 
         assertThat(readPool().isStored(numbers.first())).isTrue();
     }
@@ -93,9 +103,9 @@ class CompactorTest {
         assertThat(new GarbageCollector(readPool()).collect()).isOne();
         int deadNumber = readPool().getDead().first();
 
-        compactFrom(1);
+        TestMaintenance.compactFrom(fixture, 1);
         assertThat(readPool().isStored(deadNumber)).isTrue();
-        compactFrom(0);
+        TestMaintenance.compactFrom(fixture, 0);
         assertThat(readPool().isStored(deadNumber)).isFalse();
     }
 
@@ -104,16 +114,6 @@ class CompactorTest {
         ObjectId id = TestPack.computeBlobId(content);
         new TestPack().addObject(OBJ_BLOB, content).pushTag(fixture.store.open(UPSTREAM), id);
         return id;
-    }
-
-    private void compactFrom(int firstSegmentIndex) {
-        Pool pool = readPool();
-        List<SegmentEntry> segments = pool.getManifest().getSegments();
-        assertThat(createCompactor().compact(pool, segments.subList(firstSegmentIndex, segments.size()), ProgressListener.NONE)).isTrue();
-    }
-
-    private Compactor createCompactor() {
-        return new Compactor(new MemoryBudget(1 << 20), new DeletionQueue(fixture.chunks, Duration.ofHours(1), new BackgroundTasks(pools.getRuntime()), 1 << 20));
     }
 
     private Pool readPool() {

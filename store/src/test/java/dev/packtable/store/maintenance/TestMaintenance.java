@@ -1,0 +1,46 @@
+package dev.packtable.store.maintenance;
+
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.StoreFixture;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.support.MemoryBudget;
+import java.time.Duration;
+import java.util.List;
+
+/** Runs the automatic compactions of a fixture's pool on the calling thread. */
+public final class TestMaintenance {
+    private TestMaintenance() {}
+
+    static PoolMaintenance create(StoreFixture fixture) {
+        Pools pools = fixture.createPools();
+        StoreRuntime runtime = pools.getRuntime();
+        var deletions = new DeletionQueue(
+                fixture.chunks, Duration.ofHours(1), new BackgroundTasks(runtime), /* heapBytes= */ 0);
+        return new PoolMaintenance(
+                pools,
+                runtime,
+                fixture.getMemberId(UPSTREAM).pool(),
+                new Compactor(new MemoryBudget(runtime.getHeapBytes()), deletions));
+    }
+
+    public static void compactWhileDue(StoreFixture fixture) {
+        create(fixture).compactWhileDue(Runnable::run);
+    }
+
+    /** Merges the segment at {@code firstSegmentIndex} and all newer ones. */
+    public static void compactFrom(StoreFixture fixture, int firstSegmentIndex) {
+        PoolMaintenance maintenance = create(fixture);
+        Pool pool = maintenance.pools().readOrThrow(maintenance.poolId()).pool();
+        List<SegmentEntry> segments = pool.getManifest().getSegments();
+        assertThat(maintenance
+                        .compactor()
+                        .compact(pool, segments.subList(firstSegmentIndex, segments.size()), ProgressListener.NONE))
+                .isTrue();
+    }
+}
