@@ -134,12 +134,12 @@ final class SequentialModel {
         long deadline =
                 Math.min(operation.computeEffectDeadline(), listing == null ? Long.MAX_VALUE : listing.endNanos());
         addCreation(copy.repository(), operation, deadline, refs);
-        if (listing != null && copy.removesSource()) {
+        if (copy.removesSource() && (listing != null || operation.response().hasSucceeded())) {
             addWrite(
                     copy.source(),
                     operation,
                     deadline,
-                    new RepositoryState(true, refs)::equals,
+                    state -> state.exists() && (listing == null || state.refs().equals(refs)),
                     _ -> RepositoryState.ABSENT);
         } else if (listing != null) {
             addStep(

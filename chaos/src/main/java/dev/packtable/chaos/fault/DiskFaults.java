@@ -1,6 +1,7 @@
 package dev.packtable.chaos.fault;
 
 import dev.packtable.chaos.record.Response;
+import dev.packtable.chaos.workload.Probes;
 import dev.packtable.testkit.process.Directories;
 import dev.packtable.testkit.process.Parallel;
 import dev.packtable.testkit.process.Subprocess;
@@ -49,16 +50,21 @@ final class DiskFaults {
         injection.restartNode(() -> DiskDamage.truncateNewestFiles(getDataDirectory(), random));
     }
 
-    /** Raises the free space that the nodes require above the size of any disk. */
     void fillDisks() throws IOException {
-        List<String> ids = storageIds.subList(0, random.nextInt(1, 3));
+        fillDisks(storageIds.subList(0, random.nextInt(1, 3)), () -> {
+            injection.awaitFaultDuration();
+            injection.awaitFaultDuration();
+        });
+    }
+
+    /** Raises the free space that the nodes require above the size of any disk. */
+    private void fillDisks(List<String> ids, Parallel.Task whileFull) throws IOException {
         for (String id : ids) {
             injection.restartNodes(
                     List.of(id),
                     () -> cluster.configs.editConfig(id, config -> config.put("min_free_disk", "100000TiB")));
         }
-        injection.awaitFaultDuration();
-        injection.awaitFaultDuration();
+        whileFull.run();
         for (String id : ids) {
             injection.restartNodes(
                     List.of(id), () -> cluster.configs.editConfig(id, config -> config.remove("min_free_disk")));
@@ -101,27 +107,50 @@ final class DiskFaults {
      * leads the metadata of some, and only the content quorum keeps those pushes from being acknowledged.
      */
     void loseOnlyReachableNode() throws IOException {
-        loseOnlyReachableNode(prepareImports(), () -> {});
+        List<Supplier<Response>> pushes = prepareImports();
+        List<CompletableFuture<Response>> responses = new ArrayList<>();
+        List<String> otherIds = storageIds.subList(1, storageIds.size());
+        injection.blockLinks(
+                (sender, receiver) -> !ChaosCluster.isStorageNode(sender) && otherIds.contains(receiver), () -> {
+                    responses.addAll(startPushes(pushes));
+                    Timing.sleep(Duration.ofMillis(random.nextInt(500, 2000)));
+                    cluster.killNodes(List.of(injection.getNodeId()));
+                    cluster.network.resetConnections();
+                });
+        injection.restartNode(this::emptyDisk);
+        responses.forEach(CompletableFuture::join);
     }
 
     /**
-     * The same while a node of another zone is dead, and its address leads to the only reachable node. A front end that
-     * takes the two addresses for two replicas acknowledges pushes that have one copy.
+     * The address of a dead node leads to the first node, and the nodes of the third zone refuse writes. The first node
+     * then loses its disk, and with it every push that a front end acknowledged after counting that node twice.
      */
     void loseNodeWithReusedAddress() throws IOException {
         List<Supplier<Response>> pushes = prepareImports();
-        String deadId = cluster.listZones().stream()
+        List<CompletableFuture<Response>> responses = new ArrayList<>();
+        List<List<String>> otherZones = cluster.listZones().stream()
                 .filter(zone -> !zone.contains(injection.getNodeId()))
-                .findFirst()
-                .orElseThrow()
-                .getFirst();
-        cluster.killNodes(List.of(deadId));
-        cluster.network.setRedirects(Map.of(deadId, injection.getNodeId()));
-        injection.awaitFaultDuration();
-        loseOnlyReachableNode(pushes, () -> {
-            cluster.network.setRedirects(Map.of());
-            cluster.startNodes(List.of(deadId));
+                .toList();
+        String deadId = otherZones.getFirst().getFirst();
+        fillDisks(otherZones.getLast(), () -> {
+            // A node that starts with a full disk votes, but does not become ready.
+            for (String id : otherZones.getLast()) {
+                Timing.waitUntil(
+                        id + " is alive",
+                        Probes.TIMEOUT,
+                        cluster.nodes.getNode(id).getRestClient()::isAlive);
+            }
+            injection.awaitFaultDuration();
+            injection.restartNodes(List.of(deadId), () -> {
+                cluster.network.setRedirects(Map.of(deadId, injection.getNodeId()));
+                injection.awaitFaultDuration();
+                responses.addAll(startPushes(pushes));
+                injection.awaitFaultDuration();
+                cluster.network.setRedirects(Map.of());
+                injection.restartNode(this::emptyDisk);
+            });
         });
+        responses.forEach(CompletableFuture::join);
     }
 
     private List<Supplier<Response>> prepareImports() throws IOException {
@@ -132,20 +161,10 @@ final class DiskFaults {
         return pushes;
     }
 
-    private void loseOnlyReachableNode(List<Supplier<Response>> pushes, Parallel.Task afterKill) throws IOException {
-        List<CompletableFuture<Response>> responses = new ArrayList<>();
-        List<String> otherIds = storageIds.subList(1, storageIds.size());
-        injection.blockLinks(
-                (sender, receiver) -> !ChaosCluster.isStorageNode(sender) && otherIds.contains(receiver), () -> {
-                    pushes.forEach(
-                            push -> responses.add(CompletableFuture.supplyAsync(push, Thread::startVirtualThread)));
-                    Timing.sleep(Duration.ofMillis(random.nextInt(500, 2000)));
-                    cluster.killNodes(List.of(injection.getNodeId()));
-                    cluster.network.resetConnections();
-                });
-        afterKill.run();
-        injection.restartNode(this::emptyDisk);
-        responses.forEach(CompletableFuture::join);
+    private static List<CompletableFuture<Response>> startPushes(List<Supplier<Response>> pushes) {
+        return pushes.stream()
+                .map(push -> CompletableFuture.supplyAsync(push, Thread::startVirtualThread))
+                .toList();
     }
 
     private void setFileSizeLimit(List<String> ids, String softLimit) throws IOException {

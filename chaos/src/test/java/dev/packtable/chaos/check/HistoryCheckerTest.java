@@ -69,6 +69,14 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void renameWhoseTargetIsNeverListed() {
+        history.addOperation(10, 11, new Request.CopyRepository(COPY, NAME, true), OK)
+                .addOperation(12, 13, new Request.ListRefs(NAME), Outcome.NOT_FOUND)
+                .assertViolations();
+        history.addListing(14, 15, "a").assertViolations(REFS_LINEARIZABLE);
+    }
+
+    @Test
     void internalError() {
         history.addPush(10, 11, "a", "b", Outcome.INTERNAL_ERROR).assertViolations(Invariant.NO_INTERNAL_ERROR);
     }

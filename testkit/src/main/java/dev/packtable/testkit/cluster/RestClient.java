@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.packtable.testkit.client.Endpoint;
 import dev.packtable.testkit.client.HttpConnection;
+import dev.packtable.testkit.client.RefusedException;
 import java.io.IOException;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -51,9 +52,17 @@ public record RestClient(Endpoint endpoint) {
         return JSON.readTree(sendRequest("POST", REPOSITORIES + "/" + name + "/-/maintenance", Map.of("tasks", tasks)));
     }
 
+    public boolean isAlive() {
+        return isSuccessful("/healthz");
+    }
+
     public boolean isReady() {
+        return isSuccessful("/readyz");
+    }
+
+    private boolean isSuccessful(String path) {
         try {
-            sendRequest("GET", "/readyz", null);
+            sendRequest("GET", path, null);
             return true;
         } catch (IOException e) {
             return false;
