@@ -1,5 +1,6 @@
 package dev.packtable.bench;
 
+import dev.packtable.bench.api.TimeApiCommand;
 import dev.packtable.chaos.ChaosCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -13,7 +14,13 @@ import picocli.CommandLine.ScopeType;
         showDefaultValues = true,
         sortOptions = false,
         scope = ScopeType.INHERIT,
-        subcommands = {GenerateCommand.class, RunCommand.class, PlotCommand.class, ChaosCommand.class})
+        subcommands = {
+            GenerateCommand.class,
+            RunCommand.class,
+            PlotCommand.class,
+            TimeApiCommand.class,
+            ChaosCommand.class
+        })
 public final class BenchCommand {
     private BenchCommand() {}
 

@@ -5,6 +5,7 @@ import dev.packtable.chaos.record.Outcome;
 import dev.packtable.chaos.record.Request;
 import dev.packtable.chaos.record.Response;
 import dev.packtable.testkit.cluster.RestClient;
+import dev.packtable.testkit.cluster.SshIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;

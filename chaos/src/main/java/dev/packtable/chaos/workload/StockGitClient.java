@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.packtable.chaos.record.Outcome;
 import dev.packtable.chaos.record.Request;
 import dev.packtable.chaos.record.Response;
+import dev.packtable.testkit.cluster.SshIdentity;
 import dev.packtable.testkit.process.Directories;
 import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;

@@ -1,6 +1,7 @@
 package dev.packtable.chaos.workload;
 
 import dev.packtable.chaos.record.Response;
+import dev.packtable.testkit.cluster.SshIdentity;
 import java.io.IOException;
 import java.util.List;
 import java.util.random.RandomGenerator;

@@ -2,6 +2,7 @@ package dev.packtable.chaos.workload;
 
 import dev.packtable.chaos.record.HistoryFile;
 import dev.packtable.testkit.cluster.LocalCluster;
+import dev.packtable.testkit.cluster.SshIdentity;
 import dev.packtable.testkit.process.Parallel;
 import dev.packtable.testkit.process.Timing;
 import java.io.IOException;
