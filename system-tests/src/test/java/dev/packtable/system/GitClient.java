@@ -3,6 +3,7 @@ package dev.packtable.system;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,16 +65,7 @@ record GitClient(Path directory, Protocol protocol, Map<String, String> environm
         command.addAll(List.of(arguments));
         ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
         builder.environment().keySet().removeIf(name -> name.startsWith("GIT_"));
-        builder.environment()
-                .putAll(Map.of(
-                        "GIT_CONFIG_NOSYSTEM",
-                        "1",
-                        "GIT_CONFIG_GLOBAL",
-                        "/dev/null",
-                        "GIT_TERMINAL_PROMPT",
-                        "0",
-                        "LC_ALL",
-                        "C"));
+        builder.environment().putAll(Subprocess.GIT_ENVIRONMENT);
         builder.environment().putAll(environment);
         return Execution.run(builder, input);
     }

@@ -1,31 +1,30 @@
 package dev.packtable.system;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
 import static org.eclipse.jgit.lib.Constants.OBJ_REF_DELTA;
 
+import dev.packtable.testkit.pack.PackEntry;
+import dev.packtable.testkit.pack.PackOutput;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.zip.Deflater;
-import java.util.zip.DeflaterOutputStream;
-import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** Writes packs entry by entry, including ones that no Git client would send. */
 final class PackBuilder {
     private static final int MAX_COPY_BYTES = 0xffffff;
 
-    private final ByteArrayOutputStream entries = new ByteArrayOutputStream();
-    private int entryCount;
-    private int lastEntryOffset;
+    private interface Entry {
+        void writeTo(PackOutput output, long previousEntryOffset) throws IOException;
+    }
+
+    private final List<Entry> entries = new ArrayList<>();
 
     /** Returns a pack of everything that {@code tip} reaches. */
     static byte[] buildClosure(RawObject tip) {
@@ -46,27 +45,17 @@ final class PackBuilder {
         return addEntry(OBJ_REF_DELTA, delta.length, base.getRawId(), delta);
     }
 
-    /** Adds an offset delta on the previous entry, which must be shorter than 128 bytes. */
+    /** Adds an offset delta on the previous entry. */
     PackBuilder addDeltaOnPrevious(byte[] delta) {
-        int distance = entries.size() - lastEntryOffset;
-        assertThat(distance).isLessThan(128);
-        return addEntry(OBJ_OFS_DELTA, delta.length, new byte[] {(byte) distance}, delta);
+        PackEntry entry =
+                new PackEntry(ObjectId.zeroId(), OBJ_OFS_DELTA, true, delta.length, PackEntry.deflateBytes(delta));
+        entries.add((output, previousEntryOffset) -> output.writeOffsetDelta(entry, previousEntryOffset));
+        return this;
     }
 
     PackBuilder addEntry(int type, long declaredSize, byte[] baseReference, byte[] data) {
-        lastEntryOffset = entries.size();
-        entryCount++;
-        entries.write((declaredSize > 0xf ? 0x80 : 0) | type << 4 | (int) (declaredSize & 0xf));
-        if (declaredSize > 0xf) {
-            writeVarint(entries, declaredSize >>> 4);
-        }
-        entries.writeBytes(baseReference);
-        try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
-                OutputStream output = new DeflaterOutputStream(entries, deflater)) {
-            output.write(data);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        byte[] deflated = PackEntry.deflateBytes(data);
+        entries.add((output, _) -> output.writeRawEntry(type, declaredSize, baseReference, deflated));
         return this;
     }
 
@@ -76,14 +65,20 @@ final class PackBuilder {
 
     /** Returns a pack with a valid trailer, whose header overstates the entry count by {@code countError}. */
     byte[] buildWithCountError(int countError) {
-        ByteBuffer pack = ByteBuffer.allocate(12 + entries.size() + OBJECT_ID_LENGTH);
-        pack.put(Constants.PACK_SIGNATURE)
-                .putInt(2)
-                .putInt(entryCount + countError)
-                .put(entries.toByteArray());
-        MessageDigest digest = Constants.newMessageDigest();
-        digest.update(pack.array(), 0, pack.position());
-        return pack.put(digest.digest()).array();
+        ByteArrayOutputStream pack = new ByteArrayOutputStream();
+        try {
+            PackOutput output = new PackOutput(pack, entries.size() + countError);
+            long previousEntryOffset = 0;
+            for (Entry entry : entries) {
+                long offset = output.getOffset();
+                entry.writeTo(output, previousEntryOffset);
+                previousEntryOffset = offset;
+            }
+            output.writeTrailer();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return pack.toByteArray();
     }
 
     /** Returns a delta whose result is the first {@code prefixLength} bytes of its base, then a short {@code suffix}. */

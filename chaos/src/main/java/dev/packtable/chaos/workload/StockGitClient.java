@@ -57,7 +57,6 @@ final class StockGitClient implements AutoCloseable {
         directory = Files.createTempDirectory("packtable-chaos-clone-");
         byte[] credentials = ("chaos:" + client.getEndpoint().token()).getBytes(UTF_8);
         git = Subprocess.forGit("timeout")
-                .withVariable("LC_ALL", "C")
                 .withVariable("GIT_SSH_COMMAND", sshIdentity == null ? "false" : sshIdentity.getCommand())
                 // The other clients verify the cluster's self-signed certificate.
                 .withVariable("GIT_SSL_NO_VERIFY", 1)

@@ -50,7 +50,7 @@ public record PackEntry(ObjectId id, int type, boolean isDelta, int inflatedSize
         return ObjectId.fromRaw(digest.digest(content));
     }
 
-    private static byte[] deflateBytes(byte[] data) {
+    public static byte[] deflateBytes(byte[] data) {
         Deflater deflater = Objects.requireNonNullElseGet(DEFLATERS.poll(), Deflater::new);
         deflater.setInput(data);
         deflater.finish();

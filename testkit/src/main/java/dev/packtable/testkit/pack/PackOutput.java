@@ -52,6 +52,13 @@ public final class PackOutput {
         writeHeaderAndData(entry.deflated());
     }
 
+    /** Writes an entry whose header need not match its data, for tests of malformed packs. */
+    public void writeRawEntry(int type, long declaredSize, byte[] baseReference, byte[] deflated) throws IOException {
+        putTypeAndSize(type, declaredSize);
+        header.put(baseReference);
+        writeHeaderAndData(deflated);
+    }
+
     /** Writes the trailer and returns it. */
     public byte[] writeTrailer() throws IOException {
         byte[] trailer = digest.digest();
@@ -60,9 +67,9 @@ public final class PackOutput {
         return trailer;
     }
 
-    private void putTypeAndSize(int type, int size) {
-        int current = (type << 4) | (size & 0xf);
-        for (int rest = size >>> 4; rest != 0; rest >>>= 7) {
+    private void putTypeAndSize(int type, long size) {
+        long current = (type << 4) | (size & 0xf);
+        for (long rest = size >>> 4; rest != 0; rest >>>= 7) {
             header.put((byte) (current | 0x80));
             current = rest & 0x7f;
         }

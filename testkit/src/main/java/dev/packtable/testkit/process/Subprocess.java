@@ -16,16 +16,17 @@ import java.util.stream.Stream;
 
 /** An external command that runs to completion. Immutable. */
 public record Subprocess(List<String> command, Map<String, String> environment) {
+    /** Makes git ignore the user's and the system's configuration, never prompt, and print untranslated messages. */
+    public static final Map<String, String> GIT_ENVIRONMENT = Map.of(
+            "GIT_CONFIG_GLOBAL", "/dev/null", "GIT_CONFIG_NOSYSTEM", "1", "GIT_TERMINAL_PROMPT", "0", "LC_ALL", "C");
+
     public static Subprocess of(Object... command) {
         return new Subprocess(List.of(), Map.of()).withArguments(command);
     }
 
-    /** Returns stock git without the user's and the system's configuration, and without prompts. */
+    /** Returns stock git with {@link #GIT_ENVIRONMENT}. */
     public static Subprocess forGit(Object executable) {
-        return of(executable)
-                .withVariable("GIT_CONFIG_GLOBAL", "/dev/null")
-                .withVariable("GIT_CONFIG_NOSYSTEM", "1")
-                .withVariable("GIT_TERMINAL_PROMPT", "0");
+        return new Subprocess(List.of(executable.toString()), GIT_ENVIRONMENT);
     }
 
     /** Appends the string form of each argument. */
