@@ -72,6 +72,10 @@ final class LocalCluster implements AutoCloseable {
     }
 
     void startNode(int index) throws IOException {
+        startNode(index, founders);
+    }
+
+    private void startNode(int index, List<Member> seeds) throws IOException {
 
         Member self = getMember(index);
         nodes.put(
@@ -80,7 +84,7 @@ final class LocalCluster implements AutoCloseable {
                         new StorageNodeConfig(
                                 self,
                                 self.address(),
-                                founders,
+                                seeds,
                                 getDataDirectory(index),
                                 directory.resolve("state-" + index),
                                 memoryBudgetBytes,
@@ -91,9 +95,9 @@ final class LocalCluster implements AutoCloseable {
                         meters));
     }
 
-    void startNodeAt(int index, Address address) throws IOException {
+    void startNodeAt(int index, Address address, List<Member> seeds) throws IOException {
         members.put(index, new Member(getMember(index).id(), getMember(index).zone(), address));
-        startNode(index);
+        startNode(index, seeds);
     }
 
     void stopNode(int index) {

@@ -55,7 +55,9 @@ class TlsClusterTest {
             List<Cell> cells = TestCells.createCells(new SplittableRandom(1), 50, 100_000);
             chunks.write(cells);
             cluster.stopNode(0);
-            cluster.startNodeAt(3, cluster.getMember(0).address());
+            Member movedSeed =
+                    new Member("node-0", "zone-0", cluster.getMember(1).address());
+            cluster.startNodeAt(3, cluster.getMember(0).address(), List.of(movedSeed));
             cluster.waitUntilReady();
             assertThat(client.getStatus().nodes())
                     .filteredOn(ClusterStatus.NodeStatus::reachable)
@@ -82,7 +84,8 @@ class TlsClusterTest {
                 network.tls(),
                 Map.of("node-1", survivor.address(), "node-2", survivor.address()));
         try (TableClient client = TableClient.connect(
-                new TableClientConfig("", "", List.of(survivor), Duration.ofSeconds(1), misrouted), cluster.meters)) {
+                new TableClientConfig("", "", List.of(cluster.getMember(0)), Duration.ofSeconds(1), misrouted),
+                cluster.meters)) {
             LocalCluster.waitUntil(client::isReady);
             List<Cell> cells = TestCells.createCells(new SplittableRandom(2), 1, 10);
             LocalCluster.waitUntil(() -> assertThatThrownBy(

@@ -138,7 +138,7 @@ public final class ClusterConnection implements NodeCaller {
     public void startRefreshingMap(Scheduler scheduler) {
         scheduler.execute(() -> scheduler.repeat(
                 MAP_REFRESH_PERIOD,
-                () -> Futures.onSuccess(ping(shuffleKnownNodes().getFirst(), false), reply -> {
+                () -> Futures.onSuccess(fetchMap(shuffleKnownNodes().getFirst()), reply -> {
                     if (!reply.isOk()) {
                         searchForNewerMap();
                     }
@@ -148,7 +148,9 @@ public final class ClusterConnection implements NodeCaller {
     /** Asks a few nodes for their map, in case a tablet has left all the nodes that the cached map names. */
     void searchForNewerMap() {
         if (acquireInterval(lastMapSearchNanos, MAP_SEARCH_INTERVAL_NANOS)) {
-            shuffleKnownNodes().stream().limit(MAP_SEARCH_NODE_COUNT).forEach(this::pingInBackground);
+            shuffleKnownNodes().stream()
+                    .limit(MAP_SEARCH_NODE_COUNT)
+                    .forEach(node -> Futures.onSuccess(fetchMap(node), _ -> {}));
         }
     }
 
@@ -156,12 +158,7 @@ public final class ClusterConnection implements NodeCaller {
     private List<NodeRecord> shuffleKnownNodes() {
         TabletMap cached = map.get();
         List<NodeRecord> nodes = new ArrayList<>(cached == null ? List.of() : cached.getNodes());
-        for (NodeRecord seed : seeds) {
-            NodeRecord known = cached == null ? null : cached.findNode(seed.getId());
-            if (known == null || !known.getHost().equals(seed.getHost()) || known.getPort() != seed.getPort()) {
-                nodes.add(seed);
-            }
-        }
+        seeds.stream().filter(seed -> !isInMap(seed)).forEach(nodes::add);
         Collections.shuffle(nodes, new SplittableRandom(createId()));
         return nodes;
     }
@@ -177,17 +174,30 @@ public final class ClusterConnection implements NodeCaller {
     }
 
     CompletableFuture<Reply> ping(NodeRecord node, boolean includeReport) {
-        Ping.Builder ping = Ping.newBuilder()
-                .setMapEpoch(map.get() == null ? 0 : getMap().getEpoch())
-                .setClient(self)
-                .setIncludeReport(includeReport);
+        return sendPing(node, Ping.newBuilder().setIncludeReport(includeReport));
+    }
+
+    /** A seed's address may have passed to another node. */
+    private CompletableFuture<Reply> fetchMap(NodeRecord node) {
+        return sendPing(node, Ping.newBuilder().setAnyNode(!isInMap(node)));
+    }
+
+    private boolean isInMap(NodeRecord node) {
+        NodeRecord known = map.get() == null ? null : getMap().findNode(node.getId());
+        return known != null && known.getHost().equals(node.getHost()) && known.getPort() == node.getPort();
+    }
+
+    private CompletableFuture<Reply> sendPing(NodeRecord node, Ping.Builder ping) {
+        ping.setMapEpoch(map.get() == null ? 0 : getMap().getEpoch()).setClient(self);
         Request request = Request.newBuilder().setPing(ping).build();
         return transport
                 .call(node, map.get() == null ? request : getMap().addClusterId(request), PING_TIMEOUT)
                 .thenApply(reply -> {
                     if (reply.isOk()) {
-                        health.recordPong(
-                                node.getId(), reply.response().getPong().getReady());
+                        if (!ping.getAnyNode()) {
+                            health.recordPong(
+                                    node.getId(), reply.response().getPong().getReady());
+                        }
                         installMap(reply.response().getPong().getMap());
                     } else {
                         lastPingError = node.getId() + ": " + reply.response().getError();

@@ -150,6 +150,8 @@ public final class Node {
             catchUp.startPass();
             pullHints();
             peerWatermarks.persistIfDue();
+        } else {
+            peers.fetchMapFromSeed(this::installMap);
         }
         NodeReport report = createReport();
         if (report.getReady() != lastReport.getReady()) {

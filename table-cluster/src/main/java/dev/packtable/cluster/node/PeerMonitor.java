@@ -3,6 +3,7 @@ package dev.packtable.cluster.node;
 import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.Heartbeat;
+import dev.packtable.cluster.proto.MapRecord;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.Ping;
 import dev.packtable.cluster.proto.Pong;
@@ -16,10 +17,12 @@ import dev.packtable.cluster.storage.StorageException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -58,6 +61,7 @@ final class PeerMonitor implements RaftNetwork {
     private final int foundersChecksum;
     private final Map<String, Peer> peers = new HashMap<>();
     private long lastTickSequence;
+    private int seedFetchCount;
 
     PeerMonitor(NodeContext context, Supplier<TabletMap> mapSupplier, BiConsumer<String, Reply> replyListener) {
         this.context = context;
@@ -135,6 +139,23 @@ final class PeerMonitor implements RaftNetwork {
     /** Does nothing if a ping of {@code nodeId} is in flight. */
     void ping(String nodeId, boolean includeReport) {
         ping(nodeId, includeReport, request -> call(nodeId, request, PING_TIMEOUT));
+    }
+
+    /** Asks for the map at the address of the next initial member, which may have passed to another node. */
+    void fetchMapFromSeed(Consumer<MapRecord> mapConsumer) {
+        List<NodeRecord> seeds = context.settings().initialMap().getNodes();
+        NodeRecord seed = seeds.get(Math.floorMod(seedFetchCount++, seeds.size()));
+        if (!seed.getId().equals(context.getNodeId()) && !isReachable(seed.getId())) {
+            TabletMap map = mapSupplier.get();
+            Request request = Request.newBuilder()
+                    .setPing(Ping.newBuilder().setMapEpoch(map.getEpoch()).setAnyNode(true))
+                    .build();
+            context.scheduler()
+                    .onSuccess(
+                            context.transport().call(seed, map.addClusterId(request), PING_TIMEOUT),
+                            reply -> mapConsumer.accept(
+                                    reply.response().getPong().getMap()));
+        }
     }
 
     /** Pings a node at an address that the tablet map may be too old to have. */

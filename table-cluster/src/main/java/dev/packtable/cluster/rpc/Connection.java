@@ -47,7 +47,7 @@ final class Connection {
 
     private record SentCall(CompletableFuture<Reply> reply, long deadlineNanos) {}
 
-    private final String nodeId;
+    private final @Nullable String nodeId;
     private final InetSocketAddress address;
     private final TrafficClass trafficClass;
     private final EventLoop loop;
@@ -64,8 +64,9 @@ final class Connection {
     private long nextConnectNanos = System.nanoTime();
     private String lastError = "connection closed";
 
+    /** With a null {@code nodeId}, any node at {@code address} is accepted. */
     Connection(
-            String nodeId,
+            @Nullable String nodeId,
             InetSocketAddress address,
             TrafficClass trafficClass,
             EventLoop loop,

@@ -96,7 +96,7 @@ abstract class Handshake extends ByteToMessageDecoder {
     }
 
     static final class Client extends Handshake {
-        private final String expectedNodeId;
+        private final @Nullable String expectedNodeId;
         private final Consumer<Channel> onSuccess;
         private boolean helloSent;
         private boolean helloReceived;
@@ -104,7 +104,7 @@ abstract class Handshake extends ByteToMessageDecoder {
         Client(
                 Credentials credentials,
                 Hello hello,
-                String expectedNodeId,
+                @Nullable String expectedNodeId,
                 Consumer<Channel> onSuccess,
                 Consumer<Throwable> onFailure) {
             super(credentials, hello, onFailure);
@@ -134,7 +134,7 @@ abstract class Handshake extends ByteToMessageDecoder {
 
         private void finishHandshake(ChannelHandlerContext context, Hello server) throws IOException {
             helloReceived = true;
-            if (!server.getNodeId().equals(expectedNodeId)) {
+            if (expectedNodeId != null && !server.getNodeId().equals(expectedNodeId)) {
                 throw new IOException(
                         "the address belongs to node '" + server.getNodeId() + "', not '" + expectedNodeId + "'");
             }

@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class NettyTransport implements Transport {
     private static final Duration SEND_TIMEOUT = Duration.ofSeconds(1);
 
-    private record Route(String nodeId, String host, int port, TrafficClass trafficClass) {}
+    private record Route(String nodeId, String host, int port, TrafficClass trafficClass, boolean anyNode) {}
 
     private final EventLoops loops;
     private final LocalIdentity identity;
@@ -38,7 +38,12 @@ public final class NettyTransport implements Transport {
     }
 
     private void submit(NodeRecord node, Connection.Call call) {
-        Route route = new Route(node.getId(), node.getHost(), node.getPort(), TrafficClass.of(call.request()));
+        Route route = new Route(
+                node.getId(),
+                node.getHost(),
+                node.getPort(),
+                TrafficClass.of(call.request()),
+                call.request().getPing().getAnyNode());
         connections.computeIfAbsent(route, this::createConnection).submit(call);
     }
 
@@ -46,6 +51,10 @@ public final class NettyTransport implements Transport {
         InetSocketAddress address = dialOverrides.getOrDefault(
                 route.nodeId(), InetSocketAddress.createUnresolved(route.host(), route.port()));
         return new Connection(
-                route.nodeId(), address, route.trafficClass(), loops.selectLoop(route.trafficClass()), identity);
+                route.anyNode() ? null : route.nodeId(),
+                address,
+                route.trafficClass(),
+                loops.selectLoop(route.trafficClass()),
+                identity);
     }
 }

@@ -69,7 +69,10 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
                     case RAFT -> request.getRaft().getSender().getNodeId();
                     case JOIN_GROUP -> request.getJoinGroup().getEndpoint().getNodeId();
                     case PULL_HINTS -> request.getPullHints().getNodeId();
-                    case PING -> request.getPing().getHeartbeat().getNodeId();
+                    case PING ->
+                        request.getPing().hasHeartbeat()
+                                ? request.getPing().getHeartbeat().getNodeId()
+                                : nodeId;
                     case REGISTER_NODE -> request.getRegisterNode().getId();
                     default -> nodeId;
                 });
