@@ -19,11 +19,11 @@ import dev.packtable.cluster.storage.SequencedStore;
 import dev.packtable.cluster.storage.StorageException;
 import dev.packtable.cluster.storage.ValueFiles;
 import dev.packtable.cluster.storage.Watermark;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -49,6 +49,8 @@ final class NodeInstance implements AutoCloseable {
     private static final int MAX_CONCURRENT_DISK_READS = 16;
 
     private final StorageNodeConfig config;
+    private final MeterRegistry meters;
+    private final Counter failureCounter;
     private final Deque<Closeable> closeActions = new ArrayDeque<>();
     private final Set<Path> corruptDirectories = ConcurrentHashMap.newKeySet();
     private final List<RocksStore> rocksStores = new ArrayList<>();
@@ -57,14 +59,16 @@ final class NodeInstance implements AutoCloseable {
     private volatile boolean mustStop;
     private volatile @Nullable UnsupportedVersionException unsupportedVersion;
 
-    NodeInstance(StorageNodeConfig config) {
+    NodeInstance(StorageNodeConfig config, MeterRegistry meters) {
+        this.meters = meters;
+        this.failureCounter = meters.counter("packtable.node.store.failures");
         this.config = config;
     }
 
     /** The caller must close this instance even if this method throws. */
-    void start(StateDirectory state, LongSupplier freeDiskBytes, MeterRegistry meters) throws IOException {
+    void start(StateDirectory state, LocalIdentity identity, LongSupplier freeDiskBytes) throws IOException {
         long budgetBytes = config.memoryBudgetBytes();
-        LocalIdentity identity = config.network().loadIdentity(config.self().id());
+
         ValueFiles valueFiles =
                 new ValueFiles(config.dataDirectory().resolve("content", "values"), this::reportFailure);
         closeActions.push(valueFiles::close);
@@ -141,6 +145,7 @@ final class NodeInstance implements AutoCloseable {
             mustStop = true;
         }
         if (failed.compareAndSet(false, true)) {
+            failureCounter.increment();
             LOG.error(
                     "node {} has failed and will reopen its stores",
                     config.self().id(),
@@ -176,12 +181,18 @@ final class NodeInstance implements AutoCloseable {
         return !corruptDirectories.isEmpty();
     }
 
-    NodeReport getReport() {
-        Node running = node;
-        return running == null || failed.get() ? NodeReport.getDefaultInstance() : running.getLastReport();
+    boolean hasFailed() {
+        return failed.get();
     }
 
-    /** A corrupt store is renamed, not deleted, in case it holds the last copy of something. */
+    Optional<Node> findRunningNode() {
+        return failed.get() ? Optional.empty() : Optional.ofNullable(node);
+    }
+
+    NodeReport getReport() {
+        return findRunningNode().map(Node::getLastReport).orElse(NodeReport.getDefaultInstance());
+    }
+
     @Override
     public void close() throws IOException {
         node = null;
@@ -189,12 +200,7 @@ final class NodeInstance implements AutoCloseable {
             closeActions.pop().close();
         }
         for (Path directory : corruptDirectories) {
-            Path quarantine = directory.resolveSibling(directory.getFileName() + ".corrupt");
-            LOG.warn("moving the corrupt store to {}; delete it once this node is ready again", quarantine);
-            Directories.deleteRecursively(quarantine);
-            if (Files.exists(directory)) {
-                Files.move(directory, quarantine);
-            }
+            Quarantine.addStore(directory);
         }
         corruptDirectories.clear();
     }

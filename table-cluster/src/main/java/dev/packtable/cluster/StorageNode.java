@@ -1,5 +1,7 @@
 package dev.packtable.cluster;
 
+import dev.packtable.cluster.node.Node;
+import dev.packtable.cluster.placement.ClusterHealth;
 import dev.packtable.cluster.placement.ClusterVersions.UnsupportedVersionException;
 import dev.packtable.cluster.proto.NodeReport;
 import dev.packtable.cluster.runtime.Futures;
@@ -15,17 +17,22 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A running storage node. When a store fails or turns out to have lost writes, the node boots again within its process,
  * and rebuilds what it lacks from its peers.
  */
 public final class StorageNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StorageNode.class);
     private static final Duration SUPERVISION_PERIOD = Duration.ofMillis(500);
 
     private final StorageNodeConfig config;
     private final MeterRegistry meters;
+    private final CredentialLoader credentials;
     private final StateDirectory state;
     private final ScheduledExecutorService supervisor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("table-supervisor").daemon().factory());
@@ -36,8 +43,9 @@ public final class StorageNode implements AutoCloseable {
     private StorageNode(StorageNodeConfig config, MeterRegistry meters) throws IOException {
         this.config = config;
         this.meters = meters;
+        this.credentials = new CredentialLoader(config.network(), meters);
         this.state = new StateDirectory(config.stateDirectory(), config.self().id());
-        this.instance = new NodeInstance(config);
+        this.instance = new NodeInstance(config, meters);
     }
 
     /** Returns once the node is listening, or is waiting for disk space. It does not wait for any other node. */
@@ -67,7 +75,7 @@ public final class StorageNode implements AutoCloseable {
 
     private void startInstance() throws IOException {
         measureFreeSpace();
-        instance.start(state, () -> freeDiskBytes, meters);
+        instance.start(state, credentials.createIdentity(config.self().id()), () -> freeDiskBytes);
     }
 
     private void measureFreeSpace() throws IOException {
@@ -80,6 +88,22 @@ public final class StorageNode implements AutoCloseable {
         registerGauge("packtable.node.raft.leaders", ClusterStatus::countLeaders);
         registerGauge("packtable.node.stored.bytes", ClusterStatus::sumStoredBytes);
         registerGauge("packtable.node.free.disk.bytes", _ -> freeDiskBytes);
+        registerGauge("packtable.node.ready", report -> report.getReady() ? 1 : 0);
+        registerGauge("packtable.node.store.failed", _ -> instance.hasFailed() ? 1 : 0);
+        registerHealthGauge("packtable.cluster.placement.leader", _ -> 1);
+        registerHealthGauge("packtable.cluster.unreachable.nodes", ClusterHealth::unreachableNodeCount);
+        registerHealthGauge("packtable.cluster.degraded.tablets", ClusterHealth::degradedTabletCount);
+        registerHealthGauge("packtable.cluster.tablets.without.quorum", ClusterHealth::tabletsWithoutQuorumCount);
+    }
+
+    /** The gauge is 0 on every node but the leader of the placement group. */
+    private void registerHealthGauge(String name, Function<ClusterHealth, Integer> getter) {
+        registerGauge(
+                name,
+                _ -> instance.findRunningNode()
+                        .flatMap(Node::findClusterHealth)
+                        .map(getter)
+                        .orElse(0));
     }
 
     private void registerGauge(String name, ToLongFunction<NodeReport> getter) {
@@ -91,17 +115,28 @@ public final class StorageNode implements AutoCloseable {
             measureFreeSpace();
             state.sync();
             instance.setFreeDiskBytes(freeDiskBytes);
+            if (instance.findRunningNode().filter(Node::isRedundant).isPresent()) {
+                deleteCorruptStores();
+            }
             Optional<RuntimeException> fatal = instance.findFatalFailure();
             if (fatal.isPresent()) {
                 instance.close();
                 fatalFailure.complete(fatal.get());
             } else if (instance.needsRestart(freeDiskBytes)) {
                 instance.close();
-                instance = new NodeInstance(config);
+                instance = new NodeInstance(config, meters);
                 startInstance();
             }
         } catch (IOException | RuntimeException e) {
             instance.reportFailure(e);
+        }
+    }
+
+    private void deleteCorruptStores() {
+        try {
+            Quarantine.deleteStores(config.dataDirectory(), isReady(), freeDiskBytes - config.minFreeDiskBytes());
+        } catch (IOException | UncheckedIOException e) {
+            LOG.warn("cannot delete a corrupt store: {}", e.toString());
         }
     }
 

@@ -8,7 +8,7 @@ import java.util.Set;
 /**
  * The configuration of a {@link StorageNode}.
  *
- * @param initialMembers the nodes that founded the cluster, the same on every node. Any other node joins through them.
+ * @param initialMembers the nodes with which the cluster was created, the same on every node. Any other node joins through them.
  * @param stateDirectory holds the node's identity and watermarks. It must not be restored with {@code dataDirectory}.
  * @param memoryBudgetBytes for RocksDB's caches and write buffers, and for requests in progress
  * @param deadNodeTimeout how long a node may be unreachable before its tablets are copied to others

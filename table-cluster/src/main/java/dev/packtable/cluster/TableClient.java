@@ -7,7 +7,6 @@ import dev.packtable.cluster.client.MetadataClient;
 import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.proto.ClientRecord;
 import dev.packtable.cluster.rpc.EventLoops;
-import dev.packtable.cluster.rpc.LocalIdentity;
 import dev.packtable.cluster.runtime.CallerScheduler;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.ContentTable;
@@ -21,13 +20,14 @@ import java.util.function.Function;
 
 /** A process's access to the replicated table. Thread-safe. It connects to a node when it first needs that node. */
 public final class TableClient implements AutoCloseable {
+    private final CredentialLoader credentials;
     private final EventLoops loops;
     private final ClusterConnection cluster;
     private final MetadataTable metadataTable;
     private final AdminClient admin;
 
     private TableClient(TableClientConfig config, MeterRegistry meters) {
-        LocalIdentity identity = config.network().loadIdentity("");
+        credentials = new CredentialLoader(config.network(), meters);
         SecureRandom random = new SecureRandom();
         loops = new EventLoops(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
         cluster = new ClusterConnection(
@@ -37,7 +37,7 @@ public final class TableClient implements AutoCloseable {
                         .setSoftware(ClusterVersions.THIS_BUILD)
                         .build(),
                 config.seeds().stream().map(Member::toRecord).toList(),
-                config.network().createTransport(loops, identity),
+                config.network().createTransport(loops, credentials.createIdentity("")),
                 System::nanoTime,
                 config.requestTimeout(),
                 random.nextLong(),
@@ -117,5 +117,6 @@ public final class TableClient implements AutoCloseable {
     @Override
     public void close() {
         loops.close();
+        credentials.close();
     }
 }

@@ -70,7 +70,7 @@ class ClusterContractTest {
     @Test
     void refusesClientWithAnotherSecret() {
         TableClient unauthorizedClient = cluster.connect(
-                Duration.ofSeconds(2), new NetworkConfig("the secret of another cluster", null, Map.of()));
+                Duration.ofSeconds(2), new NetworkConfig(List.of("the secret of another cluster"), null, Map.of()));
         assertThatThrownBy(unauthorizedClient::getStatus)
                 .isInstanceOf(UnavailableException.class)
                 .hasMessageContaining("cluster secret");

@@ -94,7 +94,7 @@ class DiskFaultTest {
     private static void assertDamagedNodeHas(String table, List<Cell> cells) {
         Address closedPort = cluster.getMember(99).address();
         NetworkConfig network = new NetworkConfig(
-                LocalCluster.PLAIN_NETWORK.clusterSecret(), null, Map.of("node-1", closedPort, "node-2", closedPort));
+                LocalCluster.PLAIN_NETWORK.clusterSecrets(), null, Map.of("node-1", closedPort, "node-2", closedPort));
         ContentTable damagedReplicas =
                 cluster.connect(Duration.ofSeconds(1), network).getContentTable(table);
         Awaitility.await()
@@ -151,6 +151,7 @@ class DiskFaultTest {
         cluster.stopNode(0);
         flipBits("raft", namePattern);
         startDamagedNode();
+        LocalCluster.waitUntil(() -> Files.notExists(dataDirectory.resolve("raft.corrupt")));
         cluster.stopNode(1);
         assertThat(client.getMetadataTable().readCell(key, key)).isPresent();
         assertThat(client.getMetadataTable()

@@ -20,7 +20,7 @@ import org.awaitility.Awaitility;
 
 /** Storage nodes in this process, on real loopback sockets and real directories. */
 final class LocalCluster implements AutoCloseable {
-    static final NetworkConfig PLAIN_NETWORK = new NetworkConfig("secret of the test cluster", null, Map.of());
+    static final NetworkConfig PLAIN_NETWORK = new NetworkConfig(List.of("secret of the test cluster"), null, Map.of());
 
     /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped node. */
     private static final AtomicInteger NEXT_PORT =
@@ -30,7 +30,7 @@ final class LocalCluster implements AutoCloseable {
     private final Path directory;
     private final NetworkConfig network;
     private final long memoryBudgetBytes;
-    private final List<Member> founders;
+    private final List<Member> initialMembers;
     private final Map<Integer, Member> members = new HashMap<>();
     private final Map<Integer, StorageNode> nodes = new ConcurrentHashMap<>();
     private final List<TableClient> clients = new ArrayList<>();
@@ -47,7 +47,8 @@ final class LocalCluster implements AutoCloseable {
         this.memoryBudgetBytes = memoryBudgetBytes;
         this.directory = directory;
         this.network = network;
-        this.founders = IntStream.range(0, nodeCount).mapToObj(this::getMember).toList();
+        this.initialMembers =
+                IntStream.range(0, nodeCount).mapToObj(this::getMember).toList();
         for (int index = 0; index < nodeCount; index++) {
             startNode(index);
         }
@@ -72,7 +73,7 @@ final class LocalCluster implements AutoCloseable {
     }
 
     void startNode(int index) throws IOException {
-        startNode(index, founders);
+        startNode(index, initialMembers);
     }
 
     private void startNode(int index, List<Member> seeds) throws IOException {
@@ -118,7 +119,7 @@ final class LocalCluster implements AutoCloseable {
 
     TableClient connect(Duration deadline, NetworkConfig clientNetwork) {
         TableClient client =
-                TableClient.connect(new TableClientConfig("", "", founders, deadline, clientNetwork), meters);
+                TableClient.connect(new TableClientConfig("", "", initialMembers, deadline, clientNetwork), meters);
         clients.add(client);
         return client;
     }

@@ -27,7 +27,7 @@ final class TestCertificates {
                 writeFile(directory, leaf.getCertificatePEM()),
                 writeFile(directory, leaf.getPrivateKeyPEM()),
                 writeFile(directory, trusted.getCertificatePEM()));
-        return new NetworkConfig(LocalCluster.PLAIN_NETWORK.clusterSecret(), tls, Map.of());
+        return new NetworkConfig(LocalCluster.PLAIN_NETWORK.clusterSecrets(), tls, Map.of());
     }
 
     private static Path writeFile(Path directory, String text) throws IOException {

@@ -1,6 +1,7 @@
 package dev.packtable.cluster;
 
 import static dev.packtable.cluster.TestCertificates.createAuthority;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,8 @@ import dev.packtable.table.ContentTable;
 import dev.packtable.table.TestCells;
 import dev.packtable.table.UnavailableException;
 import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -36,11 +39,61 @@ class TlsClusterTest {
             Address otherName =
                     new Address("localhost", cluster.getMember(0).address().port());
             NetworkConfig wrongName =
-                    new NetworkConfig(trusted.clusterSecret(), trusted.tls(), Map.of("node-0", otherName));
+                    new NetworkConfig(trusted.clusterSecrets(), trusted.tls(), Map.of("node-0", otherName));
             for (NetworkConfig network :
                     List.of(LocalCluster.PLAIN_NETWORK, createNetwork(createAuthority(), authority), wrongName)) {
                 assertThatThrownBy(cluster.connect(Duration.ofSeconds(1), network)::getStatus)
                         .isInstanceOf(UnavailableException.class);
+            }
+        }
+    }
+
+    @Test
+    void certificatesAreReloadedUnlessTheKeyDoesNotMatch() throws Exception {
+        X509Bundle oldAuthority = createAuthority();
+        X509Bundle newAuthority = createAuthority();
+        NetworkConfig node = createNetwork(oldAuthority, oldAuthority);
+        NetworkConfig renewed = createNetwork(newAuthority, newAuthority);
+        try (LocalCluster cluster = new LocalCluster(directory, 1, node)) {
+            TableClient connected = cluster.connect(Duration.ofSeconds(60), createNetwork(oldAuthority, oldAuthority));
+            connected.getStatus();
+            assertThat(cluster.meters
+                            .get("packtable.certificate.expiry.timestamp.seconds")
+                            .gauge()
+                            .value())
+                    .isEqualTo((double) oldAuthority
+                            .getCertificate()
+                            .getNotAfter()
+                            .toInstant()
+                            .getEpochSecond());
+
+            Files.copy(renewed.tls().certificateChain(), node.tls().certificateChain(), REPLACE_EXISTING);
+            assertThatThrownBy(() -> new CredentialLoader(node, cluster.meters))
+                    .isInstanceOf(IllegalArgumentException.class)
+                    .hasMessageStartingWith("cannot use");
+            Files.copy(renewed.tls().privateKey(), node.tls().privateKey(), REPLACE_EXISTING);
+            Files.writeString(node.tls().trustedCertificates(), "\uFEFF" + newAuthority.getCertificatePEM());
+
+            assertThat(cluster.connect(Duration.ofSeconds(60), renewed)
+                            .getStatus()
+                            .nodes())
+                    .allMatch(ClusterStatus.NodeStatus::ready);
+            assertThat(connected.getStatus().nodes()).allMatch(ClusterStatus.NodeStatus::ready);
+        }
+    }
+
+    @Test
+    void oneCommonSecretSuffices() throws IOException {
+        String oldSecret = "the old cluster secret";
+        String newSecret = "the new cluster secret";
+        try (LocalCluster cluster =
+                new LocalCluster(directory, 1, new NetworkConfig(List.of(newSecret, oldSecret), null, Map.of()))) {
+            for (List<String> secrets :
+                    List.of(List.of(oldSecret), List.of(newSecret), List.of("the next cluster secret", newSecret))) {
+                assertThat(cluster.connect(Duration.ofSeconds(60), new NetworkConfig(secrets, null, Map.of()))
+                                .getStatus()
+                                .nodes())
+                        .allMatch(ClusterStatus.NodeStatus::ready);
             }
         }
     }
@@ -80,7 +133,7 @@ class TlsClusterTest {
     /** Writes through a client for which the addresses of all three replicas lead to {@code survivor}. */
     private static void assertOneNodeIsNoQuorum(LocalCluster cluster, NetworkConfig network, Member survivor) {
         NetworkConfig misrouted = new NetworkConfig(
-                network.clusterSecret(),
+                network.clusterSecrets(),
                 network.tls(),
                 Map.of("node-1", survivor.address(), "node-2", survivor.address()));
         try (TableClient client = TableClient.connect(

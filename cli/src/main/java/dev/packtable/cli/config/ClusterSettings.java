@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The {@code cluster} mapping of both roles: how to reach the storage nodes. */
 public record ClusterSettings(
         Secret secretFile,
+        Optional<Secret> previousSecretFile,
         List<Member> initialMembers,
         Optional<MutualTls> tls,
         Optional<Duration> requestTimeout,
@@ -48,7 +50,9 @@ public record ClusterSettings(
 
     NetworkConfig toNetworkConfig() {
         return new NetworkConfig(
-                secretFile.value(),
+                Stream.concat(Stream.of(secretFile), previousSecretFile.stream())
+                        .map(Secret::value)
+                        .toList(),
                 tls.map(files -> new TlsConfig(
                                 files.certificateFile().path(),
                                 files.privateKeyFile().path(),

@@ -88,6 +88,10 @@ final class NodeConfigWriter {
     LocalNode applyOptions(LocalNode node, LaunchOptions options) throws IOException {
         ObjectNode original = readConfig(node);
         ObjectNode config = original.deepCopy();
+        if (node.role() == Role.FRONTEND) {
+            // A local cluster has no load balancer to wait for.
+            config.putIfAbsent("drain_delay", config.textNode("0s"));
+        }
         if (options.useTls != null && node.role() == Role.FRONTEND) {
             setKey(config, "tls", options.useTls ? describeCertificate() : yaml.nullNode());
         }
@@ -132,7 +136,6 @@ final class NodeConfigWriter {
         return yaml.createObjectNode()
                 .put("listen", node.formatHttpAddress())
                 .put("scratch_dir", "data")
-                .put("drain_delay", "0s")
                 .put("admin_token_file", SECRETS + Credentials.ADMIN_TOKEN)
                 .put("token_signing_key_file", SECRETS + Credentials.TOKEN_SIGNING_KEY);
     }

@@ -52,7 +52,7 @@ class ConfigReaderTest {
         assertThat(config.self()).isEqualTo(new Member("storage-1", "010", new Address("storage-1.example.com", 7401)));
         assertThat(config.memoryBudgetBytes()).isEqualTo(3L << 29);
         assertThat(config.deadNodeTimeout()).isEqualTo(StorageNodeConfig.DEFAULT_DEAD_NODE_TIMEOUT);
-        assertThat(config.network().clusterSecret()).isEqualTo(SECRET);
+        assertThat(config.network().clusterSecrets()).containsExactly(SECRET);
         assertThat(config.network().tls().privateKey()).isEqualTo(directory.resolve("node-key.pem"));
     }
 

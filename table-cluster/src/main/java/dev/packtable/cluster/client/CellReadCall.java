@@ -119,11 +119,11 @@ final class CellReadCall extends ReplicaCall {
     }
 
     private void startRepairs() {
-        slotsToRepair.forEach((nodeId, lacking) -> {
-            if (!lacking.isEmpty()) {
+        slotsToRepair.forEach((nodeId, missingSlots) -> {
+            if (!missingSlots.isEmpty()) {
                 attempt.repairInBackground(
                         nodeId,
-                        lacking.stream()
+                        missingSlots.stream()
                                 .filter(slot -> slot.value != null)
                                 .map(Slot::toCell)
                                 .toList());

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers an idempotent request to the leader of a Raft group. It follows the replicas' hints, and asks the others
- * while the presumed leader is silent, so a paused leader costs an election and not a call timeout.
+ * while the presumed leader does not respond, so a paused leader costs an election and not a call timeout.
  */
 final class LeaderCall {
     private static final Duration READ_HEDGE_DELAY = Duration.ofMillis(50);
@@ -49,11 +49,12 @@ final class LeaderCall {
         return result;
     }
 
-    /** A leader that has gone silent has probably been replaced, and any other replica knows by whom. */
+    /** A leader that does not answer pings has probably been replaced, and any other replica knows by whom. */
     private String selectFirstNode() {
         List<String> hosts = cluster.getMap().getTablet(request.getTabletId()).getHosts();
         String leaderId = cluster.leaderIds.getOrDefault(request.getTabletId(), hosts.getFirst());
-        Predicate<String> isAnswering = nodeId -> cluster.health.getRankAndPingIfDue(nodeId) != NodeHealth.Rank.SILENT;
+        Predicate<String> isAnswering =
+                nodeId -> cluster.health.getRankAndPingIfDue(nodeId) != NodeHealth.Rank.PING_OVERDUE;
         return isAnswering.test(leaderId)
                 ? leaderId
                 : hosts.stream().filter(isAnswering).findFirst().orElse(leaderId);

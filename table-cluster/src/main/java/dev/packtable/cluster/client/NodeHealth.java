@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 /** Which nodes a client's reads should avoid. A node is suspected until it answers a ping and is ready. Thread-safe. */
 final class NodeHealth {
     private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long SILENT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long PING_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long UNRESPONSIVE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** In the order in which reads prefer nodes. */
@@ -20,13 +20,13 @@ final class NodeHealth {
         SLOW,
         /** It may lack cells, and each read of such a cell costs a second request and a repair. */
         CATCHING_UP,
-        /** It has left a ping unanswered for {@link NodeHealth#SILENT_NANOS}. */
-        SILENT
+        /** It has left a ping unanswered for {@link NodeHealth#PING_OVERDUE_NANOS}. */
+        PING_OVERDUE
     }
 
     /** {@code firstPingNanos} is the time of the oldest unanswered ping. */
     private record Suspicion(Rank rank, long lastActionNanos, OptionalLong firstPingNanos) {
-        long getSilenceNanos(long nowNanos) {
+        long getPingAgeNanos(long nowNanos) {
             return nowNanos - firstPingNanos.orElse(nowNanos);
         }
 
@@ -72,12 +72,12 @@ final class NodeHealth {
                 && suspicions.replace(nodeId, suspicion, suspicion.withPing(nowNanos))) {
             pingSender.accept(nodeId);
         }
-        return suspicion.getSilenceNanos(nowNanos) >= SILENT_NANOS ? Rank.SILENT : suspicion.rank();
+        return suspicion.getPingAgeNanos(nowNanos) >= PING_OVERDUE_NANOS ? Rank.PING_OVERDUE : suspicion.rank();
     }
 
     /** Returns whether a node has left pings unanswered for {@link #UNRESPONSIVE_NANOS}. */
     boolean isUnresponsive(String nodeId) {
-        Suspicion suspicion = getRankAndPingIfDue(nodeId) == Rank.SILENT ? suspicions.get(nodeId) : null;
-        return suspicion != null && suspicion.getSilenceNanos(nanoClock.getAsLong()) >= UNRESPONSIVE_NANOS;
+        Suspicion suspicion = getRankAndPingIfDue(nodeId) == Rank.PING_OVERDUE ? suspicions.get(nodeId) : null;
+        return suspicion != null && suspicion.getPingAgeNanos(nanoClock.getAsLong()) >= UNRESPONSIVE_NANOS;
     }
 }

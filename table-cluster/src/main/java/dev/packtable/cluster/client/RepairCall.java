@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 
 /** Has every available replica verify its copies, and rewrites those that are missing or corrupt. */
 final class RepairCall extends ReplicaCall {
-    /** How long a replica may stay silent before it counts as unavailable. */
+    /** How long a replica may take to respond before it counts as unavailable. */
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
 
     /** Sums the results of all batches of one repair. */
@@ -65,7 +65,7 @@ final class RepairCall extends ReplicaCall {
 
     private void handleTimeout() {
         timedOut = true;
-        getSilentIds().forEach(attempt.cluster().health::markSlow);
+        getPendingIds().forEach(attempt.cluster().health::markSlow);
         completeIfSatisfied();
     }
 
@@ -91,7 +91,7 @@ final class RepairCall extends ReplicaCall {
         return haveAllAnswered()
                 || (attempt.tablet().isWriteQuorum(answeredIds)
                         && cells.stream().noneMatch(cell -> cell.holderIds.isEmpty())
-                        && (timedOut || getSilentIds().stream().allMatch(attempt.cluster().health::isUnresponsive)));
+                        && (timedOut || getPendingIds().stream().allMatch(attempt.cluster().health::isUnresponsive)));
     }
 
     @Override

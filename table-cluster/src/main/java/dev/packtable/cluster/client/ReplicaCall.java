@@ -61,7 +61,7 @@ abstract class ReplicaCall {
     }
 
     /** Returns the replicas that have neither answered nor failed so far. */
-    final List<String> getSilentIds() {
+    final List<String> getPendingIds() {
         return outstandingIds.stream()
                 .filter(nodeId -> !errors.containsKey(nodeId))
                 .toList();

@@ -112,7 +112,7 @@ public final class ContentReplicas {
                 continue;
             }
             boolean hosted = tablet.getHosts().contains(nodeId);
-            if (hosted && view.staysComplete(tablet)) {
+            if (hosted && view.isCompleteInSuccessor(tablet)) {
                 completeTabletIds.add(tablet.getId());
             } else if (!hosted
                     && view.map()

@@ -91,7 +91,7 @@ public final class HintLog {
     }
 
     /** Called periodically. Hints are offered after one full period, when the peer's own copy is no longer in flight. */
-    public void offerSettledHints() {
+    public void advanceOfferedSequence() {
         offeredSequence = nextOfferedSequence;
         nextOfferedSequence = store.getDurableSequence();
     }

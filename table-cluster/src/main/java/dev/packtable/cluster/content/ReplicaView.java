@@ -47,7 +47,7 @@ public record ReplicaView(
     }
 
     /** Returns whether this node's replica of {@code successor}, a tablet of a later map, starts out complete. */
-    boolean staysComplete(Tablet successor) {
+    boolean isCompleteInSuccessor(Tablet successor) {
         TabletRecord record = successor.getRecord();
         if (record.getRecoveryEpoch() > map.getEpoch()) {
             return registered && successor.getReplicas().equals(List.of(nodeId));

@@ -102,7 +102,7 @@ public final class SpaceReclaimer {
 
     /** Returns the files, with the sparsest first. */
     private List<FileUsage> measureFiles() {
-        // Listed before the scan, so that the scan sees every location in a file that counts as settled.
+        // Listed before the scan, so that the scan sees every location in a file that counts as immutable.
         List<ValueFiles.FileStatus> files = cells.files.listFiles();
         Map<Integer, Long> liveBytes = new HashMap<>();
         SizeHistogram histogram = new SizeHistogram();
@@ -133,7 +133,7 @@ public final class SpaceReclaimer {
             }
             excessBytes -= usage.getGarbageBytes();
             int fileId = usage.file().fileId();
-            if (!usage.file().settled() || copiedBytes + usage.liveBytes() > maxCopiedBytes) {
+            if (!usage.file().immutable() || copiedBytes + usage.liveBytes() > maxCopiedBytes) {
                 cells.files.seal(fileId);
                 cells.mayHaveGarbage.set(true);
             } else if (usage.liveBytes() == 0) {

@@ -5,6 +5,7 @@ import dev.packtable.cluster.content.ContentReplicas;
 import dev.packtable.cluster.content.ReplicaView;
 import dev.packtable.cluster.content.SpaceReclaimer;
 import dev.packtable.cluster.content.TabletStatistics;
+import dev.packtable.cluster.placement.ClusterHealth;
 import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.placement.MapEditor;
 import dev.packtable.cluster.placement.Tablet;
@@ -25,6 +26,7 @@ import dev.packtable.cluster.repair.Scrubber;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.runtime.Scheduler;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,7 @@ public final class Node {
     private final Set<String> peerIdsWithHints = new TreeSet<>();
     private Scheduler.Timer reconcileTimer = Scheduler.Timer.NONE;
     private boolean admitted;
+    private volatile boolean redundant;
 
     /** The newest map that a peer sent before this node was admitted and could store it. */
     private volatile @Nullable TabletMap pendingMap;
@@ -106,6 +109,25 @@ public final class Node {
         return lastReport;
     }
 
+    /** Is empty unless this node leads the placement group. May be called on any thread. */
+    public Optional<ClusterHealth> findClusterHealth() {
+        return controller.findHealth();
+    }
+
+    /** Returns whether ready peers hold every acknowledged write of this node's tablets. May be called on any thread. */
+    public boolean isRedundant() {
+        return redundant;
+    }
+
+    private boolean isHeldByReadyPeers(Tablet tablet) {
+        return tablet.getReplicas().stream()
+                        .filter(peerId -> !peerId.equals(nodeId)
+                                && tablet.getTargetReplicas().contains(peerId)
+                                && peers.isReady(peerId))
+                        .count()
+                >= tablet.getCatchUpSourceCount();
+    }
+
     private void startReplicas() {
         admitted = true;
         try {
@@ -123,7 +145,7 @@ public final class Node {
                         context.disk().freeBytes())
                 .start();
         context.scheduler().repeat(TICK_PERIOD, () -> {
-            content.getHints().offerSettledHints();
+            content.getHints().advanceOfferedSequence();
             context.workers().execute(() -> statistics.refresh(TICK_PERIOD));
             controller.runPlanner(this::createReport);
         });
@@ -132,9 +154,9 @@ public final class Node {
     /** Takes the next step toward what the tablet map asks of this node. It repeats faster while there is work to do. */
     private void reconcile() {
         reconcileTimer.cancel();
-        boolean steady = lastReport.getReady()
+        boolean converged = lastReport.getReady()
                 && content.getMap().getHostedTablets(nodeId).stream().noneMatch(Tablet::isMoving);
-        reconcileTimer = context.scheduler().schedule(steady ? TICK_PERIOD : BUSY_TICK_PERIOD, this::reconcile);
+        reconcileTimer = context.scheduler().schedule(converged ? TICK_PERIOD : BUSY_TICK_PERIOD, this::reconcile);
         Set<String> peerIds = selectPeerIds();
         if (!admitted && peers.isAdmittedBy(peerIds)) {
             startReplicas();
@@ -142,7 +164,7 @@ public final class Node {
         if (controller.isLeader()) {
             peerIds.forEach(peerId -> peers.ping(peerId, true));
         } else {
-            peers.pingRoundRobin(peerIds, steady);
+            peers.pingRoundRobin(peerIds, converged);
         }
         if (admitted) {
             registerIfNeeded();
@@ -158,6 +180,8 @@ public final class Node {
             LOG.info("node {} is {}", nodeId, report.getReady() ? "ready" : "catching up");
         }
         lastReport = report;
+        redundant = content.getView().registered()
+                && content.getMap().getHostedTablets(nodeId).stream().allMatch(this::isHeldByReadyPeers);
     }
 
     private TabletMap getNewestMap() {
@@ -223,7 +247,7 @@ public final class Node {
     Pong answerPing(Ping ping) {
         TabletMap map = content.getMap();
         Pong.Builder pong = Pong.newBuilder()
-                .setFoundersChecksum(peers.getFoundersChecksum())
+                .setInitialMembersChecksum(peers.getInitialMembersChecksum())
                 .setReady(lastReport.getReady());
         if (ping.getMapEpoch() < map.getEpoch()) {
             pong.setMap(map.getRecord());
@@ -278,9 +302,9 @@ public final class Node {
                 raft.describeReplica(tablet.getId(), replica);
             }
             // A replica that is moving in or out serves no request that the others could not.
-            boolean staying = tablet.getReplicas().contains(nodeId)
+            boolean retained = tablet.getReplicas().contains(nodeId)
                     && tablet.getTargetReplicas().contains(nodeId);
-            ready &= replica.getCaughtUp() || !staying;
+            ready &= replica.getCaughtUp() || !retained;
         }
         return report.setReady(ready).build();
     }

@@ -58,7 +58,7 @@ final class PeerMonitor implements RaftNetwork {
     private final Supplier<TabletMap> mapSupplier;
     private final BiConsumer<String, Reply> replyListener;
     private final long bootId;
-    private final int foundersChecksum;
+    private final int initialMembersChecksum;
     private final Map<String, Peer> peers = new HashMap<>();
     private long lastTickSequence;
     private int seedFetchCount;
@@ -68,14 +68,14 @@ final class PeerMonitor implements RaftNetwork {
         this.mapSupplier = mapSupplier;
         this.replyListener = replyListener;
         this.bootId = context.random().nextLong();
-        this.foundersChecksum = context.settings().initialMap().getNodes().stream()
+        this.initialMembersChecksum = context.settings().initialMap().getNodes().stream()
                 .map(node -> node.getId() + "/" + node.getZone())
                 .toList()
                 .hashCode();
     }
 
-    int getFoundersChecksum() {
-        return foundersChecksum;
+    int getInitialMembersChecksum() {
+        return initialMembersChecksum;
     }
 
     private Peer getPeer(String nodeId) {
@@ -98,17 +98,17 @@ final class PeerMonitor implements RaftNetwork {
 
     /**
      * Returns whether this node may start to vote and answer. One peer must have verified it, and the others must have
-     * had their chance to object. A founder with new stores needs all of them, or two replaced machines could found a
+     * had their chance to object. An initial member with new stores needs all of them, or two replaced machines could bootstrap a
      * second, empty cluster.
      */
     boolean isAdmittedBy(Set<String> peerIds) {
         return peerIds.stream().allMatch(this::isVerifiedBy)
-                || (!isFounding()
+                || (!isBootstrapping()
                         && peerIds.stream().anyMatch(this::isVerifiedBy)
                         && peerIds.stream().allMatch(nodeId -> getPeer(nodeId).attempted));
     }
 
-    private boolean isFounding() {
+    private boolean isBootstrapping() {
         return context.settings().initialMap().findNode(context.getNodeId()) != null
                 && (context.disk().raftStore().getOrigin() == SequencedStore.Origin.NEW
                         || context.disk().contentStore().getOrigin() == SequencedStore.Origin.NEW);
@@ -117,11 +117,11 @@ final class PeerMonitor implements RaftNetwork {
     /**
      * Pings the unreachable ones of {@code peerIds}, and the few others whose last ping is oldest. Called once per tick.
      *
-     * @param steady whether this node is ready and none of its tablets is moving
+     * @param converged whether this node is ready and none of its tablets is moving
      */
-    void pingRoundRobin(Set<String> peerIds, boolean steady) {
+    void pingRoundRobin(Set<String> peerIds, boolean converged) {
         long sequence = context.disk().contentStore().getDurableSequence();
-        int pingCount = steady && peerIds.size() > MAX_PINGS_PER_SECOND
+        int pingCount = converged && peerIds.size() > MAX_PINGS_PER_SECOND
                 ? Math.clamp(
                         (sequence - lastTickSequence) / WRITES_PER_PING, MIN_PINGS_PER_SECOND, MAX_PINGS_PER_SECOND)
                 : MAX_PINGS_PER_SECOND;
@@ -225,7 +225,7 @@ final class PeerMonitor implements RaftNetwork {
             return;
         }
         peer.attempted = true;
-        if (reply.isOk() && isFounding() && pong.getFoundersChecksum() != foundersChecksum) {
+        if (reply.isOk() && isBootstrapping() && pong.getInitialMembersChecksum() != initialMembersChecksum) {
             if (changed) {
                 LOG.error("node {} has other initial members; this node waits until their IDs and zones agree", nodeId);
             }

@@ -62,7 +62,7 @@ final class PeerWatermarks {
         if (!updated.equals(last)) {
             heartbeats.put(updated.getNodeId(), updated);
             unpersisted.put(updated.getNodeId(), updated);
-            // That a founder has written at all is what keeps it from ever founding again.
+            // Once an initial member has written anything, it must never bootstrap again.
             if (remembered.getRaft() == 0 || remembered.getContent() == 0) {
                 persistDueNanos = scheduler.getNanoTime();
             }

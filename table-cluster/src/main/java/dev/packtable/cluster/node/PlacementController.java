@@ -1,6 +1,7 @@
 package dev.packtable.cluster.node;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.placement.ClusterHealth;
 import dev.packtable.cluster.placement.ClusterReports;
 import dev.packtable.cluster.placement.MapEditor;
 import dev.packtable.cluster.placement.PlacementPlanner;
@@ -19,11 +20,13 @@ import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.cluster.storage.StorageException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +47,8 @@ final class PlacementController {
     /** The version of a map cell that is no newer than the node's map. */
     private long installedVersion;
 
+    private volatile @Nullable ClusterHealth health;
+
     PlacementController(
             NodeContext context, RaftHost raft, Supplier<TabletMap> mapSupplier, Consumer<MapRecord> mapInstaller) {
         this.context = context;
@@ -54,6 +59,10 @@ final class PlacementController {
 
     boolean isLeader() {
         return raft.isLeader(TabletMap.PLACEMENT_GROUP_ID);
+    }
+
+    Optional<ClusterHealth> findHealth() {
+        return Optional.ofNullable(health);
     }
 
     void recordPingReply(String nodeId, Reply reply) {
@@ -71,6 +80,7 @@ final class PlacementController {
     /** Called periodically on every node. */
     void runPlanner(Supplier<NodeReport> ownReport) {
         if (!isLeader()) {
+            health = null;
             reports.clear();
             unreachableSinceNanos.clear();
             return;
@@ -82,6 +92,7 @@ final class PlacementController {
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
         ClusterReports current = new ClusterReports(reports);
+        health = ClusterHealth.compute(mapSupplier.get(), current);
         Futures.onCompletion(
                 updateMap(editor -> PlacementPlanner.plan(
                         editor, current, deadNodeIds, context.settings().tabletSplitBytes())),

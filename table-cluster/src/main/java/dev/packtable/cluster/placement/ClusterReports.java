@@ -91,7 +91,7 @@ public final class ClusterReports {
     }
 
     /** Returns whether the tablet is not moving and all its replicas are caught up. */
-    boolean isSteady(Tablet tablet) {
+    boolean isConverged(Tablet tablet) {
         return !tablet.isMoving()
                 && countCaughtUp(tablet) == tablet.getReplicas().size();
     }

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** Computes epoch 1 of the tablet map. Every founder computes the same one, so no message is needed to agree on it. */
+/** Computes epoch 1 of the tablet map. Every initial member computes the same one, so no message is needed to agree on it. */
 public final class InitialMap {
     private static final int MIN_TABLETS_PER_TABLE = 12;
     private static final int KEY_PREFIX_COUNT = 1 << 16;
@@ -19,13 +19,16 @@ public final class InitialMap {
 
     private InitialMap() {}
 
-    public static TabletMap create(List<NodeRecord> founders) {
-        return create(founders, TabletMap.METADATA_GROUP_COUNT, Math.max(MIN_TABLETS_PER_TABLE, 2 * founders.size()));
+    public static TabletMap create(List<NodeRecord> initialMembers) {
+        return create(
+                initialMembers,
+                TabletMap.METADATA_GROUP_COUNT,
+                Math.max(MIN_TABLETS_PER_TABLE, 2 * initialMembers.size()));
     }
 
-    public static TabletMap create(List<NodeRecord> founders, int metadataGroupCount, int tabletsPerTable) {
+    public static TabletMap create(List<NodeRecord> initialMembers, int metadataGroupCount, int tabletsPerTable) {
         InitialMap builder = new InitialMap();
-        founders.stream().sorted(Comparator.comparing(NodeRecord::getId)).forEach(builder.map::addNodes);
+        initialMembers.stream().sorted(Comparator.comparing(NodeRecord::getId)).forEach(builder.map::addNodes);
         for (int groupId = 0; groupId <= metadataGroupCount; groupId++) {
             builder.addTablet(ByteString.EMPTY, ByteString.EMPTY);
         }

@@ -110,7 +110,7 @@ final class MovePlanner {
             return;
         }
         map.getTablets().stream()
-                .filter(tablet -> !editor.isChanged(tablet) && reports.isSteady(tablet))
+                .filter(tablet -> !editor.isChanged(tablet) && reports.isConverged(tablet))
                 .map(tablet -> Map.entry(tablet, -getLoad(tablet)))
                 .sorted(Map.Entry.comparingByValue())
                 .forEach(largestFirst -> improvePlacement(largestFirst.getKey()));

@@ -53,7 +53,7 @@ public final class PlacementPlanner {
             String current = group.getReplicas().getFirst();
             String best = Collections.min(
                     group.getReplicas(), Comparator.comparingInt(nodeId -> leaderCounts.getOrDefault(nodeId, 0)));
-            if (reports.isSteady(group)
+            if (reports.isConverged(group)
                     && leaderCounts.getOrDefault(current, 0) > leaderCounts.getOrDefault(best, 0) + 1) {
                 editor.preferLeader(group, best);
                 leaderCounts.merge(current, -1, Integer::sum);

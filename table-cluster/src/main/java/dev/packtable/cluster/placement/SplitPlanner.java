@@ -47,7 +47,7 @@ public final class SplitPlanner {
             boolean hot = tableRate >= BUSY_TABLE_KEYS_PER_SECOND && reports.getKeysPerSecond(tablet) > maxRate;
             if ((hot || reports.getStoredBytes(tablet) > maxBytes)
                     && !editor.isChanged(tablet)
-                    && reports.isSteady(tablet)) {
+                    && reports.isConverged(tablet)) {
                 reports.streamReplicaReports(tablet)
                         .map(ReplicaReport::getSplitKey)
                         .filter(key -> !key.isEmpty())

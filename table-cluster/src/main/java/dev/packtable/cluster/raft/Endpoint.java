@@ -5,9 +5,9 @@ import io.microraft.RaftEndpoint;
 import java.util.Collection;
 import java.util.List;
 
-/** One membership of a node in a group. Founders have the token 0, and every later membership has a random one. */
+/** One membership of a node in a group. Initial members have the token 0, and every later membership has a random one. */
 record Endpoint(String nodeId, long token) implements RaftEndpoint {
-    static final long FOUNDER_TOKEN = 0;
+    static final long INITIAL_MEMBER_TOKEN = 0;
 
     static Endpoint of(EndpointRecord record) {
         return new Endpoint(record.getNodeId(), record.getToken());

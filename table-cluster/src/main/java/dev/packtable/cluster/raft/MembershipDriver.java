@@ -48,7 +48,7 @@ final class MembershipDriver {
         }
         RaftGroupMembers current = replica.getNode().getCommittedMembers();
         Optional<Endpoint> member = findOnNode(Endpoint.castAll(current.getMembers()), joiner.nodeId());
-        boolean wasMember = request.getLastLogIndex() > 0 || joiner.token() == Endpoint.FOUNDER_TOKEN;
+        boolean wasMember = request.getLastLogIndex() > 0 || joiner.token() == Endpoint.INITIAL_MEMBER_TOKEN;
         if (request.getTerm() > replica.getTerm() || !isLatest(current)) {
             throw RpcException.ofRefusal("the members may have changed");
         } else if (wasMember && !current.getMembers().contains(joiner)) {
@@ -84,7 +84,7 @@ final class MembershipDriver {
         }
         findOnNode(voters, targets.getFirst())
                 .filter(preferred -> !preferred.equals(replica.getEndpoint()))
-                .ifPresent(preferred -> withReport(report -> transferWhenStable(report, preferred)));
+                .ifPresent(preferred -> withReport(report -> transferWhenReady(report, preferred)));
     }
 
     private void removeMember(RaftGroupMembers current, Endpoint member) {
@@ -100,7 +100,7 @@ final class MembershipDriver {
     }
 
     /** A node that is not ready is busy catching up, and every write would wait for its disk. */
-    private void transferWhenStable(RaftNodeReport report, Endpoint preferred) {
+    private void transferWhenReady(RaftNodeReport report, Endpoint preferred) {
         if (!isFollowing(report, preferred) || !network.isReady(preferred.nodeId())) {
             preferredLeaderUsableSinceNanos = scheduler.getNanoTime();
         } else if (scheduler.hasElapsed(preferredLeaderUsableSinceNanos, LEADER_TRANSFER_DELAY)) {

@@ -45,16 +45,17 @@ public final class RaftHost {
             case NEW ->
                 initialMap.getHostedTablets(context.nodeId()).stream()
                         .filter(tablet -> !tablet.isContent())
-                        .forEach(tablet -> startEmptyReplica(tablet, Endpoint.FOUNDER_TOKEN));
+                        .forEach(tablet -> startEmptyReplica(tablet, Endpoint.INITIAL_MEMBER_TOKEN));
         }
     }
 
-    /** A learner starts from a guess of the founders, which the leader's log or snapshot then replaces. */
+    /** A learner starts from a guess of the initial members, which the leader's log or snapshot then replaces. */
     private void startEmptyReplica(Tablet tablet, long token) {
-        List<Endpoint> founders = tablet.getReplicas().stream()
-                .map(nodeId -> new Endpoint(nodeId, Endpoint.FOUNDER_TOKEN))
+        List<Endpoint> initialMembers = tablet.getReplicas().stream()
+                .map(nodeId -> new Endpoint(nodeId, Endpoint.INITIAL_MEMBER_TOKEN))
                 .toList();
-        startReplica(StoredReplica.ofEmptyLog(createRecord(tablet, new Endpoint(context.nodeId(), token), founders)));
+        startReplica(
+                StoredReplica.ofEmptyLog(createRecord(tablet, new Endpoint(context.nodeId(), token), initialMembers)));
     }
 
     private static ReplicaRecord createRecord(Tablet tablet, Endpoint endpoint, List<Endpoint> initialMembers) {

@@ -59,7 +59,7 @@ final class Connection {
     private boolean timeoutCheckScheduled;
     private long unsentBytes;
     private long lastCallId;
-    private int silentCheckCount;
+    private int checksWithoutResponse;
     private long lastResponseNanos;
     private long nextConnectNanos = System.nanoTime();
     private String lastError = "connection closed";
@@ -218,7 +218,7 @@ final class Connection {
             }
         }
         if (channel != null && !sentCalls.isEmpty() && now - lastResponseNanos > KEEPALIVE_DELAY_NANOS) {
-            handleSilence(channel);
+            handleMissingResponse(channel);
         }
         failSentCalls(call -> now - call.deadlineNanos() >= 0, "timed out");
         timeoutCheckScheduled = false;
@@ -226,19 +226,19 @@ final class Connection {
     }
 
     /** After a partition, a new connection recovers sooner than TCP's retransmission would. */
-    private void handleSilence(Channel silent) {
-        silentCheckCount++;
-        if (silentCheckCount == 1) {
-            FrameCodec.write(silent, Frame.KEEPALIVE);
-        } else if (silentCheckCount > MAX_CHECKS_WITHOUT_RESPONSE) {
+    private void handleMissingResponse(Channel target) {
+        checksWithoutResponse++;
+        if (checksWithoutResponse == 1) {
+            FrameCodec.write(target, Frame.KEEPALIVE);
+        } else if (checksWithoutResponse > MAX_CHECKS_WITHOUT_RESPONSE) {
             lastError = "the node does not respond";
-            silent.close();
+            target.close();
         }
     }
 
     private void recordResponse() {
         lastResponseNanos = System.nanoTime();
-        silentCheckCount = 0;
+        checksWithoutResponse = 0;
     }
 
     private final class ResponseHandler extends SimpleChannelInboundHandler<Frame> {

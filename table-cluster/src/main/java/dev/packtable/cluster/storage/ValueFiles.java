@@ -42,8 +42,8 @@ public final class ValueFiles implements AutoCloseable {
         }
     }
 
-    /** A file is {@code settled} when it takes no more values, and the location of each has been released. */
-    public record FileStatus(int fileId, long sizeBytes, boolean settled) {}
+    /** A file is {@code immutable} when it takes no more values, and the location of each has been released. */
+    public record FileStatus(int fileId, long sizeBytes, boolean immutable) {}
 
     private final Path directory;
     private final Consumer<StorageException> failureListener;
@@ -166,7 +166,7 @@ public final class ValueFiles implements AutoCloseable {
                 .toList();
     }
 
-    /** Stops appending to the file, so that it can settle. */
+    /** Stops appending to the file, so that it becomes immutable. */
     public synchronized void seal(int fileId) {
         activeFileId = Math.max(activeFileId, fileId + 1);
     }

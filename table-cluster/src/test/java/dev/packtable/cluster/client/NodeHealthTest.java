@@ -22,12 +22,12 @@ class NodeHealthTest {
     }
 
     @Test
-    void slowNodeIsSilentOnlyOnceItsPingIsOverdue() {
+    void slowNodeRanksLastOnlyOnceItsPingIsOverdue() {
         health.markSlow(NODE_ID);
 
         assertThat(getRankAfter(500)).isEqualTo(NodeHealth.Rank.SLOW);
         assertThat(getRankAfter(100)).isEqualTo(NodeHealth.Rank.SLOW);
-        assertThat(getRankAfter(200)).isEqualTo(NodeHealth.Rank.SILENT);
+        assertThat(getRankAfter(200)).isEqualTo(NodeHealth.Rank.PING_OVERDUE);
         assertThat(pingedIds).containsExactly(NODE_ID);
     }
 

@@ -76,7 +76,7 @@ class PlacementPropertiesTest {
         return new ClusterReports(reports);
     }
 
-    private static TabletMap planUntilSteady(TabletMap start) {
+    private static TabletMap planUntilConverged(TabletMap start) {
         TabletMap map = start;
         for (int step = 0; step < 100; step++) {
             MapEditor editor = new MapEditor(map);
@@ -116,18 +116,19 @@ class PlacementPropertiesTest {
 
     @Property(tries = 25, seed = "1")
     void newAndGrownClustersAreBalanced(
-            @ForAll @IntRange(min = 1, max = 20) int foundersPerZone,
+            @ForAll @IntRange(min = 1, max = 20) int initialMembersPerZone,
             @ForAll @IntRange(min = 1, max = 19) int addedPerZone) {
-        TabletMap initial = InitialMap.create(createNodes(0, 3 * foundersPerZone));
+        TabletMap initial = InitialMap.create(createNodes(0, 3 * initialMembersPerZone));
         assertBalanced(initial);
         MapEditor editor = new MapEditor(initial);
-        createNodes(3 * foundersPerZone, 3 * (foundersPerZone + addedPerZone)).forEach(editor::registerNode);
-        assertBalanced(planUntilSteady(new TabletMap(editor.build())));
+        createNodes(3 * initialMembersPerZone, 3 * (initialMembersPerZone + addedPerZone))
+                .forEach(editor::registerNode);
+        assertBalanced(planUntilConverged(new TabletMap(editor.build())));
     }
 
     @Test
     void inflatedSizeEstimatesOfOneNodeMoveNoTablet() {
-        TabletMap map = planUntilSteady(InitialMap.create(createNodes(0, 60)));
+        TabletMap map = planUntilConverged(InitialMap.create(createNodes(0, 60)));
         MapEditor editor = new MapEditor(map);
         ClusterReports reports = createIdealReports(map, nodeId -> nodeId.equals("node-0") ? 200 << 20 : 100 << 20);
 
@@ -150,13 +151,14 @@ class PlacementPropertiesTest {
                         .toList())
                 .toList();
         for (String replicas : List.of(before, after)) {
-            List<List<String>> steadyQuorums = subsets.stream()
+            List<List<String>> quorumsWithoutMove = subsets.stream()
                     .filter(createTablet.apply(replicas, "")::isWriteQuorum)
                     .toList();
             assertThat(subsets)
                     .filteredOn(createTablet.apply(before, after)::isWriteQuorum)
                     .isNotEmpty()
-                    .allMatch(quorum -> steadyQuorums.stream().noneMatch(other -> Collections.disjoint(quorum, other)));
+                    .allMatch(quorum ->
+                            quorumsWithoutMove.stream().noneMatch(other -> Collections.disjoint(quorum, other)));
         }
     }
 }

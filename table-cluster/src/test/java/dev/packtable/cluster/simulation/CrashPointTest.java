@@ -60,7 +60,7 @@ class CrashPointTest {
         client.await(removal);
 
         cluster.assertFullyReplicated(cells);
-        assertThat(cluster.runUntilSteady(3).getHostedTablets(SOURCE_ID)).isEmpty();
+        assertThat(cluster.runUntilConverged(3).getHostedTablets(SOURCE_ID)).isEmpty();
         client.assertRowsReadable(cells);
         assertThat(client.getValue()).isEqualTo("value");
         return hasCrashed.getAsBoolean();
@@ -73,7 +73,7 @@ class CrashPointTest {
         List<Cell> cells = cluster.client.writeNewCells(300);
 
         cluster.assertFullyReplicated(cells);
-        assertThat(cluster.runUntilSteady(3).getTablets())
+        assertThat(cluster.runUntilConverged(3).getTablets())
                 .hasSizeGreaterThan(cluster.initialMap.getTablets().size());
         cluster.client.assertRowsReadable(cells);
         return hasCrashed.getAsBoolean();

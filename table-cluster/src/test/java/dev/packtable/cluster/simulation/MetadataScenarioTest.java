@@ -146,7 +146,7 @@ class MetadataScenarioTest {
     }
 
     @Test
-    void twoNewMachinesDoNotFoundAnEmptyCluster() {
+    void twoNewMachinesDoNotBootstrapAnEmptyCluster() {
         client.putValue("value");
         leader.kill();
         for (SimulatedNode node : cluster.getNodesExcept(leader)) {
@@ -252,7 +252,13 @@ class MetadataScenarioTest {
         putManyValues(writeCount, valueSize);
         client.putValue("last");
         AtomicInteger messageCount = new AtomicInteger();
+        Set<String> snapshotParticipantIds = new HashSet<>();
         cluster.network.interceptor = (targetId, request) -> {
+            if (request.getTabletId() == METADATA_GROUP_ID
+                    && request.getRaft().getKind().name().startsWith("INSTALL_SNAPSHOT")) {
+                snapshotParticipantIds.addAll(
+                        List.of(targetId, request.getRaft().getSender().getNodeId()));
+            }
             messageCount.addAndGet(request.hasRaft() && targetId.equals(follower.id) ? 1 : 0);
             return Duration.ZERO;
         };
@@ -260,6 +266,7 @@ class MetadataScenarioTest {
         follower.start();
         cluster.runUntilCaughtUp();
         assertThat(messageCount).hasValueLessThan(200);
+        assertThat(snapshotParticipantIds).isEqualTo(valueSize > 1 ? Set.of(leader.id, follower.id) : Set.of());
 
         cluster.nodes.forEach(SimulatedNode::kill);
         cluster.getNodesExcept(leader).forEach(SimulatedNode::start);
@@ -402,5 +409,23 @@ class MetadataScenarioTest {
         preferred.start();
         client.putValue("new");
         cluster.runUntilCaughtUp();
+    }
+
+    @Test
+    void leadershipTransferDelaysConcurrentWritesOnlyBriefly() {
+        SimulatedNode preferred = cluster.getNode(
+                cluster.initialMap.getTablet(METADATA_GROUP_ID).getReplicas().getFirst());
+        preferred.kill();
+        client.putValue("old");
+        preferred.start();
+        cluster.runUntilCaughtUp();
+        assertThat(cluster.findLeader(METADATA_GROUP_ID)).isNotEqualTo(preferred);
+        cluster.nodes.forEach(
+                node -> node.raftStore.syncNanos = Duration.ofMillis(10).toNanos());
+        long startNanos = simulation.getNanoTime();
+        while (!client.process.hasElapsed(startNanos, Duration.ofSeconds(15))) {
+            assertThat(cluster.measureTime(() -> client.putValue("new"))).isLessThan(Duration.ofMillis(300));
+        }
+        assertThat(cluster.findLeader(METADATA_GROUP_ID)).isEqualTo(preferred);
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.placement.ClusterHealth;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.KeyList;
@@ -43,7 +44,7 @@ class PlacementScenarioTest {
         IntStream.range(0, 6).forEach(_ -> cluster.addNode());
         cluster.runUntilCaughtUp();
         cluster.assertFullyReplicated(cells);
-        assertZonesDistinct(cluster.runUntilSteady(3));
+        assertZonesDistinct(cluster.runUntilConverged(3));
         List<Long> cellCounts = cluster.nodes.stream()
                 .map(node -> cells.stream().filter(node::hasCell).count())
                 .toList();
@@ -60,7 +61,7 @@ class PlacementScenarioTest {
         SimulatedCluster cluster = new SimulatedCluster(4, nodeCount);
         List<Cell> cells = TestCells.createCells(cluster.simulation.random, ByteString.copyFromUtf8("one pool"), 20, 1);
         cluster.client.await(cluster.client.content.write(cluster.client.process, cells));
-        TabletMap before = cluster.runUntilSteady(3);
+        TabletMap before = cluster.runUntilConverged(3);
         Tablet tablet = before.getContentTablet(ByteString.copyFrom(SimulatedNode.encodeKey(cells.getFirst())));
         Request read = tablet.newRequest()
                 .setReadCells(KeyList.newBuilder().addAllKeys(Collections.nCopies(100_000, tablet.getStartKey())))
@@ -70,13 +71,13 @@ class PlacementScenarioTest {
             transport.send(before.findNode(tablet.getReplicas().get(count % 3)), read);
         }
         cluster.simulation.runFor(Duration.ofSeconds(5));
-        assertThat(cluster.runUntilSteady(3).getTablets().size()
+        assertThat(cluster.runUntilConverged(3).getTablets().size()
                         > before.getTablets().size())
                 .isEqualTo(expectedToSplit);
     }
 
     @Test
-    void everyFounderCanBeReplacedWhileClientsWork() {
+    void everyInitialMemberCanBeReplacedWhileClientsWork() {
         SimulatedCluster cluster = new SimulatedCluster(5, 3);
         SimulatedClient client = cluster.client;
         Workload workload = new Workload(cluster);
@@ -85,12 +86,12 @@ class PlacementScenarioTest {
         IntStream.range(0, 3).forEach(_ -> cluster.addNode());
         cluster.runUntilCaughtUp();
         cluster.nodes.getFirst().kill();
-        for (SimulatedNode founder : cluster.nodes.subList(0, 3)) {
-            client.await(client.admin.removeNode(client.process, founder.id));
-            founder.kill();
+        for (SimulatedNode initialMember : cluster.nodes.subList(0, 3)) {
+            client.await(client.admin.removeNode(client.process, initialMember.id));
+            initialMember.kill();
         }
         workload.stop();
-        assertThat(cluster.runUntilSteady(3).getNodes())
+        assertThat(cluster.runUntilConverged(3).getNodes())
                 .extracting(NodeRecord::getId)
                 .containsExactlyInAnyOrder("node-3", "node-4", "node-5");
         cluster.assertFullyReplicated(workload.acknowledgedCells);
@@ -124,7 +125,7 @@ class PlacementScenarioTest {
         zone.forEach(SimulatedNode::start);
         cluster.runUntilCaughtUp();
         cluster.assertFullyReplicated(cells);
-        assertZonesDistinct(cluster.runUntilSteady(3));
+        assertZonesDistinct(cluster.runUntilConverged(3));
     }
 
     @Test
@@ -181,7 +182,7 @@ class PlacementScenarioTest {
         for (int delayMillis = 0; delayMillis < 8000; delayMillis += 200) {
             SimulatedCluster cluster = new SimulatedCluster(delayMillis, 4);
             SimulatedNode onlyNodeOfZone = cluster.nodes.get(1);
-            // Replaces the node's founding endpoints, which MicroRaft itself refuses to add again.
+            // Replaces the node's initial endpoints, which MicroRaft itself refuses to add again.
             onlyNodeOfZone.emptyDisk();
             onlyNodeOfZone.start();
             cluster.runUntilCaughtUp();
@@ -197,7 +198,7 @@ class PlacementScenarioTest {
             cluster.simulation.runFor(Duration.ofSeconds(5));
             cluster.network.interceptor = (_, _) -> Duration.ZERO;
             cluster.runUntilCaughtUp();
-            assertZonesDistinct(cluster.runUntilSteady(3));
+            assertZonesDistinct(cluster.runUntilConverged(3));
             cluster.nodes.get(2).kill();
             cluster.client.putValue("next");
         }
@@ -234,5 +235,45 @@ class PlacementScenarioTest {
         operator.await(removal);
         assertThat(operator.collectNodeReports().map().getHostedTablets("node-3"))
                 .isEmpty();
+    }
+
+    @Test
+    void placementLeaderCountsDegradedTabletsAndLostQuorums() {
+        SimulatedCluster cluster = new SimulatedCluster(7, 6);
+        SimulatedNode leader = cluster.findLeader(TabletMap.PLACEMENT_GROUP_ID);
+        assertThat(leader.getNode().findClusterHealth()).contains(new ClusterHealth(0, 0, 0));
+        assertThat(cluster.getNodesExcept(leader))
+                .allMatch(node -> node.getNode().findClusterHealth().isEmpty());
+
+        List<String> placementIds =
+                cluster.initialMap.getTablet(TabletMap.PLACEMENT_GROUP_ID).getReplicas();
+        cluster.nodes.stream().filter(node -> !placementIds.contains(node.id)).forEach(SimulatedNode::kill);
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        List<Long> liveCounts = cluster.client.collectNodeReports().map().getTablets().stream()
+                .map(tablet -> tablet.getReplicas().stream()
+                        .filter(placementIds::contains)
+                        .count())
+                .toList();
+        ClusterHealth health = leader.getNode().findClusterHealth().orElseThrow();
+        assertThat(health.unreachableNodeCount()).isEqualTo(3);
+        assertThat(liveCounts).filteredOn(count -> count < 3).hasSize(health.degradedTabletCount());
+        assertThat(liveCounts).filteredOn(count -> count < 2).isNotEmpty().hasSize(health.tabletsWithoutQuorumCount());
+    }
+
+    @Test
+    void nodeIsRedundantOnlyWhileBothOtherReplicasAreReady() {
+        SimulatedCluster cluster = new SimulatedCluster(8, 3);
+        SimulatedNode full = cluster.nodes.getFirst();
+        cluster.client.writeNewCells(10);
+        full.emptyDisk();
+        full.freeDiskBytes = 0;
+        full.start();
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(full.getReport().getReady()).isFalse();
+        assertThat(full.getNode().isRedundant()).isTrue();
+
+        cluster.nodes.getLast().kill();
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(full.getNode().isRedundant()).isFalse();
     }
 }

@@ -58,7 +58,7 @@ class RestoredMachineTest {
         assertThat(witness.getValue()).isEqualTo("old");
         witness.putValue("recovered");
         leader.start();
-        cluster.runUntilSteady(3);
+        cluster.runUntilConverged(3);
         assertThat(otherClient.getValue()).isEqualTo("recovered");
     }
 

@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
-/** A founded cluster with one metadata group and, by default, two tablets per content table, and a client. */
+/** A running cluster with one metadata group and, by default, two tablets per content table, and a client. */
 final class SimulatedCluster {
     static final long METADATA_GROUP_ID = 1;
 
@@ -125,7 +125,7 @@ final class SimulatedCluster {
     }
 
     /** Waits until every tablet rests on {@code replicaCount} caught-up replicas, and returns the map. */
-    TabletMap runUntilSteady(int replicaCount) {
+    TabletMap runUntilConverged(int replicaCount) {
         AtomicReference<TabletMap> map = new AtomicReference<>();
         pollUntil("MovesFinish", () -> {
             long previousEpoch = client.collectNodeReports().map().getEpoch();
@@ -141,7 +141,7 @@ final class SimulatedCluster {
     }
 
     void assertFullyReplicated(List<Cell> cells) {
-        TabletMap map = runUntilSteady(TabletMap.REPLICATION_FACTOR);
+        TabletMap map = runUntilConverged(TabletMap.REPLICATION_FACTOR);
         pollUntil(
                 "EveryReplicaEndsWithEveryCell",
                 () -> cells.stream()

@@ -126,6 +126,10 @@ final class SimulatedNode {
         newMachineImage.run();
     }
 
+    Node getNode() {
+        return node;
+    }
+
     NodeReport getReport() {
         return isRunning() ? node.getLastReport() : NodeReport.getDefaultInstance();
     }
