@@ -54,7 +54,10 @@ final class RaftReplica implements Transport {
     /** The leader's commit index when this replica first heard from one. */
     private long catchUpIndex = Long.MAX_VALUE;
 
-    private long uncommittedBytes;
+    /** The term of the append that MicroRaft is handling. */
+private int lastAppendTerm;
+
+private long uncommittedBytes;
     private @Nullable Endpoint successor;
     private CompletableFuture<?> lastTransfer = Done.asFuture();
 
@@ -276,7 +279,8 @@ final class RaftReplica implements Transport {
             }
             case APPEND -> {
                 catchUpIndex = Math.min(catchUpIndex, envelope.getCommitIndex());
-                deliver(envelope);
+timing.execute(() -> lastAppendTerm = envelope.getTerm());
+deliver(envelope);
             }
             default -> deliver(envelope);
         }
@@ -320,6 +324,10 @@ final class RaftReplica implements Transport {
         Endpoint target = (Endpoint) raftTarget;
         RaftEnvelope.Builder envelope =
                 RaftCodec.encode(message).setTargetToken(target.token()).setSenderLastLogIndex(log.getLastIndex());
+if (envelope.getKind() == RaftEnvelope.Kind.APPEND_FAILURE && lastAppendTerm < envelope.getTerm()) {
+// The refusal of an old term has the new term. A re-elected sender would take it for a log mismatch at this index.
+envelope.clearLogIndex();
+}
         Request request =
                 Request.newBuilder().setTabletId(groupId).setRaft(envelope).build();
         if (envelope.getKind() == RaftEnvelope.Kind.APPEND) {
