@@ -24,11 +24,14 @@ import dev.packtable.cluster.repair.CatchUp;
 import dev.packtable.cluster.repair.CellCopier;
 import dev.packtable.cluster.repair.Scrubber;
 import dev.packtable.cluster.rpc.Reply;
+import dev.packtable.cluster.runtime.Done;
+import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.cluster.runtime.Scheduler;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -146,7 +149,11 @@ public final class Node {
                 .start();
         context.scheduler().repeat(TICK_PERIOD, () -> {
             content.getHints().advanceOfferedSequence();
-            context.workers().execute(() -> statistics.refresh(TICK_PERIOD));
+            Futures.onCompletion(
+                    CompletableFuture.runAsync(() -> statistics.refresh(TICK_PERIOD), context.workers())
+                            .thenApply(_ -> Done.DONE),
+                    _ -> {},
+                    context.failureListener());
             controller.runPlanner(this::createReport);
         });
     }

@@ -225,8 +225,9 @@ final class PeerMonitor implements RaftNetwork {
             return;
         }
         peer.attempted = true;
-        boolean bootstrapPeer = isBootstrapping() && context.settings().initialMap().findNode(nodeId) != null;
-if (reply.isOk() && bootstrapPeer && pong.getInitialMembersChecksum() != initialMembersChecksum) {
+        boolean bootstrapPeer =
+                isBootstrapping() && context.settings().initialMap().findNode(nodeId) != null;
+        if (reply.isOk() && bootstrapPeer && pong.getInitialMembersChecksum() != initialMembersChecksum) {
             if (changed) {
                 LOG.error("node {} has other initial members; this node waits until their IDs and zones agree", nodeId);
             }

@@ -55,9 +55,9 @@ final class RaftReplica implements Transport {
     private long catchUpIndex = Long.MAX_VALUE;
 
     /** The term of the append that MicroRaft is handling. */
-private int lastAppendTerm;
+    private int lastAppendTerm;
 
-private long uncommittedBytes;
+    private long uncommittedBytes;
     private @Nullable Endpoint successor;
     private CompletableFuture<?> lastTransfer = Done.asFuture();
 
@@ -279,8 +279,8 @@ private long uncommittedBytes;
             }
             case APPEND -> {
                 catchUpIndex = Math.min(catchUpIndex, envelope.getCommitIndex());
-timing.execute(() -> lastAppendTerm = envelope.getTerm());
-deliver(envelope);
+                timing.execute(() -> lastAppendTerm = envelope.getTerm());
+                deliver(envelope);
             }
             default -> deliver(envelope);
         }
@@ -324,10 +324,11 @@ deliver(envelope);
         Endpoint target = (Endpoint) raftTarget;
         RaftEnvelope.Builder envelope =
                 RaftCodec.encode(message).setTargetToken(target.token()).setSenderLastLogIndex(log.getLastIndex());
-if (envelope.getKind() == RaftEnvelope.Kind.APPEND_FAILURE && lastAppendTerm < envelope.getTerm()) {
-// The refusal of an old term has the new term. A re-elected sender would take it for a log mismatch at this index.
-envelope.clearLogIndex();
-}
+        if (envelope.getKind() == RaftEnvelope.Kind.APPEND_FAILURE && lastAppendTerm < envelope.getTerm()) {
+            // The refusal of an old term has the new term. A re-elected sender would take it for a log mismatch at this
+            // index.
+            envelope.clearLogIndex();
+        }
         Request request =
                 Request.newBuilder().setTabletId(groupId).setRaft(envelope).build();
         if (envelope.getKind() == RaftEnvelope.Kind.APPEND) {

@@ -429,18 +429,28 @@ class MetadataScenarioTest {
         assertThat(cluster.findLeader(METADATA_GROUP_ID)).isEqualTo(preferred);
     }
 
-@Test
-void refusalOfAppendFromOldTermReportsNoLogMismatch() {
-List<Request> requests = new ArrayList<>();
-cluster.network.interceptor = (targetId, request) -> {
-if (request.getTabletId() == METADATA_GROUP_ID && request.hasRaft() && !targetId.equals(otherFollower.id)) { requests.add(request); }
-return Duration.ZERO;
-};
-client.putValue("value");
-Request.Builder delayed = requests.stream().filter(request -> request.getRaft().getEntriesCount() > 0).findFirst().orElseThrow().toBuilder();
-delayed.getRaftBuilder().setTerm(delayed.getRaft().getTerm() - 1);
-cluster.createTransport(leader.id).send(follower.record, delayed.build());
-simulation.runFor(Duration.ofMillis(100));
-assertThat(requests).map(Request::getRaft).filteredOn(message -> message.getKind() == RaftEnvelope.Kind.APPEND_FAILURE).map(RaftEnvelope::getLogIndex).containsExactly(0L);
-}
+    @Test
+    void refusalOfAppendFromOldTermReportsNoLogMismatch() {
+        List<Request> requests = new ArrayList<>();
+        cluster.network.interceptor = (targetId, request) -> {
+            if (request.getTabletId() == METADATA_GROUP_ID && request.hasRaft() && !targetId.equals(otherFollower.id)) {
+                requests.add(request);
+            }
+            return Duration.ZERO;
+        };
+        client.putValue("value");
+        Request.Builder delayed = requests.stream()
+                .filter(request -> request.getRaft().getEntriesCount() > 0)
+                .findFirst()
+                .orElseThrow()
+                .toBuilder();
+        delayed.getRaftBuilder().setTerm(delayed.getRaft().getTerm() - 1);
+        cluster.createTransport(leader.id).send(follower.record, delayed.build());
+        simulation.runFor(Duration.ofMillis(100));
+        assertThat(requests)
+                .map(Request::getRaft)
+                .filteredOn(message -> message.getKind() == RaftEnvelope.Kind.APPEND_FAILURE)
+                .map(RaftEnvelope::getLogIndex)
+                .containsExactly(0L);
+    }
 }
