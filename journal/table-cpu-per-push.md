@@ -55,3 +55,16 @@ That is within noise, although CPU was lower in 8 of the 9 pairs when the two ea
 A 256 KiB chunk cost the node and the client 507 µs (495 to 534), or 1.9 s/GB without SHA-256, and 436 µs (429 to 443) with all six switches. One loopback stream costs 0.23 s/GB, so this is far from the floor.
 
 Delivering chunks off-heap was not built. In a profile of the hosting mix with 128 MiB caches, clearing and filling the heap array was 3% of the samples in the table client, CRC-32C 3% and SHA-256 42%. The kernel's receive path cost about 6 times as much as the array.
+
+## The four switches are removed
+
+Commit c195aae removes the polling event loop, the periodic timer, the single client thread and the commit delay; its parent 0b46db5 is the last that has them. `packtable-bench run --scenarios push-rate,requests` compared the two alternately on 32 cores, with 30,000 objects, 300 forks, 6 storage nodes and 3 front ends. Each figure is the median of three measurements on a new cluster. The host was busy during the first run with the switches.
+
+| | With the switches | Without |
+| --- | --- | --- |
+| Pushes per second | 715, 1,160, 1,350 | 1,520, 1,440, 1,160 |
+| CPU ms per push at that rate | 20.5, 16.8, 14.0 | 13.9, 14.5, 15.4 |
+| p50 of a push from 8 clients, ms | 26.9, 19.7, 16.5 | 15.5, 14.8, 17.2 |
+| p50 of a ref poll, ms | 4.14, 2.08, 1.90 | 1.70, 1.86, 1.88 |
+
+Together they gain nothing that this benchmark can see, so they were not measured one by one.
