@@ -44,7 +44,7 @@ class BackupTest extends BackupTestBase {
         cluster.deleteRepository("c/tool");
         cluster.getApi().createRepository(new RepositoryName("c/tool"), new RepositoryName("b/app"));
         forcePush("b/app", createCommit(createBlob("rewritten"), sharedCommit));
-        cluster.updateRepository("a/app", Map.of("name", "e/app", "public", false));
+        cluster.updateRepository("a/app", Map.of("name", "e/app", "public", false, "max_size_bytes", 1));
         String secondId = createSnapshot();
 
         assertThat(listSnapshotIds()).containsExactly(firstId, secondId);
@@ -56,6 +56,12 @@ class BackupTest extends BackupTestBase {
                 .hasSize(1)
                 .isEqualTo(cluster.getApi().listSshKeys());
         fork.assertMirroredBy(otherCluster.getGitUrl("b/app"));
+        fork.run("push", otherCluster.getGitUrl("d/team/empty"), "main:master");
+        assertThat(otherCluster
+                        .getRepository("d/team/empty")
+                        .get("default_branch")
+                        .asText())
+                .isEqualTo("master");
     }
 
     @Test

@@ -12,7 +12,7 @@ public final class RequestException extends CommandException {
 
     private final int status;
 
-    RequestException(String message, int status) {
+    public RequestException(String message, int status) {
         super(message);
         this.status = status;
     }

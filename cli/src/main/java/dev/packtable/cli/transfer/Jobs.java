@@ -19,11 +19,14 @@ import java.util.concurrent.Semaphore;
  * backs off, so the whole command slows down in favor of user traffic.
  */
 public final class Jobs {
-    private static final Duration INITIAL_BACKOFF = Duration.ofMillis(500);
     private static final int MAX_ATTEMPT_COUNT = 8;
 
     private final int jobCount;
+    private final Duration initialBackoff;
     private final Semaphore permits;
+
+    /** Set from when a job runs out of attempts until one succeeds, so that an outage does not cost a minute per job. */
+    private volatile boolean isRetrySuspended;
 
     public interface Job<T> {
         T run() throws IOException, InterruptedException;
@@ -33,23 +36,29 @@ public final class Jobs {
         void accept(T item) throws IOException, InterruptedException;
     }
 
-    Jobs(int jobCount) {
+    Jobs(int jobCount, Duration initialBackoff) {
         this.jobCount = jobCount;
+        this.initialBackoff = initialBackoff;
         this.permits = new Semaphore(jobCount, /* fair= */ true);
     }
 
-    /** Runs {@code job}, and repeats it for about a minute after retryable failures. It must not start another job. */
+    /** Runs {@code job}, and repeats it with exponential backoff after retryable failures. It must not start another job. */
     public <T> T runJob(Job<T> job) throws IOException, InterruptedException {
         permits.acquire();
         try {
             for (int attempt = 1; ; attempt++) {
                 try {
-                    return job.run();
+                    T result = job.run();
+                    isRetrySuspended = false;
+                    return result;
                 } catch (RequestException e) {
-                    if (!e.isRetryable() || attempt == MAX_ATTEMPT_COUNT) {
+                    if (attempt == MAX_ATTEMPT_COUNT) {
+                        isRetrySuspended = true;
+                        throw e;
+                    } else if (!e.isRetryable() || isRetrySuspended) {
                         throw e;
                     }
-                    Duration backoff = INITIAL_BACKOFF.multipliedBy(1L << (attempt - 1));
+                    Duration backoff = initialBackoff.multipliedBy(1L << (attempt - 1));
                     System.err.println("retrying in " + backoff.toMillis() + " ms: " + e.getMessage());
                     Thread.sleep(backoff);
                 }

@@ -66,8 +66,12 @@ public final class RepositoryImporter {
                 }
             }
             Map<String, Object> settings =
-                    new HashMap<>(Map.of("name", source.name().value(), "allow_force_push", false));
+                    new HashMap<>(Map.of("name", source.name().value()));
             content.copySettings().forEachEntry(settings::put);
+            if (parent == null && refs.isEmpty()) {
+                // Unless it is set, the default branch of an empty repository follows the first push.
+                settings.remove("default_branch", api.getRepository(stagingName).get("default_branch"));
+            }
             api.updateRepository(stagingName, settings);
         } catch (CommandException e) {
             api.deleteRepositoryIfExists(stagingName);
@@ -150,8 +154,10 @@ public final class RepositoryImporter {
             stagingNames.remove(abandonedName);
         }
         RepositoryName name = new RepositoryName(prefix + UUID.randomUUID());
-        Map<String, Object> fields =
-                new HashMap<>(Map.of("allow_force_push", true, "default_branch", STAGING_DEFAULT_BRANCH));
+        Map<String, Object> fields = new HashMap<>();
+        if (parent != null) {
+            fields.put("default_branch", STAGING_DEFAULT_BRANCH);
+        }
         if (id != null) {
             fields.put("id", id);
         }
