@@ -2,7 +2,11 @@ package dev.packtable.system;
 
 import static dev.packtable.system.GitObjects.createBlob;
 import static dev.packtable.system.GitObjects.createCommit;
+import static dev.packtable.system.GitObjects.createRawCommit;
+import static dev.packtable.system.GitObjects.createRawTree;
 import static dev.packtable.system.GitObjects.createTree;
+import static dev.packtable.system.GitObjects.formatIdentity;
+import static dev.packtable.system.GitObjects.formatTreeEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.RepositoryName;
@@ -140,6 +144,30 @@ class ImportTest extends TransferTestBase {
                 .hasToString("[\"refs/keep-around/\",\"refs/meta/config\"]");
         assertThat(cluster.getRepository("group/team/app").get("protected_ref_prefixes"))
                 .hasToString("[\"refs/merge-requests/\"]");
+    }
+
+    @Test
+    void importAndRestoreTakeOldDefectsThatPushesCannotAdd() throws Exception {
+        RawObject blob = createBlob("content");
+        RawObject tree =
+                createRawTree(formatTreeEntry("100644", "b", blob) + formatTreeEntry("100644", "a", blob), blob);
+        RawObject commit = createRawCommit(
+                tree, List.of(), "author %1$s\nauthor %1$s\ncommitter %1$s\n\nOld\n".formatted(formatIdentity(1)));
+        GitClient source = createSource("a/app", Map.of(MAIN, commit));
+
+        assertThat(cluster.run("import", sourceDirectory))
+                .contains("a/app: warning: commit " + commit.getId(), "a/app: warning: tree " + tree.getId());
+        cluster.run("backup", "create", outputDirectory);
+        otherCluster.run("backup", "restore", outputDirectory);
+
+        source.assertMirroredBy(otherCluster.getGitUrl("a/app"));
+        assertThat(source.execute(
+                                "push",
+                                cluster.getGitUrl(
+                                        cluster.getFrontend().createRepository().value()),
+                                "main")
+                        .expectFailure())
+                .contains("fsck");
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.packtable.frontend.FrontendConfig;
 import dev.packtable.frontend.FrontendLimits;
 import dev.packtable.frontend.FrontendServer;
 import dev.packtable.frontend.FrontendServices;
+import dev.packtable.frontend.access.ForgeUrls;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.TokenSigner;
@@ -68,7 +69,7 @@ final class InMemoryCluster implements AutoCloseable {
                         null,
                         false,
                         null,
-                        null,
+                        new ForgeUrls(null, null, null),
                         Duration.ZERO,
                         Duration.ZERO,
                         FrontendLimits.createDefault()),
