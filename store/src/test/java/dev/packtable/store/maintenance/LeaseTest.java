@@ -1,0 +1,98 @@
+package dev.packtable.store.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.pool.PoolMetadata;
+import dev.packtable.store.runtime.InlineRuntime;
+import dev.packtable.table.memory.InMemoryMetadataTable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class LeaseTest {
+    private static final PoolId POOL = new PoolId(1);
+    private static final long DURATION_MILLIS = 15_000;
+
+    private final PoolMetadata metadata = new PoolMetadata(new InMemoryMetadataTable());
+    private final ManualRuntime runtime = new ManualRuntime();
+
+    @Test
+    void leaseExcludesItsOwnKindUntilItIsClosed() {
+        try (var _ = tryAcquireMajor().orElseThrow()) {
+            assertThat(tryAcquireMajor()).isEmpty();
+            assertThat(Lease.tryAcquire(metadata, runtime, POOL, Lease.Kind.MINOR)).isPresent();
+        }
+        assertThat(tryAcquireMajor()).isPresent();
+    }
+
+    @Test
+    void acquireWaitsUntilAnAbandonedLeaseExpires() {
+        assertThat(tryAcquireMajor()).isPresent();
+        Lease.acquire(metadata, runtime, POOL, Lease.Kind.MAJOR).close();
+        assertThat(runtime.epochMillis).isEqualTo(DURATION_MILLIS);
+    }
+
+    @Test
+    void renewalKeepsTheLeasePastItsDuration() {
+        Lease lease = tryAcquireMajor().orElseThrow();
+        runtime.timeoutListener = () -> {
+            assertThat(tryAcquireMajor()).isEmpty();
+            if (runtime.epochMillis >= 4 * DURATION_MILLIS) {
+                lease.close();
+            }
+        };
+        runtime.renewalTasks.getFirst().run();
+        assertThat(runtime.epochMillis).isEqualTo(4 * DURATION_MILLIS);
+    }
+
+    @Test
+    void formerHolderDoesNotReleaseTheLeaseOfItsSuccessor() {
+        Lease expired = tryAcquireMajor().orElseThrow();
+        runtime.epochMillis = DURATION_MILLIS;
+        assertThat(tryAcquireMajor()).isPresent();
+        expired.close();
+        assertThat(tryAcquireMajor()).isEmpty();
+    }
+
+    @Test
+    void leaseFromAClockThatIsOverOneDurationAheadIsIgnored() {
+        runtime.epochMillis = DURATION_MILLIS + 1;
+        assertThat(tryAcquireMajor()).isPresent();
+        runtime.epochMillis = 1;
+        assertThat(tryAcquireMajor()).isEmpty();
+        runtime.epochMillis = 0;
+        assertThat(tryAcquireMajor()).isPresent();
+    }
+
+    private Optional<Lease> tryAcquireMajor() {
+        return Lease.tryAcquire(metadata, runtime, POOL, Lease.Kind.MAJOR);
+    }
+
+    /** Starts no task by itself. A wait advances the clock by its whole timeout. */
+    private static final class ManualRuntime extends InlineRuntime {
+        final List<Runnable> renewalTasks = new ArrayList<>();
+        Runnable timeoutListener = () -> {};
+        long epochMillis;
+
+        @Override
+        public long getEpochMillis() {
+            return epochMillis;
+        }
+
+        @Override
+        public void startIoTask(Runnable task) {
+            renewalTasks.add(task);
+        }
+
+        @Override
+        public boolean await(CompletableFuture<?> future, Duration timeout) {
+            epochMillis += timeout.toMillis();
+            timeoutListener.run();
+            return future.isDone();
+        }
+    }
+}

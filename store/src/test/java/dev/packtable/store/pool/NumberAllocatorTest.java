@@ -1,0 +1,85 @@
+package dev.packtable.store.pool;
+
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.StoreFixture;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.Threshold;
+import dev.packtable.table.KeyRange;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.memory.InMemoryMetadataTable;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
+
+class NumberAllocatorTest {
+    private static final int SPARE_COUNT = Threshold.FIRST_NUMBER_BLOCK_SIZE.getDefaultValue();
+
+    private final NumberAllocator allocator = new NumberAllocator();
+    private InMemoryMetadataTable metadata;
+    private Pool pool;
+
+    @BeforeEach
+    void createPool(@TempDir Path directory) {
+        StoreFixture fixture = new StoreFixture(directory);
+        metadata = (InMemoryMetadataTable) fixture.tables.metadata();
+        pool = fixture.createPools().readOrThrow(fixture.getMemberId(UPSTREAM).pool()).pool();
+    }
+
+    @Test
+    void onlyAnExhaustedBlockCostsAWrite() {
+        assertThat(allocator.allocate(pool, 3)).isZero();
+        long version = pool.refresh().getManifest().getVersion();
+        assertThat(allocator.allocate(pool, SPARE_COUNT)).isEqualTo(3);
+        assertThat(pool.refresh().getManifest().getVersion()).isEqualTo(version);
+        assertThat(allocator.allocate(pool, 1)).isEqualTo(3 + SPARE_COUNT);
+        assertThat(pool.refresh().getManifest().getVersion()).isGreaterThan(version);
+    }
+
+    @Test
+    void concurrentAllocatorsReturnDisjointRanges() {
+        List<NumberAllocator> allocators = Stream.generate(NumberAllocator::new).limit(3).toList();
+        List<Integer> counts = new Random(1).ints(300, 1, 2 * SPARE_COUNT).boxed().toList();
+        List<Integer> starts = Parallel.map(pool.getRuntime(), counts, count -> allocators.get(count % 3).allocate(pool, count));
+        RoaringBitmap numbers = new RoaringBitmap();
+        for (int i = 0; i < counts.size(); i++) {
+            numbers.add((long) starts.get(i), (long) starts.get(i) + counts.get(i));
+        }
+        assertThat(numbers.getCardinality()).isEqualTo(counts.stream().mapToInt(Integer::intValue).sum());
+    }
+
+    @Test
+    void lastBlockEndsAtTheMaximum() {
+        long lastStart = NumberAllocator.MAX_NUMBER - SPARE_COUNT - 1L;
+        pool.getMetadata().write(pool.getId(), List.of(), List.of(PoolCell.NEXT_NUMBER.createPut(lastStart)));
+        assertThatThrownBy(() -> allocator.allocate(pool, 2)).isInstanceOf(InvalidRequestException.class).hasMessageContaining("detach the repository");
+        assertThat(allocator.allocate(pool, 1)).isEqualTo(lastStart);
+    }
+
+    @Test
+    void lostReservationIsNotAllocatedAgain() {
+        Runnable rollback = metadata.createRollback();
+        int indexedNumber = allocator.allocate(pool, 100_000_000) + 99_999_999;
+        pool.getIndex().writeCells(pool.createWriteId(), List.of(ObjectId.zeroId()), _ -> new NumberedObject(indexedNumber, OBJ_BLOB));
+        rollback.run();
+        assertThat(new NumberAllocator().allocate(pool, 1)).isGreaterThan(indexedNumber + SPARE_COUNT);
+    }
+
+    @Test
+    void deletedPoolHasNoNumbers() {
+        pool.getMetadata().write(pool.getId(), List.of(), List.of(Mutation.deleteRange(KeyRange.ALL)));
+        assertThatThrownBy(() -> allocator.allocate(pool, 1)).isInstanceOf(UnavailableException.class);
+    }
+}
