@@ -155,13 +155,14 @@ record Detacher(
                         .tryCommit()) {
             return true;
         }
-        pools.getMetadata()
-                .write(
-                        copyId.pool(),
-                        List.of(unfenced),
-                        List.of(copy.replaceRecord(copy.getRecord().toBuilder()
-                                .clearDefaultBranch()
-                                .build())));
+        // The next round pushes into the copy, which must not refuse that because of the source's settings.
+        Mutation removeRestrictions = copy.replaceRecord(
+                copy.getRecord().toBuilder().clearDefaultBranch().build());
+        if (!pools.getMetadata()
+                .write(copyId.pool(), List.of(unfenced), List.of(removeRestrictions))
+                .isApplied()) {
+            throw createFencedError();
+        }
         return false;
     }
 
@@ -266,8 +267,10 @@ record Detacher(
     }
 
     private RepositoryState readCopy(MemberId copyId) {
-        return RepositoryState.read(pools, copyId)
-                .orElseThrow(
-                        () -> new UnavailableException("the detach lost its lease, and the sweep deleted the copy"));
+        return RepositoryState.read(pools, copyId).orElseThrow(Detacher::createFencedError);
+    }
+
+    private static UnavailableException createFencedError() {
+        return new UnavailableException("the detach lost its lease, and the sweep has cancelled it");
     }
 }

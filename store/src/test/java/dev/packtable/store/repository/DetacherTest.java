@@ -2,11 +2,16 @@ package dev.packtable.store.repository;
 
 import static dev.packtable.store.StoreFixture.FORK;
 import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.PushPolicy;
+import dev.packtable.store.PushRequest;
+import dev.packtable.store.RefCommand;
+import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
@@ -17,7 +22,9 @@ import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.Pools;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +33,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,7 +48,7 @@ class DetacherTest {
     @ValueSource(booleans = {true, false})
     void interruptedDetachLosesNothingAndLeaksNoPool(boolean isKilled, @TempDir Path directory) throws IOException {
         Set<Integer> poolCounts = new HashSet<>();
-        for (int step = 0; detachWithInterruption(directory, step, isKilled); step++) {
+        for (int step = 0; detachWithInterruption(directory, step, isKilled, this::resolveInterruptedDetaches); step++) {
             RepositoryName laterFork = new RepositoryName("test/later-fork");
             fixture.store.fork(FORK, laterFork);
             resolveInterruptedDetaches();
@@ -60,8 +69,31 @@ class DetacherTest {
         assertThat(poolCounts).containsExactlyInAnyOrder(1, 2);
     }
 
+    @Test
+    void cancelledDetachDoesNotCopyAForcedUpdate(@TempDir Path directory) throws IOException {
+        for (int step = 0; detachWithInterruption(directory, step, false, this::fenceCopyAndForceUpdate); step++) {
+            fixture.assertCloneIsExact(FORK);
+        }
+    }
+
+    /** Rewrites the marker, which is the first of the sweep's steps. */
+private void fenceCopyAndForceUpdate() { for (PoolId pool : listPoolsWithChunks()) { Detacher.readMarker(pools, pool).ifPresent(marker -> pools.getMetadata().write(pool, List.of(), List.of(new Mutation.Put(marker.key(), marker.value())))); }
+        try {
+            Repository fork = fixture.store.open(FORK);
+            ObjectId root = fixture.history.createCommit(Map.of("b", "b"));
+            var command = new RefCommand(MAIN, fork.findRef(MAIN).orElseThrow().id(), root);
+            var request = new PushRequest(
+                    List.of(command), true, /* isAdmin= */ true, PushPolicy.ALLOW_ALL, "test", Set.of(MAIN));
+            var pack = new ByteArrayInputStream(fixture.history.createThinPack(List.of(root), List.of()));
+            assertThat(fork.push(request, pack, ProgressListener.NONE)).containsExactly(UPDATED);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** A front end that is not killed pauses until its lease has expired. Returns false if it finished before {@code step}. */
-    private boolean detachWithInterruption(Path directory, int step, boolean isKilled) throws IOException {
+    private boolean detachWithInterruption(Path directory, int step, boolean isKilled, Runnable pauseAction)
+            throws IOException {
         fixture = new StoreFixture(directory);
         pools = fixture.createPools();
         fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(Map.of("a", "a")));
@@ -72,7 +104,7 @@ class DetacherTest {
             if (isKilled && call >= step) {
                 throw new UnavailableException("the process was killed");
             } else if (call == step) {
-                resolveInterruptedDetaches();
+                pauseAction.run();
             }
         })) {
             store.runMaintenance(FORK, Set.of(MaintenanceTask.DETACH), ProgressListener.NONE);
