@@ -6,7 +6,6 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.index.ObjectIndex;
-import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.pool.SegmentEntry;
@@ -174,8 +173,7 @@ public final class TreeWalker {
         for (ObjectId id : ids) {
             NumberedObject child = objects.get(id);
             if (child == null) {
-                throw new DanglingReferenceException(
-                        "the object index of pool " + pool.getId() + " lacks " + id.name() + "; run verify");
+                throw pool.createIndexMissError(id);
             }
             (child.type() == OBJ_TREE ? trees : blobs).add(child.number());
         }

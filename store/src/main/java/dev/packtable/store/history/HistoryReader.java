@@ -7,7 +7,6 @@ import dev.packtable.store.QueryBudget;
 import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.proto.GraphNode;
@@ -83,8 +82,7 @@ final class HistoryReader {
         }
         NumberedObject object = findObjects(List.of(id)).get(id);
         if (object == null) {
-            throw new DanglingReferenceException(
-                    "the object index of pool " + pool.getId() + " lacks " + id.name() + "; run verify");
+            throw pool.createIndexMissError(id);
         }
         return object.number();
     }

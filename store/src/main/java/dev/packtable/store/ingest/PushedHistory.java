@@ -151,6 +151,11 @@ final class PushedHistory {
         int[] handles = new TreeDiffer(references, pack.createReader(), remainingTreeBytes, defects)
                 .findIntroduced(tree, IntList.of());
         references.resolvePending();
+        for (int handle : handles) {
+            if (handle < 0 && references.findExternal(handle) == null) {
+                throw snapshot.getPool().createIndexMissError(references.getId(handle));
+            }
+        }
         return handles;
     }
 
@@ -168,7 +173,7 @@ final class PushedHistory {
         RoaringBitmap needed = graph.computeReachable(List.of(new NumberedObject(number, pack.getType(entry))));
         needed.andNot(snapshot.state().getReachable());
         needed.andNot(match.duplicates());
-        return needed.isEmpty();
+        return needed.stream().allMatch(snapshot::isReachable);
     }
 
     private void parseNodes() {

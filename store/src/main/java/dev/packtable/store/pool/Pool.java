@@ -25,6 +25,7 @@ import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.Search;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.UnavailableException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -36,6 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -152,6 +154,19 @@ public final class Pool {
             throw new DanglingReferenceException("GC has removed object number "
                     + RoaringBitmap.and(numbers, getDead()).first() + " from pool " + id);
         }
+    }
+
+    /** Returns the error for an object that is live in this manifest, but has no index cell. */
+    public RuntimeException createIndexMissError(ObjectId objectId) {
+        // The sweep deletes the index cells of dead objects, and of deleted pools, for which refresh throws.
+        return refresh()
+                        .getManifest()
+                        .getEpoch()
+                        .getDead()
+                        .equals(manifest.getEpoch().getDead())
+                ? new DanglingReferenceException(
+                        "the object index of pool " + id + " lacks " + objectId.name() + "; run verify")
+                : new UnavailableException("the request outlasted the grace period of objects that GC has removed");
     }
 
     /** Reads a stored bitmap, which the caller must not modify. */

@@ -24,7 +24,8 @@ class LeaseTest {
     void leaseExcludesItsOwnKindUntilItIsClosed() {
         try (var _ = tryAcquireMajor().orElseThrow()) {
             assertThat(tryAcquireMajor()).isEmpty();
-            assertThat(Lease.tryAcquire(metadata, runtime, POOL, Lease.Kind.MINOR)).isPresent();
+            assertThat(Lease.tryAcquire(metadata, runtime, POOL, Lease.Kind.MINOR))
+                    .isPresent();
         }
         assertThat(tryAcquireMajor()).isPresent();
     }

@@ -11,6 +11,8 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.PushPolicy;
+import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryStore;
@@ -23,12 +25,18 @@ import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.LeaseRecord;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.repository.TableRepositoryStore;
+import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.table.CellKey;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -85,6 +93,48 @@ class SweeperTest {
         fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
         sweepTwice();
         assertThatThrownBy(() -> fixture.assertCloneIsExact(stale)).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void treeWalkThatOutlastsItsIndexCellsIsToldToRetry() throws IOException {
+        Set<CellKey> baseCells = Set.copyOf(fixture.objectIndex.getValues().keySet());
+        ObjectId tip = pushTopicInTwoSegments();
+        Repository stale = fixture.createColdStore().open(UPSTREAM);
+        fixture.objectIndex.getValues().keySet().retainAll(baseCells);
+        assertThatThrownBy(() -> StoreFixture.fetchDepthOnePack(stale, tip))
+                .as("the cells of live objects are lost")
+                .isInstanceOf(DanglingReferenceException.class);
+
+        collectTopic();
+
+        assertThatThrownBy(() -> StoreFixture.fetchDepthOnePack(stale, tip)).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void largePushThatOutlastsItsIndexCellsIsToldToRetry(@TempDir Path directory) throws IOException {
+        Set<CellKey> baseCells = Set.copyOf(fixture.objectIndex.getValues().keySet());
+        ObjectId parent = pushTopicInTwoSegments();
+        ObjectId tip = fixture.history.createCommit(Map.of("d", "d"), parent);
+        var pack = new ByteArrayInputStream(fixture.history.createThinPack(List.of(tip), List.of(parent)));
+        PushPolicy sweepingPolicy = _ -> {
+            collectTopic();
+            fixture.objectIndex.getValues().keySet().retainAll(baseCells);
+            return Map.of();
+        };
+        var request = new PushRequest(
+                List.of(new RefCommand(MAIN, base, tip)), true, /* isAdmin= */ true, sweepingPolicy, "test");
+        StoreRuntime runtime = new InlineRuntime() {
+            @Override
+            public boolean exceeds(Threshold threshold, long size) {
+                return threshold == Threshold.INCREMENTAL_PUSH_OBJECT_COUNT || super.exceeds(threshold, size);
+            }
+        };
+        Repository repository = new TableRepositoryStore(
+                        fixture.tables, StoreFixture.createOptions(directory, false), runtime)
+                .open(UPSTREAM);
+
+        assertThatThrownBy(() -> repository.push(request, pack, ProgressListener.NONE))
+                .isInstanceOf(UnavailableException.class);
     }
 
     @Test
@@ -221,6 +271,22 @@ class SweeperTest {
         assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.VERIFY).repairedCopyCount())
                 .isZero();
         return callCount.get() > step;
+    }
+
+    private ObjectId pushTopicInTwoSegments() throws IOException {
+        ObjectId tip = fixture.history.createCommit(Map.of("c", "c"), topic);
+        fixture.push(UPSTREAM, "refs/heads/topic", topic);
+        fixture.push(UPSTREAM, "refs/heads/topic", tip);
+        return tip;
+    }
+
+    private void collectTopic() {
+        try {
+            fixture.push(UPSTREAM, "refs/heads/topic", ObjectId.zeroId());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.GC);
     }
 
     private void sweepTwice() {
