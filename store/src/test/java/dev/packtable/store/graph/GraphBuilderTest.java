@@ -30,7 +30,9 @@ class GraphBuilderTest {
     @BeforeEach
     void createBuilder(@TempDir Path directory) {
         StoreFixture fixture = new StoreFixture(directory);
-        builder = new GraphBuilder(fixture.createPools().readOrThrow(fixture.getMemberId(UPSTREAM).pool()).pool());
+        builder = new GraphBuilder(fixture.createPools()
+                .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
+                .pool());
         graph = builder.getGraph();
     }
 
@@ -65,14 +67,20 @@ class GraphBuilderTest {
         for (int number = 0; number < 300; number++) {
             List<Integer> parents = number == 0 || random.nextInt(50) == 0
                     ? List.of()
-                    : random.ints(random.nextInt(4) == 0 ? 3 : 1, Math.max(0, number - 6), number).distinct().boxed().toList();
+                    : random.ints(random.nextInt(4) == 0 ? 3 : 1, Math.max(0, number - 6), number)
+                            .distinct()
+                            .boxed()
+                            .toList();
             int blob = FIRST_BLOB_NUMBER + random.nextInt(100);
             addCommit(number, parents, blob);
             closures.add(RoaringBitmap.bitmapOf(number, blob));
             parents.forEach(parent -> closures.getLast().or(closures.get(parent)));
             int other = random.nextInt(number + 1);
-            assertThat(computeReachable(OBJ_COMMIT, number)).isEqualTo(closures.getLast().toArray());
-            assertThat(computeReachable(OBJ_COMMIT, other, number)).isEqualTo(RoaringBitmap.or(closures.get(other), closures.getLast()).toArray());
+            assertThat(computeReachable(OBJ_COMMIT, number))
+                    .isEqualTo(closures.getLast().toArray());
+            assertThat(computeReachable(OBJ_COMMIT, other, number))
+                    .isEqualTo(RoaringBitmap.or(closures.get(other), closures.getLast())
+                            .toArray());
         }
     }
 
@@ -105,6 +113,9 @@ class GraphBuilderTest {
     }
 
     private int[] computeReachable(int type, int... numbers) {
-        return graph.computeReachable(IntStream.of(numbers).mapToObj(number -> new NumberedObject(number, type)).toList()).toArray();
+        return graph.computeReachable(IntStream.of(numbers)
+                        .mapToObj(number -> new NumberedObject(number, type))
+                        .toList())
+                .toArray();
     }
 }

@@ -23,15 +23,24 @@ class ManifestTest {
 
     @Test
     void pushedSegmentsAreRankedByCellVersion() {
-        Manifest manifest = Manifest.EMPTY.advance(9, EPOCH, List.of(createPushedCell(7), createPushedCell(2), createPushedCell(5)));
+        Manifest manifest = Manifest.EMPTY.advance(
+                9, EPOCH, List.of(createPushedCell(7), createPushedCell(2), createPushedCell(5)));
         assertThat(manifest.getVersion()).isEqualTo(9);
         assertThat(manifest.getSegments()).extracting(SegmentEntry::getMinRank).containsExactly(2L, 5L, 7L);
     }
 
     @Test
     void compactedSegmentReplacesExactlyItsRanks() {
-        Manifest before = Manifest.EMPTY.advance(5, EPOCH, LongStream.rangeClosed(2, 5).mapToObj(ManifestTest::createPushedCell).toList());
-        Manifest after = before.advance(6, EPOCH, List.of(createCell(6, createRecord(30, 41, 4).setMinRank(3).setMaxRank(4))));
+        Manifest before = Manifest.EMPTY.advance(
+                5,
+                EPOCH,
+                LongStream.rangeClosed(2, 5)
+                        .mapToObj(ManifestTest::createPushedCell)
+                        .toList());
+        Manifest after = before.advance(
+                6,
+                EPOCH,
+                List.of(createCell(6, createRecord(30, 41, 4).setMinRank(3).setMaxRank(4))));
         assertThat(after.getSegments()).extracting(SegmentEntry::version).containsExactly(2L, 6L, 5L);
         assertThat(after.getDenseSegments()).extracting(SegmentEntry::version).containsExactly(2L, 5L);
         assertThat(before.getSegments()).hasSize(4);
@@ -39,13 +48,20 @@ class ManifestTest {
 
     @Test
     void denseSegmentsSortByNumberAndSparseOnesNewestFirst() {
-        Manifest manifest = Manifest.EMPTY.advance(5, EPOCH, List.of(
-                createCell(2, createRecord(50, 59, 10)),
-                createCell(3, createRecord(0, 9, 10)),
-                createCell(4, createRecord(20, 29, 9)),
-                createCell(5, createRecord(0, 0, 1).setIsSuperseding(true))));
-        assertThat(manifest.getDenseSegments()).extracting(SegmentEntry::version).containsExactly(3L, 2L);
-        assertThat(manifest.getSparseSegments()).extracting(SegmentEntry::version).containsExactly(5L, 4L);
+        Manifest manifest = Manifest.EMPTY.advance(
+                5,
+                EPOCH,
+                List.of(
+                        createCell(2, createRecord(50, 59, 10)),
+                        createCell(3, createRecord(0, 9, 10)),
+                        createCell(4, createRecord(20, 29, 9)),
+                        createCell(5, createRecord(0, 0, 1).setIsSuperseding(true))));
+        assertThat(manifest.getDenseSegments())
+                .extracting(SegmentEntry::version)
+                .containsExactly(3L, 2L);
+        assertThat(manifest.getSparseSegments())
+                .extracting(SegmentEntry::version)
+                .containsExactly(5L, 4L);
     }
 
     @ParameterizedTest
@@ -68,8 +84,14 @@ class ManifestTest {
             }
             if (random.nextInt(8) == 0) {
                 long knownVersion = manifest.getVersion();
-                manifest = manifest.advance(version, EPOCH, liveCells.stream().filter(cell -> cell.version() > knownVersion).toList());
-                assertThat(manifest.getSegments()).isEqualTo(liveCells.stream().map(SegmentEntry::parse).toList());
+                manifest = manifest.advance(
+                        version,
+                        EPOCH,
+                        liveCells.stream()
+                                .filter(cell -> cell.version() > knownVersion)
+                                .toList());
+                assertThat(manifest.getSegments())
+                        .isEqualTo(liveCells.stream().map(SegmentEntry::parse).toList());
                 assertThat(Stream.concat(manifest.getDenseSegments().stream(), manifest.getSparseSegments().stream()))
                         .containsExactlyInAnyOrderElementsOf(manifest.getSegments());
             }
@@ -78,18 +100,24 @@ class ManifestTest {
 
     @Test
     void newEpochCellReplacesTheEpoch() {
-        Manifest manifest = Manifest.EMPTY.advance(1, EPOCH, List.of()).advance(9, createEpochCell(8, Manifest.FORMAT_VERSION, 4), List.of());
+        Manifest manifest = Manifest.EMPTY
+                .advance(1, EPOCH, List.of())
+                .advance(9, createEpochCell(8, Manifest.FORMAT_VERSION, 4), List.of());
         assertThat(manifest.getEpochVersion()).isEqualTo(8);
         assertThat(manifest.getEpoch().getWriteFloor()).isEqualTo(4);
     }
 
     @Test
     void unknownFormatVersionIsRefused() {
-        assertThatThrownBy(() -> Manifest.EMPTY.advance(1, createEpochCell(1, 99, 0), List.of())).hasMessageContaining("format version 99");
+        assertThatThrownBy(() -> Manifest.EMPTY.advance(1, createEpochCell(1, 99, 0), List.of()))
+                .hasMessageContaining("format version 99");
     }
 
     private static VersionedCell createEpochCell(long version, int formatVersion, long writeFloor) {
-        EpochRecord epoch = EpochRecord.newBuilder().setFormatVersion(formatVersion).setWriteFloor(writeFloor).build();
+        EpochRecord epoch = EpochRecord.newBuilder()
+                .setFormatVersion(formatVersion)
+                .setWriteFloor(writeFloor)
+                .build();
         return new VersionedCell(PoolCell.EPOCH.getKey(), epoch.toByteString(), version);
     }
 
@@ -98,11 +126,15 @@ class ManifestTest {
     }
 
     private static SegmentRecord.Builder createRecord(int minNumber, int maxNumber, int objectCount) {
-        return SegmentRecord.newBuilder().setMinNumber(minNumber).setMaxNumber(maxNumber).setObjectCount(objectCount);
+        return SegmentRecord.newBuilder()
+                .setMinNumber(minNumber)
+                .setMaxNumber(maxNumber)
+                .setObjectCount(objectCount);
     }
 
     private static VersionedCell createCell(long version, SegmentRecord.Builder record) {
         record.setHeader(StoredValue.newBuilder().setWriteId(new WriteId(new PoolId(1), 1, version).toBytes()));
-        return new VersionedCell(PoolCell.PUSHED_SEGMENT.getKey(version), record.build().toByteString(), version);
+        return new VersionedCell(
+                PoolCell.PUSHED_SEGMENT.getKey(version), record.build().toByteString(), version);
     }
 }

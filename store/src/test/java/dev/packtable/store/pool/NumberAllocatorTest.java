@@ -35,7 +35,9 @@ class NumberAllocatorTest {
     void createPool(@TempDir Path directory) {
         StoreFixture fixture = new StoreFixture(directory);
         metadata = (InMemoryMetadataTable) fixture.tables.metadata();
-        pool = fixture.createPools().readOrThrow(fixture.getMemberId(UPSTREAM).pool()).pool();
+        pool = fixture.createPools()
+                .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
+                .pool();
     }
 
     @Test
@@ -50,21 +52,27 @@ class NumberAllocatorTest {
 
     @Test
     void concurrentAllocatorsReturnDisjointRanges() {
-        List<NumberAllocator> allocators = Stream.generate(NumberAllocator::new).limit(3).toList();
-        List<Integer> counts = new Random(1).ints(300, 1, 2 * SPARE_COUNT).boxed().toList();
-        List<Integer> starts = Parallel.map(pool.getRuntime(), counts, count -> allocators.get(count % 3).allocate(pool, count));
+        List<NumberAllocator> allocators =
+                Stream.generate(NumberAllocator::new).limit(3).toList();
+        List<Integer> counts =
+                new Random(1).ints(300, 1, 2 * SPARE_COUNT).boxed().toList();
+        List<Integer> starts = Parallel.map(
+                pool.getRuntime(), counts, count -> allocators.get(count % 3).allocate(pool, count));
         RoaringBitmap numbers = new RoaringBitmap();
         for (int i = 0; i < counts.size(); i++) {
             numbers.add((long) starts.get(i), (long) starts.get(i) + counts.get(i));
         }
-        assertThat(numbers.getCardinality()).isEqualTo(counts.stream().mapToInt(Integer::intValue).sum());
+        assertThat(numbers.getCardinality())
+                .isEqualTo(counts.stream().mapToInt(Integer::intValue).sum());
     }
 
     @Test
     void lastBlockEndsAtTheMaximum() {
         long lastStart = NumberAllocator.MAX_NUMBER - SPARE_COUNT - 1L;
         pool.getMetadata().write(pool.getId(), List.of(), List.of(PoolCell.NEXT_NUMBER.createPut(lastStart)));
-        assertThatThrownBy(() -> allocator.allocate(pool, 2)).isInstanceOf(InvalidRequestException.class).hasMessageContaining("detach the repository");
+        assertThatThrownBy(() -> allocator.allocate(pool, 2))
+                .isInstanceOf(InvalidRequestException.class)
+                .hasMessageContaining("detach the repository");
         assertThat(allocator.allocate(pool, 1)).isEqualTo(lastStart);
     }
 
@@ -72,7 +80,11 @@ class NumberAllocatorTest {
     void lostReservationIsNotAllocatedAgain() {
         Runnable rollback = metadata.createRollback();
         int indexedNumber = allocator.allocate(pool, 100_000_000) + 99_999_999;
-        pool.getIndex().writeCells(pool.createWriteId(), List.of(ObjectId.zeroId()), _ -> new NumberedObject(indexedNumber, OBJ_BLOB));
+        pool.getIndex()
+                .writeCells(
+                        pool.createWriteId(),
+                        List.of(ObjectId.zeroId()),
+                        _ -> new NumberedObject(indexedNumber, OBJ_BLOB));
         rollback.run();
         assertThat(new NumberAllocator().allocate(pool, 1)).isGreaterThan(indexedNumber + SPARE_COUNT);
     }

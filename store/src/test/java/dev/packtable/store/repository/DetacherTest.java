@@ -48,7 +48,9 @@ class DetacherTest {
     @ValueSource(booleans = {true, false})
     void interruptedDetachLosesNothingAndLeaksNoPool(boolean isKilled, @TempDir Path directory) throws IOException {
         Set<Integer> poolCounts = new HashSet<>();
-        for (int step = 0; detachWithInterruption(directory, step, isKilled, this::resolveInterruptedDetaches); step++) {
+        for (int step = 0;
+                detachWithInterruption(directory, step, isKilled, this::resolveInterruptedDetaches);
+                step++) {
             RepositoryName laterFork = new RepositoryName("test/later-fork");
             fixture.store.fork(FORK, laterFork);
             resolveInterruptedDetaches();
@@ -77,13 +79,24 @@ class DetacherTest {
     }
 
     /** Rewrites the marker, which is the first of the sweep's steps. */
-private void fenceCopyAndForceUpdate() { for (PoolId pool : listPoolsWithChunks()) { Detacher.readMarker(pools, pool).ifPresent(marker -> pools.getMetadata().write(pool, List.of(), List.of(new Mutation.Put(marker.key(), marker.value())))); }
+    private void fenceCopyAndForceUpdate() {
+        for (PoolId pool : listPoolsWithChunks()) {
+            Detacher.readMarker(pools, pool)
+                    .ifPresent(marker -> pools.getMetadata()
+                            .write(pool, List.of(), List.of(new Mutation.Put(marker.key(), marker.value()))));
+        }
         try {
             Repository fork = fixture.store.open(FORK);
             ObjectId root = fixture.history.createCommit(Map.of("b", "b"));
             var command = new RefCommand(MAIN, fork.findRef(MAIN).orElseThrow().id(), root);
             var request = new PushRequest(
-                    List.of(command), true, /* isAdmin= */ true, PushPolicy.ALLOW_ALL, "test", Set.of(MAIN));
+                    List.of(command),
+                    true,
+                    /* isAdmin= */ true,
+                    PushPolicy.ALLOW_ALL,
+                    "test",
+                    Set.of(MAIN),
+                    /* isImport= */ false);
             var pack = new ByteArrayInputStream(fixture.history.createThinPack(List.of(root), List.of()));
             assertThat(fork.push(request, pack, ProgressListener.NONE)).containsExactly(UPDATED);
         } catch (IOException e) {

@@ -1,0 +1,12 @@
+package dev.packtable.store.simulation;
+
+/** What the operations of one run share. */
+record ClientContext(
+        Scheduler scheduler,
+        SeededRandom random,
+        FaultInjector faults,
+        Coverage coverage,
+        ObjectGraph graph,
+        PackCodec packs,
+        Model model,
+        EventConsumer events) {}

@@ -1,0 +1,14 @@
+package dev.packtable.store.simulation;
+
+/** The mechanism that a run concentrates on. A race of several steps is too rare in a uniform mix of all operations. */
+enum Focus {
+    /** A random subset of all operations. */
+    MIXED,
+    /** A branch is deleted and restored while GC runs and forks come and go. */
+    GC,
+    NAMES,
+    DETACH,
+    REFS,
+    /** Requests name objects that only another member of the pool reaches. */
+    ISOLATION
+}

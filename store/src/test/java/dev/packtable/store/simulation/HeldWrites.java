@@ -1,0 +1,68 @@
+package dev.packtable.store.simulation;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.table.Condition;
+import dev.packtable.table.KeyRange;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.WriteResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Holds conditional writes back until the last instant at which they can succeed: just before another write changes a
+ * cell of their conditions. A write that lacks a condition is thus applied after the write that should have stopped it.
+ */
+final class HeldWrites {
+    private record HeldWrite(ByteString partition, List<KeyRange> conditionRanges, Runnable action) {}
+
+    private final Scheduler scheduler;
+    private final List<HeldWrite> writes = new ArrayList<>();
+
+    HeldWrites(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    WriteResult holdWrite(
+            ByteString partition, List<Condition> conditions, Supplier<WriteResult> write, Duration timeout) {
+        CompletableFuture<WriteResult> result = new CompletableFuture<>();
+        HeldWrite held = new HeldWrite(
+                partition, conditions.stream().map(HeldWrites::getRange).toList(), () -> result.complete(write.get()));
+        writes.add(held);
+        try {
+            scheduler.await(result, timeout);
+        } finally {
+            writes.remove(held);
+        }
+        return result.isDone() ? result.resultNow() : write.get();
+    }
+
+    /** Applies the first held write whose conditions {@code mutations} are about to affect. */
+    void releaseConflicting(ByteString partition, List<Mutation> mutations) {
+        writes.stream()
+                .filter(held -> held.partition().equals(partition)
+                        && held.conditionRanges().stream()
+                                .anyMatch(range -> mutations.stream().anyMatch(mutation -> affects(mutation, range))))
+                .findFirst()
+                .ifPresent(held -> {
+                    writes.remove(held);
+                    held.action().run();
+                });
+    }
+
+    private static boolean affects(Mutation mutation, KeyRange range) {
+        return switch (mutation) {
+            case Mutation.Put put -> range.contains(put.key());
+            case Mutation.Delete delete -> delete.range().contains(range.start());
+        };
+    }
+
+    private static KeyRange getRange(Condition condition) {
+        return switch (condition) {
+            case Condition.VersionEquals equals -> KeyRange.ofKey(equals.key());
+            case Condition.NoneNewer noneNewer -> noneNewer.range();
+        };
+    }
+}

@@ -1,0 +1,246 @@
+package dev.packtable.store.simulation;
+
+import static dev.packtable.store.simulation.Violation.checkInvariant;
+
+import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositoryStore;
+import dev.packtable.store.RequestBudgets;
+import dev.packtable.store.StoreOptions;
+import dev.packtable.store.Tables;
+import dev.packtable.store.chunk.OffHeapChunkCache;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.chunk.StoreCaches;
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.repository.TableRepositoryStore;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Threshold;
+import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.VersionRange;
+import dev.packtable.table.memory.InMemoryContentTable;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One run: a few front ends and clients on shared tables. All that it does is a function of its seed. */
+final class Simulation {
+    private static final long CACHE_BYTES = 256 << 20;
+    private static final int MAX_ATTEMPT_COUNT = 30;
+
+    private record Frontend(SimulatedProcess process, RepositoryStore store, StoreCaches caches) {}
+
+    private final SeededRandom random;
+    private final Focus focus;
+    private final Scheduler scheduler;
+    private final Coverage coverage;
+    private final FaultInjector faults;
+    private final StoreOptions options;
+    private final Map<Threshold, Integer> thresholds;
+    private final ShardedMetadataTable metadata;
+    private final Tables tables;
+    private final Model model;
+    private final StepChecker checker;
+    private final ClientContext context;
+    private final Workload workload;
+    private final List<Frontend> frontends = new ArrayList<>();
+    private final RequestBudgets budgets = new RequestBudgets(1L << 30, Runnable::run);
+    private int processCount;
+
+    Simulation(long seed, Path scratchDirectory, @Nullable Consumer<String> trace, Coverage coverage) {
+        this.coverage = coverage;
+        random = new SeededRandom(seed);
+        focus = random.nextBoolean(0.15) ? Focus.GC : random.selectOne(List.of(Focus.values()));
+        scheduler = new Scheduler(trace);
+        faults = new FaultInjector(scheduler, random, coverage, this::evictCache);
+        options = new StoreOptions(
+                scratchDirectory,
+                CACHE_BYTES,
+                1L << 30,
+                true,
+                random.nextDuration(200, focus == Focus.GC ? 2000 : 20_000),
+                random.nextDuration(4000, focus == Focus.DETACH ? 20_000 : 300_000));
+        thresholds = SimulatedRuntime.createThresholds(random);
+        metadata = new ShardedMetadataTable(
+                random.nextLogUniform(1, 8),
+                random.nextInt(VersionRange.SUPPORTED.min(), VersionRange.SUPPORTED.max() + 1));
+        Tables storage = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), metadata);
+        ObjectGraph graph = new ObjectGraph(random);
+        List<RepositoryName> names = IntStream.range(0, random.nextInt(2, 6))
+                .mapToObj(i -> new RepositoryName("test/r" + i))
+                .toList();
+        model = new Model(names, graph, storage, scratchDirectory);
+        EventConsumer events = new EventConsumer();
+        checker = new StepChecker(scheduler, model, events, graph, storage, options);
+        tables = new Tables(
+                new SimulatedContentTable(
+                        "chunks", storage.chunks(), scheduler, random, faults, checker::onChunkDelete),
+                new SimulatedContentTable(
+                        "index", storage.objectIndex(), scheduler, random, faults, checker::onIndexDelete),
+                new SimulatedMetadataTable(
+                        metadata, scheduler, faults, new HeldWrites(scheduler), checker::onMetadataWrite));
+        context = new ClientContext(
+                scheduler, random, faults, coverage, graph, new PackCodec(graph, random), model, events);
+        workload = new Workload(context, focus);
+    }
+
+    /** Returns the first violation or internal error. */
+    Optional<Throwable> findFailure() throws InterruptedException {
+        try (var _ = context.packs()) {
+            return scheduler.runToCompletion(() -> {
+                scheduler.recordEvent(() -> "focus %s, grace period %s, sweep interval %s, %s"
+                        .formatted(focus, options.gracePeriod(), options.sweepInterval(), thresholds));
+                createInitialPool();
+                faults.setEnabled(true);
+                runClients();
+                faults.setEnabled(false);
+                faults.awaitRecovery();
+                if (random.nextBoolean(0.3)) {
+                    checkAutomaticMaintenance();
+                }
+                checkRecovery();
+                runUntilSuccess(() -> new ReadEventsOperation(context, true));
+                context.events().checkEvents();
+            });
+        }
+    }
+
+    private void createInitialPool() {
+        Stream.generate(this::startFrontend).limit(random.nextInt(1, 4)).forEach(frontends::add);
+        context.graph().createCommit(List.of());
+        List<RepositoryName> names = model.listNames();
+        runUntilSuccess(() -> new CreateOperation(context, names.getFirst()));
+        runUntilSuccess(() -> workload.createValidPush(names.getFirst()));
+        for (RepositoryName name :
+                random.selectSubset(names.subList(1, names.size()), focus == Focus.ISOLATION ? 0.9 : 0.4)) {
+            runUntilSuccess(() -> new ForkOperation(context, names.getFirst(), name));
+            if (focus == Focus.ISOLATION || focus == Focus.REFS) {
+                runUntilSuccess(() -> workload.createValidPush(name));
+            }
+        }
+    }
+
+    /** A client waits for its operations, but not for long, so that others go on while one is paused. */
+    private void runClients() {
+        int clientCount = random.nextInt(1, 5);
+        int roundCount = random.nextInt(30, 70) / clientCount;
+        int maxIdleMillis = random.nextLogUniform(10, 2000);
+        Duration timeout = random.nextDuration(300, 5000);
+        List<SimulatedThread> requests = new ArrayList<>();
+        Runnable client = () -> {
+            for (int round = 0; round < roundCount; round++) {
+                scheduler.sleep(Duration.ofMillis(random.nextInt(maxIdleMillis)));
+                workload.createOperations().forEach(operation -> requests.add(startOperation(operation)));
+                scheduler.await(requests.getLast().termination, timeout);
+                if (random.nextBoolean(0.05)) {
+                    metadata.finalizeUpgrade();
+                }
+            }
+        };
+        joinThreads(Stream.generate(() -> scheduler.startChildThread(Duration.ZERO, client))
+                .limit(clientCount)
+                .toList());
+        joinThreads(requests);
+    }
+
+    /** Without any request, the front ends must remove all that crashes and deletions have left. */
+    private void checkAutomaticMaintenance() {
+        restartCrashedFrontends();
+        Optional<String> garbage = checker.findGarbage();
+        for (int attemptCount = 1; garbage.isPresent(); attemptCount++) {
+            checkInvariant(attemptCount < MAX_ATTEMPT_COUNT, "automatic maintenance never removes %s", garbage.get());
+            scheduler.sleep(options.sweepInterval().plus(options.gracePeriod()));
+            garbage = checker.findGarbage();
+        }
+    }
+
+    /** Once the faults have ended, every repository must accept a push, pass verify and serve an exact clone. */
+    private void checkRecovery() {
+        Set<PoolId> checkedPools = new HashSet<>();
+        for (ModelRepository repository : model.listRepositories()) {
+            RepositoryName name = repository.getName();
+            runUntilSuccess(() -> workload.createValidPush(name));
+            if (checkedPools.add(repository.pool())) {
+                runUntilSuccess(() -> new MaintenanceOperation(
+                        context, name, EnumSet.of(MaintenanceTask.GC, MaintenanceTask.VERIFY)));
+                ObjectSet unreachable =
+                        checker.getPoolChecker(repository.pool()).findUnreachableObjects();
+                checkInvariant(unreachable.isEmpty(), "GC of %s left the unreachable objects %s", name, unreachable);
+            }
+            runUntilSuccess(() -> new FetchOperation(context, name, true));
+        }
+    }
+
+    /** Without faults, only a conflict with background maintenance can make an attempt fail. */
+    private void runUntilSuccess(Supplier<Operation> operationFactory) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            Operation operation = operationFactory.get();
+            joinThreads(List.of(startOperation(operation)));
+            if (operation.getStatus() == Operation.Status.SUCCEEDED) {
+                return;
+            }
+            checkInvariant(
+                    attemptCount < MAX_ATTEMPT_COUNT,
+                    "%s failed %d times without a fault",
+                    operation.getLabel(),
+                    attemptCount);
+        }
+    }
+
+    private SimulatedThread startOperation(Operation operation) {
+        restartCrashedFrontends();
+        Frontend frontend = random.selectOne(frontends);
+        return scheduler.startThread(
+                frontend.process(),
+                operation,
+                Duration.ZERO,
+                () -> budgets.runRequest(operation::isCancelled, () -> operation.run(frontend.store())));
+    }
+
+    private void restartCrashedFrontends() {
+        frontends.replaceAll(frontend -> frontend.process().isKilled ? startFrontend() : frontend);
+    }
+
+    private void joinThreads(List<SimulatedThread> threads) {
+        threads.forEach(thread -> scheduler.await(thread.termination, null));
+    }
+
+    private Frontend startFrontend() {
+        SimulatedProcess process = new SimulatedProcess("frontend" + processCount++);
+        StoreRuntime runtime = new SimulatedRuntime(
+                process,
+                scheduler,
+                random,
+                random.nextBoolean() ? 0 : 0.5,
+                thresholds,
+                coverage,
+                new SimpleMeterRegistry());
+        // Caffeine evicts at random, so no cache may fill up. The store still plans for the size that it is told.
+        StoreCaches caches = new StoreCaches(
+                new SharedCache(runtime, CACHE_BYTES),
+                new SharedCache(runtime, CACHE_BYTES),
+                new SharedCache(runtime, CACHE_BYTES),
+                new OffHeapChunkCache(0),
+                random.nextBoolean() ? CACHE_BYTES : random.nextLogUniform(1 << 10, 1 << 20),
+                0);
+        return new Frontend(
+                process, new TableRepositoryStore(tables, options, runtime, caches, ObjectHasher.SHA_1), caches);
+    }
+
+    private void evictCache() {
+        StoreCaches caches = random.selectOne(frontends).caches();
+        random.selectOne(List.of(caches.bulk(), caches.derived(), caches.content()))
+                .clear();
+    }
+}

@@ -1,0 +1,131 @@
+package dev.packtable.store.simulation;
+
+import static dev.packtable.store.simulation.Violation.checkInvariant;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.RequestBudgets;
+import dev.packtable.store.StoreOptions;
+import dev.packtable.store.Tables;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.chunk.StoreCaches;
+import dev.packtable.store.chunk.WriteId;
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.Pools;
+import dev.packtable.store.runtime.InlineRuntime;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.support.ScratchSpace;
+import dev.packtable.table.CellKey;
+import dev.packtable.table.ContentTable;
+import dev.packtable.table.KeyRange;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Checks all invariants after each step that can break one: an applied metadata write, or a deletion of content. */
+final class StepChecker {
+    private final Scheduler scheduler;
+    private final RequestBudgets budgets = new RequestBudgets(1L << 30, Runnable::run);
+    private final Model model;
+    private final EventConsumer events;
+    private final ContentTable chunks;
+    private final Duration gracePeriod;
+    private final Function<PoolId, PoolChecker> checkerFactory;
+    private final Map<PoolId, PoolChecker> poolCheckers = new HashMap<>();
+
+    StepChecker(
+            Scheduler scheduler,
+            Model model,
+            EventConsumer events,
+            ObjectGraph graph,
+            Tables storage,
+            StoreOptions options) {
+        this.events = events;
+        this.scheduler = scheduler;
+        this.model = model;
+        chunks = storage.chunks();
+        gracePeriod = options.gracePeriod();
+        StoreRuntime runtime = new InlineRuntime();
+        Pools pools = new Pools(
+                storage,
+                runtime,
+                StoreCaches.create(runtime, options.cacheBytes()),
+                new ScratchSpace(options.scratchDirectory(), runtime),
+                ObjectHasher.SHA_1);
+        checkerFactory = pool -> new PoolChecker(pool, pools, storage, graph, model);
+    }
+
+    PoolChecker getPoolChecker(PoolId pool) {
+        return poolCheckers.computeIfAbsent(pool, checkerFactory);
+    }
+
+    /** Describes something that maintenance has yet to remove. */
+    Optional<String> findGarbage() {
+        return chunks.scanKeys(KeyRange.ALL, null, Integer.MAX_VALUE).stream()
+                .map(key -> WriteId.parse(key.column()))
+                .collect(Collectors.groupingBy(WriteId::pool))
+                .entrySet()
+                .stream()
+                .flatMap(pool -> getPoolChecker(pool.getKey()).findGarbage(pool.getValue()).stream())
+                .findFirst();
+    }
+
+    void onMetadataWrite(ByteString partition, List<ByteString> keys, @Nullable Operation operation) {
+        Optional<PoolId> pool = SimulatedMetadataTable.parsePoolId(partition);
+        if (pool.isPresent()
+                && keys.stream()
+                        .allMatch(key ->
+                                key.startsWith(PoolCell.LEASE.getKey()) || key.equals(PoolCell.NEXT_NUMBER.getKey()))) {
+            return;
+        }
+        runCheck(() -> {
+            Optional<Transition> change = model.observeChange(partition);
+            change.ifPresent(transition -> {
+                scheduler.recordEvent(transition::toString);
+
+                checkInvariant(operation != null, "background work changed a repository: %s", transition);
+                operation.recordEffect(transition);
+                events.recordTransition(transition, operation);
+            });
+            pool.ifPresent(id -> getPoolChecker(id)
+                    .checkAfterWrite(
+                            scheduler.getTimeNanos(),
+                            change.map(Transition::computeGainedObjects).orElse(ObjectSet.EMPTY)));
+        });
+    }
+
+    void onChunkDelete(List<CellKey> keys) {
+        List<WriteId> writeIds =
+                keys.stream().map(key -> WriteId.parse(key.column())).distinct().toList();
+        runCheck(() -> {
+            writeIds.forEach(writeId -> getPoolChecker(writeId.pool())
+                    .checkChunkDeletion(writeId, scheduler.getTimeNanos() - gracePeriod.toNanos()));
+            writeIds.stream()
+                    .map(WriteId::pool)
+                    .distinct()
+                    .forEach(pool -> getPoolChecker(pool).checkAfterDelete());
+        });
+    }
+
+    void onIndexDelete(List<CellKey> keys) {
+        runCheck(() -> keys.stream()
+                .map(key -> new PoolId(key.row().asReadOnlyByteBuffer().getLong()))
+                .distinct()
+                .forEach(pool -> getPoolChecker(pool).checkAfterDelete()));
+    }
+
+    /** A check runs inside a call to a table. The calling request must neither cancel it nor catch its failure. */
+    private void runCheck(Runnable check) {
+        try {
+            budgets.runRequest(() -> false, check);
+        } catch (RuntimeException | AssertionError e) {
+            scheduler.reportFailure(e);
+            scheduler.throwIfKilled();
+        }
+    }
+}
