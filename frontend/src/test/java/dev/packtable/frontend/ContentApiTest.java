@@ -67,6 +67,26 @@ final class ContentApiTest extends FrontendTestBase {
     }
 
     @Test
+    void choosesGitsDiffAmongEquallyShortOnes() throws Exception {
+        Random random = new Random(1);
+        List<String> lines = List.of("\n", "a {\n", "}\n", "  b\n", "\tc\n", "d\n");
+        for (int version = 0; version < 2; version++) {
+            for (int file = 0; file < 200; file++) {
+                Files.writeString(
+                        directory.resolve("work/" + file),
+                        random.ints(random.nextInt(1, 60), 0, lines.size())
+                                .mapToObj(lines::get)
+                                .collect(Collectors.joining()));
+            }
+            runScript("git add -A; git commit -qm version; git diff --full-index HEAD~ > ../expected");
+        }
+        pushAll();
+
+        assertThat(String.join("", read("diff").getJson().findValuesAsText("patch")))
+                .isEqualTo(Files.readString(directory.resolve("expected")));
+    }
+
+    @Test
     void boundsCostOfDiffWithRepeatedLines() throws Exception {
         commitFile("digits", generateDigits(1));
         commitFile("digits", generateDigits(2));

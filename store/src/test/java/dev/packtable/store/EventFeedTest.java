@@ -10,6 +10,11 @@ import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolMetadata;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.VersionedCell;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -127,6 +132,48 @@ final class EventFeedTest {
                 }
             }
         }
+    }
+
+    @Test
+    void oldRepositoryKeepsItsCursorsAndReplaysNoHistory() throws IOException {
+        fixture.store.fork(UPSTREAM, FORK);
+        createTags(fixture.store, FORK, "old", 1);
+        MemberId id = fixture.getMemberId(FORK);
+        PoolMetadata metadata = new PoolMetadata(fixture.tables.metadata());
+        VersionedCell record = metadata.read(id.pool(), PoolCell.REPOSITORY.createQuery(id.member()))
+                .listAll()
+                .getFirst();
+        VersionedCell entry = metadata.read(id.pool(), PoolCell.REF_LOG.createQuery(id.member()))
+                .listAll()
+                .getFirst();
+        metadata.write(
+                id.pool(),
+                List.of(),
+                List.of(
+                        new Mutation.Put(
+                                record.key(),
+                                PoolCell.REPOSITORY.decode(record).toBuilder()
+                                        .clearHasPublicIdSinceCreation()
+                                        .build()
+                                        .toByteString()),
+                        new Mutation.Put(
+                                entry.key(),
+                                PoolCell.REF_LOG.decode(entry).toBuilder()
+                                        .clearIsForEventFeed()
+                                        .build()
+                                        .toByteString())));
+        long sequence =
+                fixture.store.open(FORK).readRefLog(0, 1, _ -> {}).getFirst().sequence();
+        assertThat(readNewEvents()).isEmpty();
+
+        createTags(fixture.store, UPSTREAM, "other", 1);
+        createTags(fixture.store, FORK, "new", 1);
+
+        assertThat(readNewEvents()).extracting(Event::type).containsExactly(REF_UPDATE, REF_UPDATE);
+        assertThat(fixture.store.open(FORK).acceptsBareSequence(sequence, _ -> {}))
+                .isTrue();
+        assertThat(fixture.store.open(FORK).acceptsBareSequence(sequence + 1, _ -> {}))
+                .isFalse();
     }
 
     private List<RefCommand> createTags(RepositoryStore store, RepositoryName name, String prefix, int count)

@@ -7,6 +7,7 @@ import dev.packtable.store.History;
 import dev.packtable.store.TreeEntry;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -20,12 +21,14 @@ import org.eclipse.jgit.diff.EditList;
 import org.eclipse.jgit.diff.RawText;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.util.RawParseUtils;
 
 /** Attributes each line of a file to a commit, as {@code git blame} does. Serves one call. Not thread-safe. */
 public final class Blame {
     private static final int MAX_FILE_BYTES = 8 << 20;
     private static final int MAX_RENAME_PATH_COUNT = 100_000;
     private static final int LINE_OVERHEAD_BYTES = 16;
+    private static final int TAIL_BLOCK_BYTES = 1_024;
 
     /** Lines are counted from 1. */
     public record Range(int startLine, int lineCount, String commitId) {}
@@ -90,8 +93,7 @@ public final class Blame {
         RawText text = readText(blobId);
         for (int i = 0; i < origins.size() && !lines.isEmpty(); i++) {
             Origin origin = origins.get(i);
-            int[] originLines =
-                    mapLines(differ.compareTexts(readText(origin.entry().id()), text), text.size());
+            int[] originLines = mapLines(compareVersions(readText(origin.entry().id()), text), text.size());
             if (differ.isExhausted()) {
                 throw new ProblemException(
                         Problem.CONTENT_TOO_LARGE, "the file's history exceeds the limit on compared lines");
@@ -147,6 +149,22 @@ public final class Blame {
                             new Suspect(browser.getHistory().findLastChange(commitId, path), path), _ -> new BitSet())
                     .or(lines);
         }
+    }
+
+    /** Like git, leaves out whole blocks of the common tail. That changes which of equally short diffs is chosen. */
+    private EditList compareVersions(RawText oldText, RawText newText) {
+        byte[] oldBytes = oldText.getRawContent();
+        byte[] newBytes = newText.getRawContent();
+        int commonBytes = 0;
+        while (commonBytes < Math.min(oldBytes.length, newBytes.length)
+                && oldBytes[oldBytes.length - 1 - commonBytes] == newBytes[newBytes.length - 1 - commonBytes]) {
+            commonBytes++;
+        }
+        int tailBytes = oldBytes.length
+                - RawParseUtils.nextLF(oldBytes, oldBytes.length - commonBytes / TAIL_BLOCK_BYTES * TAIL_BLOCK_BYTES);
+        return differ.compareTexts(
+                new RawText(Arrays.copyOf(oldBytes, oldBytes.length - tailBytes)),
+                new RawText(Arrays.copyOf(newBytes, newBytes.length - tailBytes)));
     }
 
     private RawText readText(ObjectId blobId) {

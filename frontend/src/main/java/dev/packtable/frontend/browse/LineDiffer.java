@@ -15,13 +15,12 @@ import org.eclipse.jgit.diff.DiffAlgorithm;
 import org.eclipse.jgit.diff.Edit;
 import org.eclipse.jgit.diff.EditList;
 import org.eclipse.jgit.diff.HistogramDiff;
-import org.eclipse.jgit.diff.MyersDiff;
 import org.eclipse.jgit.diff.RawText;
 import org.eclipse.jgit.diff.Sequence;
 import org.eclipse.jgit.diff.SequenceComparator;
 
 /**
- * Compares texts for one request, with JGit's algorithms and a bound on their quadratic cost. Past the bound, all lines
+ * Compares texts for one request, with git's algorithms and a bound on their quadratic cost. Past the bound, all lines
  * between the first and the last difference count as changed, which is correct but not minimal. Not thread-safe.
  */
 final class LineDiffer {
@@ -31,9 +30,9 @@ final class LineDiffer {
     private static final int LINE_OVERHEAD_BYTES = 16;
     private static final int DISTINCT_LINE_OVERHEAD_BYTES = 100;
     private static final int BINARY_PROBE_BYTES = 8_000;
-    private static final LineComparator LINE_COMPARATOR = new LineComparator();
 
     private final StoreObjectReader reader;
+    private final CountingComparator lineComparator = new CountingComparator();
     private long comparisonCount;
     private long comparisonLimit;
 
@@ -96,18 +95,14 @@ final class LineDiffer {
         Lines newLines = new Lines(newSide, IntStream.range(0, newText.size()).toArray());
         if (isForMerge) {
             HistogramDiff histogram = new HistogramDiff();
-            histogram.setFallbackAlgorithm(new CountedMyers());
-            markChanges(
-                    histogram,
-                    new CountingComparator<>(LINE_COMPARATOR, /* usesHashes= */ true),
-                    oldLines.addSentinels(-1),
-                    newLines.addSentinels(-2));
+            histogram.setFallbackAlgorithm(new Myers());
+            markChanges(histogram, oldLines.addSentinels(-1), newLines.addSentinels(-2));
+
         } else {
-            Edit region = LINE_COMPARATOR.reduceCommonStartEnd(
+            Edit region = lineComparator.reduceCommonStartEnd(
                     oldLines, newLines, new Edit(0, oldText.size(), 0, newText.size()));
             markChanges(
-                    new CountedMyers(),
-                    LINE_COMPARATOR,
+                    new Myers(),
                     new Lines(
                             oldSide,
                             oldSide.selectCandidates(region.getBeginA(), region.getEndA(), newSide, lineIds.size())),
@@ -120,12 +115,11 @@ final class LineDiffer {
         return oldSide.listEdits(newSide);
     }
 
-    private static void markChanges(
-            DiffAlgorithm algorithm, SequenceComparator<Lines> comparator, Lines oldLines, Lines newLines) {
+    private void markChanges(DiffAlgorithm algorithm, Lines oldLines, Lines newLines) {
         EditList edits = EditList.singleton(new Edit(0, oldLines.size(), 0, newLines.size()));
         try {
             if (oldLines.size() > 0 && newLines.size() > 0) {
-                edits = algorithm.diffNonCommon(comparator, oldLines, newLines);
+                edits = algorithm.diffNonCommon(lineComparator, oldLines, newLines);
             }
         } catch (CostLimitException _) {
             // Every line stays changed.
@@ -168,9 +162,15 @@ final class LineDiffer {
         }
     }
 
-    private static final class LineComparator extends SequenceComparator<Lines> {
+    private final class CountingComparator extends SequenceComparator<Lines> {
         @Override
         public boolean equals(Lines first, int firstIndex, Lines second, int secondIndex) {
+            if (++comparisonCount > comparisonLimit) {
+                throw new CostLimitException();
+            }
+            if (comparisonCount % COMPARISONS_PER_CANCELLATION_CHECK == 0) {
+                reader.getBudget().checkCancelled();
+            }
             return first.getLineId(firstIndex) == second.getLineId(secondIndex);
         }
 
@@ -180,39 +180,11 @@ final class LineDiffer {
         }
     }
 
-    /** JGit compares only lines with equal hashes. Without hashes, every step of the search is counted. */
-    private final class CountedMyers extends DiffAlgorithm {
+    private static final class Myers extends DiffAlgorithm {
         @Override
         public <S extends Sequence> EditList diffNonCommon(
                 SequenceComparator<? super S> comparator, S oldLines, S newLines) {
-            return MyersDiff.INSTANCE.diffNonCommon(
-                    new CountingComparator<S>(comparator, /* usesHashes= */ false), oldLines, newLines);
-        }
-    }
-
-    private final class CountingComparator<S extends Sequence> extends SequenceComparator<S> {
-        private final SequenceComparator<? super S> comparator;
-        private final boolean usesHashes;
-
-        CountingComparator(SequenceComparator<? super S> comparator, boolean usesHashes) {
-            this.comparator = comparator;
-            this.usesHashes = usesHashes;
-        }
-
-        @Override
-        public boolean equals(S first, int firstIndex, S second, int secondIndex) {
-            if (++comparisonCount > comparisonLimit) {
-                throw new CostLimitException();
-            }
-            if (comparisonCount % COMPARISONS_PER_CANCELLATION_CHECK == 0) {
-                reader.getBudget().checkCancelled();
-            }
-            return comparator.equals(first, firstIndex, second, secondIndex);
-        }
-
-        @Override
-        public int hash(S lines, int index) {
-            return usesHashes ? comparator.hash(lines, index) : 0;
+            return new MyersSearch<S>(comparator, oldLines, newLines).findEdits();
         }
     }
 

@@ -102,7 +102,7 @@ public final class EventFeed {
         try {
             publish(EventBatch.describeSource(state), /* isDeleted= */ false, List.of());
         } catch (UnknownOutcomeException e) {
-            throw new UnavailableException("the event feed did not confirm a write", e);
+            throw toRetryable(e);
         }
     }
 
@@ -135,7 +135,12 @@ public final class EventFeed {
 
     private EventShard.Slice readShard(EventShard shard, @Nullable EventCursor cursor) {
         while (true) {
-            boolean hasMoreMarks = publishMarked(shard);
+            boolean hasMoreMarks;
+            try {
+                hasMoreMarks = publishMarked(shard);
+            } catch (UnknownOutcomeException e) {
+                throw toRetryable(e);
+            }
             EventShard.Slice slice = shard.readEvents(cursor, MAX_CELLS_PER_READ);
             if (!hasMoreMarks || !slice.cells().isEmpty()) {
                 return slice;
@@ -240,6 +245,11 @@ public final class EventFeed {
         } catch (UnavailableException e) {
             throw new UnknownOutcomeException("the change was applied, but the event feed is unavailable", e);
         }
+    }
+
+    /** Publishing can be repeated, and is not the change that the caller asked for. */
+    private static UnavailableException toRetryable(UnknownOutcomeException failure) {
+        return new UnavailableException("the event feed did not confirm a write", failure);
     }
 
     private static ByteString getClaimKey(VersionedCell markOrClaim) {

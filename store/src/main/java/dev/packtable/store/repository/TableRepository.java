@@ -36,6 +36,7 @@ import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.UnavailableException;
+import dev.packtable.table.UnknownOutcomeException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collection;
@@ -158,7 +159,15 @@ record TableRepository(
         if (pack != null) {
             maintenance.throttlePush(state.getPool());
         }
-        return finishPush(pushes.push(state, sourceState, request, pack, progress));
+        PushOutcome outcome;
+        try {
+            outcome = pushes.push(state, sourceState, request, pack, progress);
+        } catch (UnknownOutcomeException e) {
+            // If the push took effect, the client's retry finds nothing to send.
+            events.onChange(state);
+            throw e;
+        }
+        return finishPush(outcome);
     }
 
     @Override
