@@ -51,6 +51,31 @@ record FaultScenarios(Testbed testbed) {
         }
     }
 
+    /** Restarts one front end gracefully, and offers the mix as soon as it reports ready. */
+    void measureFrontendRestart() throws IOException {
+        double rate = new MixScenarios(testbed).findPeakRate();
+        Report.Section section = testbed.getReport().getSubjectSection("one front end restarted");
+        LocalCluster cluster = testbed.getPacktable().cluster();
+        List<MixResult> healthyRuns = List.of(measureHealthyRun(rate));
+        for (int repeat = 0; repeat < testbed.getSettings().faultRepeatCount; repeat++) {
+            LocalCluster.Node frontend = cluster.getFrontends().getFirst();
+            ProcessHandle.of(frontend.pid()).ifPresent(ProcessHandle::destroy);
+            Timing.waitUntil(
+                    frontend.id() + " has exited", Duration.ofMinutes(2), () -> !cluster.isRunning(frontend.id()));
+            section.addValue("ready within, s", Timing.measureSeconds(() -> {
+                cluster.startNode(frontend.id());
+                cluster.waitUntilReady(frontend.id());
+            }));
+            MixResult result = offerMix(section.prefix(), rate);
+            section.addValue(
+                    "p99 over the healthy p99, worst request kind",
+                    Goal.atMost(2),
+                    computeWorstRatio(result, healthyRuns));
+            section.addValue("failed requests", Goal.atMost(0), (double)
+                    result.measurement().getFailureCount());
+        }
+    }
+
     void measureOverload() throws IOException {
         double rate = new MixScenarios(testbed).findPeakRate();
         Report.Section section = testbed.getReport().getSubjectSection("3x overload");

@@ -28,6 +28,7 @@ public enum Scenario {
     COLD_CLONES,
     CLONE_STORM,
     REPLAY,
+    FRONTEND_RESTART,
     FIXED_RATES,
     OVERLOAD,
     GC,
@@ -61,6 +62,7 @@ public enum Scenario {
             case COLD_CLONES -> new CloneScenarios(testbed).measureColdClones();
             case CLONE_STORM -> new CloneStormScenario(testbed).measureCloneStorm();
             case REPLAY -> new ReplayScenario(testbed).measureReplay();
+            case FRONTEND_RESTART -> new FaultScenarios(testbed).measureFrontendRestart();
             case FIXED_RATES -> new MixScenarios(testbed).measureFixedRates();
             case OVERLOAD -> new FaultScenarios(testbed).measureOverload();
             case GC -> testbed.runWithImportHeap(new MaintenanceScenarios(testbed)::measureGarbageCollection);

@@ -26,6 +26,7 @@ public record FrontendSettings(
         Optional<URI> preReceiveUrl,
         Optional<URI> lfsUrl,
         Optional<URI> sshAuthorizationUrl,
+        Optional<Duration> warmUpTime,
         Optional<Duration> drainDelay,
         Optional<Duration> drainTimeout,
         Optional<ByteSize> memoryLimit,
@@ -38,6 +39,7 @@ public record FrontendSettings(
     /** The system property by which the local launcher gives each front end its share of the machine. */
     public static final String MEMORY_SHARE_PROPERTY = "packtable.memoryShareBytes";
 
+    private static final Duration DEFAULT_WARM_UP_TIME = Duration.ofSeconds(15);
     private static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofMinutes(1);
 
     public record Tls(ReadableFile certificateFile, ReadableFile privateKeyFile) {}
@@ -67,6 +69,10 @@ public record FrontendSettings(
 
     public TableClientConfig toClientConfig() {
         return cluster.toClientConfig(Addresses.describeListener(listen), zone.orElse(""));
+    }
+
+    public Duration getWarmUpTime() {
+        return warmUpTime.orElse(DEFAULT_WARM_UP_TIME);
     }
 
     public CacheSizes computeCacheSizes() {

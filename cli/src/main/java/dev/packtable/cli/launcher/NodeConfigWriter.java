@@ -91,6 +91,8 @@ final class NodeConfigWriter {
         if (node.role() == Role.FRONTEND) {
             // A local cluster has no load balancer to wait for.
             config.putIfAbsent("drain_delay", config.textNode("0s"));
+            // Its front ends would all warm up at once, on the same cores.
+            config.putIfAbsent("warm_up_time", config.textNode("0s"));
         }
         if (options.useTls != null && node.role() == Role.FRONTEND) {
             setKey(config, "tls", options.useTls ? describeCertificate() : yaml.nullNode());

@@ -26,6 +26,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,8 +34,10 @@ import picocli.CommandLine.Option;
 /** {@code packtable frontend}. */
 @Command(name = "frontend", description = "Run a front end until SIGTERM, which lets running requests finish.")
 public final class FrontendCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(FrontendCommand.class);
+
     /** After this time, the front end reports ready even if its cache is still being refilled. */
-    private static final Duration MAX_START_UP_TIME = Duration.ofSeconds(30);
+    private static final Duration MAX_REFILL_WAIT = Duration.ofSeconds(30);
 
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's YAML file.")
     private Path configFile;
@@ -57,8 +60,9 @@ public final class FrontendCommand implements Callable<Integer> {
         TableRepositoryStore store =
                 new TableRepositoryStore(tables, storeOptions, runtime, caches, ObjectHasher.SHA_1);
         CacheRefill cacheRefill = store.createCacheRefill(storeOptions.scratchDirectory());
-        Future<?> startUp = CompletableFuture.runAsync(cacheRefill::refillCache, runtime::startCpuTask)
-                .orTimeout(MAX_START_UP_TIME.toSeconds(), TimeUnit.SECONDS);
+        Future<?> refill = CompletableFuture.runAsync(cacheRefill::refillCache, runtime::startCpuTask)
+                .orTimeout(MAX_REFILL_WAIT.toSeconds(), TimeUnit.SECONDS);
+        Future<?> warmUp = CompletableFuture.runAsync(() -> runWarmUp(settings), runtime::startCpuTask);
         FrontendServer server = FrontendServer.start(
                 serverConfig,
                 new FrontendServices(
@@ -66,10 +70,23 @@ public final class FrontendCommand implements Callable<Integer> {
                         caches::clear,
                         tables.metadata(),
                         registry,
-                        () -> client.isReady() && startUp.isDone(),
+                        () -> client.isReady() && refill.isDone() && warmUp.isDone(),
                         () -> StatusTables.describeCluster(client.getStatus())));
-        LoggerFactory.getLogger(FrontendCommand.class).info("front end listens on {}", settings.listen());
+        LOG.info("front end listens on {}", settings.listen());
         NodeProcess.serveUntilTerminated(server, cacheRefill, store, caches, client);
         return 0;
+    }
+
+    private static void runWarmUp(FrontendSettings settings) {
+        if (settings.getWarmUpTime().isZero()) {
+            return;
+        }
+        try {
+            LOG.info(
+                    "warmed up by {} rounds of requests",
+                    WarmUp.runRounds(settings.scratchDir(), settings.getWarmUpTime()));
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("the warm-up failed, so the first requests will be slow", e);
+        }
     }
 }

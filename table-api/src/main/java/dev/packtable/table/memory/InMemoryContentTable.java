@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link ContentTable} with one replica, in memory, for tests of the layers above the table. */
+/** A {@link ContentTable} with one replica, in memory. */
 public class InMemoryContentTable implements ContentTable {
     private final NavigableMap<CellKey, byte[]> values = new ConcurrentSkipListMap<>();
     private final AtomicLong generation = new AtomicLong();

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** A {@link MetadataTable} with one replica, in memory, for tests of the layers above the table. */
+/** A {@link MetadataTable} with one replica, in memory. */
 public class InMemoryMetadataTable implements MetadataTable {
     private final Map<ByteString, NavigableMap<ByteString, VersionedCell>> partitions = new HashMap<>();
     private long version;
