@@ -1,50 +1,77 @@
 package dev.packtable.store.pack;
 
-import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.IntConsumer;
+import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
 /**
  * Records which objects of a pack have been written, and the offsets of the possible delta bases among them. Not
- * thread-safe. Each operation takes constant time. It holds under 3 bits per object number, and 8 bytes per base.
+ * thread-safe. Each operation takes constant time. It holds 3 bits per object number, and 8 bytes per base.
  */
 final class PackOffsets {
     /** No entry has this offset, because the pack's header does. */
     static final long UNKNOWN = 0;
 
     private static final int PAGE_BITS = 12;
-    private static final int WORDS_PER_PAGE = (1 << PAGE_BITS) / Long.SIZE;
+    private static final int RECORDS_PER_PAGE = (1 << PAGE_BITS) / Long.SIZE;
+
+    /** The fields of a record, which describes 64 consecutive numbers. They are adjacent, so an entry costs one cache miss. */
+    private static final int WRITTEN_BITS = 0;
+
+    private static final int BASE_BITS = 1;
+    private static final int FIRST_OFFSET_INDEX = 2;
+    private static final int FIELD_COUNT = 3;
 
     private final RoaringBitmap objects;
     private final int firstPageIndex;
-    private final @Nullable Page[] pages;
+
+    /** Where each page's records start. The pages without objects share the first records, which stay empty. */
+    private final int[] pageStarts;
+
+    private final long[] records;
+    private final long[] offsets;
 
     /** {@code bases} must be a subset of {@code objects}. */
     PackOffsets(RoaringBitmap objects, RoaringBitmap bases) {
         this.objects = objects;
         firstPageIndex = objects.isEmpty() ? 0 : objects.first() >>> PAGE_BITS;
-        pages = new Page[objects.isEmpty() ? 0 : (objects.last() >>> PAGE_BITS) - firstPageIndex + 1];
-        bases.forEach((IntConsumer) number -> getOrCreatePage(number).appendBase(number));
+        pageStarts = new int[objects.isEmpty() ? 0 : (objects.last() >>> PAGE_BITS) - firstPageIndex + 1];
+        int pageCount = 1;
+        for (long number = objects.nextValue(0); number >= 0; ) {
+            int pageIndex = (int) (number >>> PAGE_BITS);
+            pageStarts[pageIndex - firstPageIndex] = pageCount++ * RECORDS_PER_PAGE * FIELD_COUNT;
+            number = objects.nextValue((pageIndex + 1) << PAGE_BITS);
+        }
+        records = new long[pageCount * RECORDS_PER_PAGE * FIELD_COUNT];
+        offsets = new long[bases.getCardinality()];
+        IntIterator ascendingBases = bases.getIntIterator();
+        for (int offsetIndex = 0; ascendingBases.hasNext(); offsetIndex++) {
+            int number = ascendingBases.next();
+            int record = findRecord(number);
+            if (records[record + BASE_BITS] == 0) {
+                records[record + FIRST_OFFSET_INDEX] = offsetIndex;
+            }
+            records[record + BASE_BITS] |= 1L << number;
+        }
     }
 
+    /** {@code number} must be one of the objects. */
     void addEntry(int number, long offset) {
-        Page page = getOrCreatePage(number);
-        page.writtenWords[getWordIndex(number)] |= 1L << number;
-        if (contains(page.baseWords, number)) {
-            page.getOffsets()[page.getBaseRank(number)] = offset;
+        int record = findRecord(number);
+        records[record + WRITTEN_BITS] |= 1L << number;
+        if (hasBit(record + BASE_BITS, number)) {
+            offsets[getOffsetIndex(record, number)] = offset;
         }
     }
 
     boolean isWritten(int number) {
-        Page page = findPage(number);
-        return page != null && contains(page.writtenWords, number);
+        return hasBit(findRecord(number) + WRITTEN_BITS, number);
     }
 
     /** Returns the offset of a written base, and {@link #UNKNOWN} for any other number. */
     long getOffset(int number) {
-        Page page = findPage(number);
-        return page != null && contains(page.baseWords, number) ? page.getOffsets()[page.getBaseRank(number)] : UNKNOWN;
+        int record = findRecord(number);
+        return hasBit(record + BASE_BITS, number) ? offsets[getOffsetIndex(record, number)] : UNKNOWN;
     }
 
     RoaringBitmap listUnwritten() {
@@ -53,59 +80,18 @@ final class PackOffsets {
         return unwritten.get();
     }
 
-    private @Nullable Page findPage(int number) {
+    private int findRecord(int number) {
         int index = (number >>> PAGE_BITS) - firstPageIndex;
-        return index >= 0 && index < pages.length ? pages[index] : null;
+        int pageStart = index >= 0 && index < pageStarts.length ? pageStarts[index] : 0;
+        return pageStart + ((number >>> 6) & (RECORDS_PER_PAGE - 1)) * FIELD_COUNT;
     }
 
-    private Page getOrCreatePage(int number) {
-        int index = (number >>> PAGE_BITS) - firstPageIndex;
-        Page page = pages[index];
-        if (page == null) {
-            page = new Page();
-            pages[index] = page;
-        }
-        return page;
+    private boolean hasBit(int fieldIndex, int number) {
+        return (records[fieldIndex] & (1L << number)) != 0;
     }
 
-    private static int getWordIndex(int number) {
-        return (number >>> 6) & (WORDS_PER_PAGE - 1);
-    }
-
-    private static boolean contains(long[] words, int number) {
-        return (words[getWordIndex(number)] & (1L << number)) != 0;
-    }
-
-    private static final class Page {
-        private final long[] writtenWords = new long[WORDS_PER_PAGE];
-        private final long[] baseWords = new long[WORDS_PER_PAGE];
-
-        /** For each word that has a base, the number of bases in earlier words. */
-        private final short[] wordRanks = new short[WORDS_PER_PAGE];
-
-        private short baseCount;
-        private long @Nullable [] offsets;
-
-        /** Adds a base whose number is higher than that of every earlier one. */
-        void appendBase(int number) {
-            int wordIndex = getWordIndex(number);
-            if (baseWords[wordIndex] == 0) {
-                wordRanks[wordIndex] = baseCount;
-            }
-            baseWords[wordIndex] |= 1L << number;
-            baseCount++;
-        }
-
-        int getBaseRank(int number) {
-            int wordIndex = getWordIndex(number);
-            return wordRanks[wordIndex] + Long.bitCount(baseWords[wordIndex] & ((1L << number) - 1));
-        }
-
-        long[] getOffsets() {
-            if (offsets == null) {
-                offsets = new long[baseCount];
-            }
-            return offsets;
-        }
+    private int getOffsetIndex(int record, int number) {
+        return (int) records[record + FIRST_OFFSET_INDEX]
+                + Long.bitCount(records[record + BASE_BITS] & ((1L << number) - 1));
     }
 }
