@@ -5,7 +5,7 @@ import dev.packtable.cli.support.CommandException;
 /** Divides the cache of a front end between its heap and the rest of its memory. */
 public record CacheSizes(long heapBytes, long offHeapBytes) {
     /** Classes, compiled code, thread stacks and socket buffers. */
-    private static final long JVM_OVERHEAD_BYTES = 384 << 20;
+    private static final long JVM_OVERHEAD_BYTES = 448 << 20;
 
     /** The garbage collector's tables and the kernel's page tables grow with the memory. */
     private static final int MEMORY_BYTES_PER_OVERHEAD_BYTE = 32;

@@ -10,14 +10,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** All sizes in the tables are in MiB. */
 class CacheSizesTest {
     @ParameterizedTest
-    @CsvSource({"1024, 512, 128, 96", "4096, 1228, 307, 2356", "4096, 4000, 1000, 0", "65536, 2048, 512, 4096"})
+    @CsvSource({"1024, 512, 128, 32", "4096, 1228, 307, 2292", "4096, 4000, 1000, 0", "65536, 2048, 512, 4096"})
     void defaultFollowsMemoryAndHeap(long memory, long heap, long expectedOnHeap, long expectedOffHeap) {
         assertThat(CacheSizes.computeDefault(memory << 20, heap << 20))
                 .isEqualTo(new CacheSizes(expectedOnHeap << 20, expectedOffHeap << 20));
     }
 
     @ParameterizedTest
-    @CsvSource({"128, 1228, 32, 96", "2048, 1228, 307, 1741", "2048, 3328, 1792, 256", "3277, 1228, 921, 2356"})
+    @CsvSource({"128, 1228, 32, 96", "2048, 1228, 307, 1741", "2048, 3328, 1856, 192", "3213, 1228, 921, 2292"})
     void dividesConfiguredSizeOn4GiB(long cacheSize, long heap, long expectedOnHeap, long expectedOffHeap) {
         assertThat(CacheSizes.divide(new ByteSize(cacheSize << 20), 4L << 30, heap << 20))
                 .isEqualTo(new CacheSizes(expectedOnHeap << 20, expectedOffHeap << 20));
@@ -25,7 +25,7 @@ class CacheSizesTest {
 
     @Test
     void refusesSizeThatDoesNotFit() {
-        assertThatThrownBy(() -> CacheSizes.divide(new ByteSize(3278L << 20), 4L << 30, 1228 << 20))
+        assertThatThrownBy(() -> CacheSizes.divide(new ByteSize(3214L << 20), 4L << 30, 1228 << 20))
                 .hasMessageContaining("is over three quarters of the");
     }
 }
