@@ -1,5 +1,6 @@
 package dev.packtable.store.pack;
 
+import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.runtime.Threshold;
@@ -11,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which entries of one chunk get a new delta in a thin pack although they could be copied. Not thread-safe.
  *
- * <p>The search for a base reads trees level by level. An ordinary push already has deltas against the previous versions,
- * and its whole objects are new files, so a search would find nothing better.
+ * <p>The search for a base reads trees level by level. A small thin push already has deltas against the previous versions,
+ * and its whole objects are new files, so a search would find nothing better. A segment without external bases
+ * is from a client that sends no thin packs, such as JGit.
  */
 final class NewDeltaCandidates {
     private final PackPlan plan;
@@ -27,10 +29,9 @@ final class NewDeltaCandidates {
     /** {@code object} describes {@code entry}, whose size must pass {@link PackPlan#qualifiesForNewDelta}. */
     boolean contains(int entry, ObjectInfo object) {
         Pool pool = plan.getPool();
-        int segmentObjectCount =
-                pool.getSegmentOrThrow(object.number()).record().getObjectCount();
+        SegmentEntry segment = pool.getSegmentOrThrow(object.number());
         return (object.baseHint() != DeltaSource.NO_BASE && object.baseHint() != chunk.getBaseNumber(entry))
-                || pool.getRuntime().exceeds(Threshold.INCREMENTAL_PUSH_OBJECT_COUNT, segmentObjectCount)
+                || pool.getRuntime().exceeds(Threshold.INCREMENTAL_PUSH_OBJECT_COUNT, segment.record().getObjectCount()) || pool.getSegment(segment).getExternalBases().isEmpty()
                 || getBasesOfClientObjects().get(entry);
     }
 
