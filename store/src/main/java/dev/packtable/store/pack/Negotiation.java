@@ -5,7 +5,6 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.refs.RepositoryState;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -21,7 +20,7 @@ public final class Negotiation {
         return new ColdPoolPrefetch(state).findReachable(haves).keySet();
     }
 
-    /** Returns whether each wanted commit reaches a have or the parent of one. That a have reaches a want is not enough, because the client may be shallow. */
+    /** Returns whether each wanted commit reaches a have. That a have reaches a want is not enough, because the client may be shallow. */
     public static boolean hasCommonBase(RepositoryState state, Collection<ObjectId> wants, Collection<ObjectId> haves) {
         RequestedObjects objects = new RequestedObjects(state, wants, haves);
         Graph graph = new Graph(state.getPool());
@@ -29,19 +28,10 @@ public final class Negotiation {
         if (bases.isEmpty()) {
             return false;
         }
-        // A usual fetch ends here, without the nodes of its haves or a bitmap of their history.
-        List<NumberedObject> unmatchedWants = objects.findAll(wants).stream()
+        return objects.findAll(wants).stream()
                 .map(want -> graph.peel(want, _ -> {}))
                 .filter(want -> want.type() == OBJ_COMMIT)
-                .dropWhile(want -> reachesAny(graph, want, bases))
-                .toList();
-        if (unmatchedWants.isEmpty()) {
-            return true;
-        }
-        graph.getNodes(IntList.of(bases.toArray()))
-                .forEach(node -> node.getParentsList().forEach(bases::add));
-
-        return unmatchedWants.stream().allMatch(want -> reachesAny(graph, want, bases));
+                .allMatch(want -> reachesAny(graph, want, bases));
     }
 
     private static boolean reachesAny(Graph graph, NumberedObject commit, RoaringBitmap numbers) {

@@ -1,8 +1,8 @@
 package dev.packtable.store.pack;
 
-import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectInfo;
@@ -31,7 +31,11 @@ final class NewDeltaCandidates {
         Pool pool = plan.getPool();
         SegmentEntry segment = pool.getSegmentOrThrow(object.number());
         return (object.baseHint() != DeltaSource.NO_BASE && object.baseHint() != chunk.getBaseNumber(entry))
-                || pool.getRuntime().exceeds(Threshold.INCREMENTAL_PUSH_OBJECT_COUNT, segment.record().getObjectCount()) || pool.getSegment(segment).getExternalBases().isEmpty()
+                || pool.getRuntime()
+                        .exceeds(
+                                Threshold.INCREMENTAL_PUSH_OBJECT_COUNT,
+                                segment.record().getObjectCount())
+                || pool.getSegment(segment).getExternalBases().isEmpty()
                 || getBasesOfClientObjects().get(entry);
     }
 

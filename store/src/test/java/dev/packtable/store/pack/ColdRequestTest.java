@@ -76,6 +76,10 @@ class ColdRequestTest {
         StoreFixture fixture = new StoreFixture(directory);
         Random random = new Random(1);
         Map<String, String> files = new HashMap<>();
+        // As in a real repository, the root tree is large enough to be pushed as a delta.
+        for (int i = 0; i < 20; i++) {
+            files.put("top" + i, "content " + i);
+        }
         List<ObjectId> commits = new ArrayList<>(List.of(fixture.history.createCommit(files)));
         for (int i = 0; i < 40; i++) {
             fixture.push(UPSTREAM, "refs/tags/v" + i, commits.getFirst());

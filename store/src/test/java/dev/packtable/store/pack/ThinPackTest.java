@@ -49,16 +49,18 @@ class ThinPackTest {
         }
     }
 
-    @Test void objectThatWasPushedWholeIsSentAsADelta() throws IOException {
-ObjectId have = fixture.history.createCommit(Map.of("file", createFile(0)));
-fixture.push(UPSTREAM, MAIN, have);
-ObjectId want = fixture.history.createCommit(Map.of("file", createFile(0) + "edit"));
-byte[] pack = fixture.history.createThinPack(List.of(want), List.of());
-assertThat(StoreFixture.pushPack(fixture.store.open(UPSTREAM), MAIN + "2", want, pack)).isEqualTo(StoreFixture.UPDATED);
-assertThat(fetchExactPack(want, have)).hasSizeLessThan(MIN_WHOLE_FILE_BYTES);
-}
+    @Test
+    void objectThatWasPushedWholeIsSentAsADelta() throws IOException {
+        ObjectId have = fixture.history.createCommit(Map.of("file", createFile(0)));
+        fixture.push(UPSTREAM, MAIN, have);
+        ObjectId want = fixture.history.createCommit(Map.of("file", createFile(0) + "edit"));
+        byte[] pack = fixture.history.createThinPack(List.of(want), List.of());
+        assertThat(StoreFixture.pushPack(fixture.store.open(UPSTREAM), MAIN + "2", want, pack))
+                .isEqualTo(StoreFixture.UPDATED);
+        assertThat(fetchExactPack(want, have)).hasSizeLessThan(MIN_WHOLE_FILE_BYTES);
+    }
 
-/** In one push, the newest version is whole, and each older one is a delta against a newer one. */
+    /** In one push, the newest version is whole, and each older one is a delta against a newer one. */
     @Test
     void importedObjectIsSentAsADeltaAgainstTheSamePath() throws IOException {
         List<ObjectId> commits = new ArrayList<>(List.of(fixture.history.createCommit(Map.of("a/b/c", createFile(0)))));
