@@ -26,6 +26,7 @@ model of JGit as a client.
 
 - Over half of the round trips were index lookups of the search for a delta base at the same path, one per commit and tree level.
   An entry of a small thin push is now copied without a search, unless it has a hint or is the base of an older version.
+- A search first looks for the older version in the local index of the newer one. The table predates this change.
 - The searches that remain, and the re-encoding, run in parallel before the pack starts.
 - Segment headers, ref layers, stored bitmaps and the lookup of the haves share one round trip if no header of the pool is cached.
 

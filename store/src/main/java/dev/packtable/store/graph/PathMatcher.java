@@ -15,10 +15,14 @@ import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -50,7 +54,7 @@ public record PathMatcher(Pool pool) {
             for (int tree : level) {
                 otherIds.putAll(matchChildren(tree, matches.get(tree), unmatched));
             }
-            Map<ObjectId, NumberedObject> others = pool.getIndex().find(pool.getId(), otherIds.values(), pool::isLive);
+            Map<ObjectId, NumberedObject> others = findNumbers(otherIds);
             otherIds.values().retainAll(others.keySet());
             otherIds.forEach((object, id) ->
                     matches.put(object.number(), requireNonNull(others.get(id)).number()));
@@ -60,6 +64,21 @@ public record PathMatcher(Pool pool) {
                     .toList();
         }
         return matches;
+    }
+
+    /** Resolves the values of {@code otherIds}. Versions of a path often share a chunk, which saves the index lookup. */
+    private Map<ObjectId, NumberedObject> findNumbers(Map<ObjectInfo, ObjectId> otherIds) {
+        Set<ObjectId> unresolved = new HashSet<>(otherIds.values());
+        IntSet idPrefixes = IntOpenHashSet.toSet(unresolved.stream().mapToInt(ObjectInfo::getIdPrefix));
+        Map<ObjectId, NumberedObject> found = new HashMap<>();
+        otherIds.keySet().stream()
+                .map(object -> pool.locate(object.number()).chunk().index())
+                .distinct()
+                .flatMap(address -> ObjectInfo.findByIdPrefix(pool.getChunks().read(address), idPrefixes))
+                .filter(other -> pool.isLive(other.number()) && unresolved.remove(other.id()))
+                .forEach(other -> found.put(other.id(), new NumberedObject(other.number(), other.type())));
+        found.putAll(pool.getIndex().find(pool.getId(), unresolved, pool::isLive));
+        return found;
     }
 
     /** Removes the children of {@code tree} from {@code unmatched} if {@code otherTree} has their name and type. */

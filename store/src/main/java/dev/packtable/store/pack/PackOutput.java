@@ -33,7 +33,7 @@ final class PackOutput {
         return position;
     }
 
-    /** Returns false if a failed read has left an entry incomplete. */
+    /** Returns false if a failed read or write has left an entry incomplete. */
     boolean isAtEntryBoundary() {
         return isAtEntryBoundary;
     }
@@ -61,12 +61,15 @@ final class PackOutput {
 
     /** Writes the remaining bytes of {@code bytes} without changing its position. */
     void write(ByteBuffer bytes) throws IOException {
+        boolean wasAtEntryBoundary = isAtEntryBoundary;
+        isAtEntryBoundary = false;
         if (bytes.hasArray()) {
             output.write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
         } else {
             Channels.newChannel(output).write(bytes.duplicate());
         }
         position += bytes.remaining();
+        isAtEntryBoundary = wasAtEntryBoundary;
     }
 
     private PackOffsets findOffsets(int number) {
