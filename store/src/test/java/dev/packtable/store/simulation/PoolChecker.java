@@ -137,8 +137,9 @@ final class PoolChecker {
                 "GC removed objects of pool %s that were rescued or not condemned",
                 poolId);
         deadNumbers = pool.getDead();
-        unrescuedNumbers =
-                pool.readBitmap(pool.getManifest().getEpoch().getCondemned()).clone();
+        // A GC can condemn numbers that another has removed since its start.
+        unrescuedNumbers = RoaringBitmap.and(
+                liveNumbers, pool.readBitmap(pool.getManifest().getEpoch().getCondemned()));
         if (!unrescuedNumbers.isEmpty()) {
             pools.getMetadata()
                     .read(poolId, PoolCell.RESCUE.createQuery())

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs the store under seeded schedules and faults. docs/simulation.md describes the system properties. */
 class StoreSimulationTest {
-    private static final int DEFAULT_SEED_COUNT = 600;
+    private static final int DEFAULT_SEED_COUNT = 1000;
     private static final int MIN_SEED_COUNT_FOR_COVERAGE = 500;
     private static final int MAX_FAILURE_COUNT = Integer.getInteger("simulation.maxFailures", 5);
 
