@@ -153,6 +153,10 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         }
         RoaringBitmap olderObjects = RoaringBitmap.andNot(pool.listNumbers(olderSegments), pool.getDead());
         try {
+            // Those deltas outlast the superseding flag, which ends when the lost copy is dropped.
+            if (hasDeltasAgainst(pool, olderSegments, kept)) {
+                return content;
+            }
             return content.withEncoding(DeltaSearch.findEncoding(
                     pool, content, upstream, olderObjects, input.findForeignEntries(upstream), progress));
         } catch (DataLossException e) {
@@ -160,6 +164,13 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
                     "the compaction of pool {} keeps its stored deltas; run verify: {}", pool.getId(), e.getMessage());
             return content;
         }
+    }
+
+    private static boolean hasDeltasAgainst(Pool pool, List<SegmentEntry> segments, RoaringBitmap bases) {
+        pool.loadSegments(segments);
+        return segments.stream()
+                .anyMatch(segment ->
+                        RoaringBitmap.intersects(pool.getSegment(segment).getExternalBases(), bases));
     }
 
     /** A large compaction hashes every object again, and searches for deltas. */

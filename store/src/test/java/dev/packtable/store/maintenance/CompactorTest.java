@@ -7,19 +7,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import dev.packtable.store.ProgressListener;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
 import dev.packtable.store.layout.TestPack;
 import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.Pools;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.ScratchSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Random;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
@@ -107,6 +113,44 @@ class CompactorTest {
         assertThat(readPool().isStored(deadNumber)).isTrue();
         TestMaintenance.compactFrom(fixture, 0);
         assertThat(readPool().isStored(deadNumber)).isFalse();
+    }
+
+    @Test
+    void replacedBaseOfAnOlderSegmentClosesNoCycle() throws IOException {
+        String text = TestHistory.createRandomBytes(new Random(1), 100_000);
+        ObjectId baseId = pushBlob(text);
+        int baseNumber = readPool().listLiveNumbers().first();
+        pushDelta(text, text + "1");
+        pushDelta(text + "1", text + "12");
+        var cells = fixture.chunks.getValues();
+        cells.remove(Collections.max(cells.keySet(), Comparator.comparingInt(key -> cells.get(key).length)));
+        byte[] pack =
+                new TestPack().addObject(OBJ_BLOB, text.getBytes(ISO_8859_1)).toBytes();
+        assertThat(StoreFixture.pushPack(fixture.store.open(UPSTREAM), "refs/tags/repair", baseId, pack))
+                .isEqualTo(StoreFixture.UPDATED);
+
+        // Once the lost copy is gone, the next merge of its replacement is no longer marked as superseding.
+        Pool pool = readPool();
+        assertThat(TestMaintenance.create(fixture)
+                        .compactor()
+                        .compact(pool, pool.getManifest().getSegments().subList(0, 2), ProgressListener.NONE))
+                .isTrue();
+        TestMaintenance.compactFrom(fixture, 1);
+        TestMaintenance.compactFrom(fixture, 1);
+
+        assertThat(new PoolObjects(readPool()).getEntry(baseNumber).baseKey()).isEqualTo(DeltaSource.NO_BASE);
+        fixture.assertCloneIsExact(UPSTREAM);
+    }
+
+    private void pushDelta(String baseText, String text) throws IOException {
+        byte[] base = baseText.getBytes(ISO_8859_1);
+        ByteBuffer delta = Deltas.create(
+                ByteBuffer.wrap(base),
+                ByteBuffer.wrap(text.getBytes(ISO_8859_1)),
+                readPool().getScratch());
+        new TestPack()
+                .addDelta(TestPack.computeBlobId(base), ScratchSpace.toArray(delta))
+                .pushTag(fixture.store.open(UPSTREAM), fixture.history.createBlob(text));
     }
 
     private ObjectId pushBlob(String text) throws IOException {
