@@ -13,6 +13,7 @@ import dev.packtable.store.fsck.HeaderRules;
 import dev.packtable.store.fsck.TreeRules;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.pack.ColdPoolPrefetch;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Parallel;
@@ -58,8 +59,11 @@ final class DeltaResolver {
         resolveFromRoots(wholeEntries.length, (pending, i) -> pending.push(wholeEntries[i]));
 
         // A thin pack's base must be reachable from this repository. Being in the pool is not enough.
-        var bases = List.copyOf(state.findReachable(children.listMissingBases()).entrySet());
-        if (!isParallel()) {
+        var bases = List.copyOf(new ColdPoolPrefetch(state)
+                .findReachable(children.listMissingBases())
+                .entrySet());
+        if (!isParallel() && !bases.isEmpty()) {
+            state.getPool().prefetchRecentPushes(state.getReachable());
             new PoolObjects(state.getPool())
                     .prefetch(
                             bases.stream().map(base -> base.getValue().number()).toList());

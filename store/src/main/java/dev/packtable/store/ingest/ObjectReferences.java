@@ -3,6 +3,8 @@ package dev.packtable.store.ingest;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.pool.PoolObjects;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -75,6 +77,16 @@ final class ObjectReferences {
         }
         NumberedObject object = findExternal(handle);
         return object == null ? DeltaSource.NO_BASE : SpooledPack.toPoolKey(object.number());
+    }
+
+    /** Looks up outside trees and loads their chunks in batches, so that reading them does not wait for each in turn. */
+    void prefetchTrees(IntList externalHandles) {
+        Map<ObjectId, NumberedObject> trees = snapshot.findReachable(
+                externalHandles.intStream().mapToObj(this::getId).toList());
+        reachableObjects.putAll(trees);
+        new PoolObjects(snapshot.getPool())
+                .prefetchContent(
+                        trees.values().stream().map(NumberedObject::number).toList());
     }
 
     ObjectId getId(int handle) {

@@ -15,9 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -50,19 +48,34 @@ final class TreeDiffer {
         IntSet introduced = new IntOpenHashSet();
         introduced.add(tree);
         // A recursion would keep the trees of all levels in memory at once.
-        Deque<Comparison> pending = new ArrayDeque<>(List.of(new Comparison(tree, parentTreeKeys, 0)));
-        while (!pending.isEmpty()) {
-            diffTree(pending.pop(), introduced, pending);
+        List<Subtree> level = new ArrayList<>();
+        diffTree(tree, parentTreeKeys, introduced, level);
+        for (int depth = 1; !level.isEmpty(); depth++) {
+            if (depth > Limits.MAX_TREE_DEPTH) {
+                throw new InvalidRequestException("trees are nested deeper than the limit of " + Limits.MAX_TREE_DEPTH);
+            }
+            prefetchParentTrees(level);
+            List<Subtree> nextLevel = new ArrayList<>();
+            for (Subtree subtree : level) {
+                IntList keys = new IntArrayList(subtree.parentHandles());
+                keys.replaceAll(references::findContentKey);
+                diffTree(subtree.handle(), keys, introduced, nextLevel);
+            }
+            level = nextLevel;
         }
         return introduced.toIntArray();
     }
 
-    private void diffTree(Comparison comparison, IntSet introduced, Deque<Comparison> pending) {
-        int tree = comparison.tree();
-        IntList parentTreeKeys = comparison.parentTreeKeys();
-        if (comparison.depth() > Limits.MAX_TREE_DEPTH) {
-            throw new InvalidRequestException("trees are nested deeper than the limit of " + Limits.MAX_TREE_DEPTH);
+    private void prefetchParentTrees(List<Subtree> level) {
+        IntList handles = new IntArrayList();
+        level.forEach(subtree -> handles.addAll(subtree.parentHandles()));
+        handles.removeIf(handle -> handle >= 0);
+        if (handles.size() > 1) {
+            references.prefetchTrees(handles);
         }
+    }
+
+    private void diffTree(int tree, IntList parentTreeKeys, IntSet introduced, List<Subtree> subtrees) {
         int key = references.findContentKey(tree);
         if (key == DeltaSource.NO_BASE || parentTreeKeys.contains(key)) {
             return;
@@ -78,7 +91,7 @@ final class TreeDiffer {
             if (!cursor.isGitlink()) {
                 int child = references.getHandle(cursor.getId(), cursor.isTree() ? OBJ_TREE : OBJ_BLOB);
                 if (introduced.add(child) && cursor.isTree()) {
-                    pending.push(new Comparison(child, findParentSubtrees(cursor, parents), comparison.depth() + 1));
+                    subtrees.add(new Subtree(child, findParentSubtrees(cursor, parents)));
                 }
             }
         }
@@ -146,16 +159,16 @@ final class TreeDiffer {
     }
 
     private IntList findParentSubtrees(TreeCursor cursor, List<TreeCursor> parents) {
-        IntList keys = new IntArrayList(parents.size());
+        IntList handles = new IntArrayList(parents.size());
         for (TreeCursor parent : parents) {
             if (parent.seekTo(cursor) && parent.isTree()) {
-                keys.add(references.findContentKey(references.getHandle(parent.getId(), OBJ_TREE)));
+                handles.add(references.getHandle(parent.getId(), OBJ_TREE));
             }
         }
-        return keys;
+        return handles;
     }
 
-    private record Comparison(int tree, IntList parentTreeKeys, int depth) {}
+    private record Subtree(int handle, IntList parentHandles) {}
 
     private record ReservedFile(ReservedName name, int handle) {}
 }

@@ -36,6 +36,9 @@ public final class DeltaSearch {
     private static final int WINDOW_SIZE = 10;
     private static final int MAX_WINDOW_BYTES = 4 << 20;
 
+    /** A larger object is compared only with files of the same name, since a failed comparison reads half of it. */
+    private static final int MAX_UNRELATED_OBJECT_BYTES = 64 << 10;
+
     /** A delta on a base of this depth counts as twice its size. */
     private static final double DOUBLE_COST_DEPTH = 50;
 
@@ -179,7 +182,9 @@ public final class DeltaSearch {
                         && computePartitionKey(order[i]) == partitionKey;
                 i--) {
             windowBytes += pack.getObjectSize(order[i]);
-            candidates.add(order[i]);
+            if (pack.getObjectSize(entry) <= MAX_UNRELATED_OBJECT_BYTES || paths.hasSameName(entry, order[i])) {
+                candidates.add(order[i]);
+            }
         }
         return candidates;
     }

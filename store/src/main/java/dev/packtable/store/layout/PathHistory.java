@@ -68,6 +68,11 @@ final class PathHistory {
         return pathKeys[entry];
     }
 
+    /** Compares hashes, so it is rarely true for different names. */
+    boolean hasSameName(int first, int second) {
+        return pathKeys[first] >>> 24 == pathKeys[second] >>> 24;
+    }
+
     /** Returns the key of the object that {@code entry} replaced at its path, or {@link DeltaSource#NO_BASE}. */
     int getPreviousKey(int entry) {
         return previousKeys[entry];

@@ -28,6 +28,9 @@ final class CompactionPolicy {
     private static final int LARGE_FRACTION_DIVISOR = 32;
     private static final int FULL_MERGE_GROWTH_DIVISOR = 4;
 
+    /** A history of source code has fewer bytes per object if it has deltas. */
+    private static final int MAX_PACKED_BYTES_PER_OBJECT = 1 << 10;
+
     private CompactionPolicy() {}
 
     /** Returns those of a pool's {@code segments} above {@code claimedRank} that are due for a merge. They are consecutive. */
@@ -58,9 +61,13 @@ final class CompactionPolicy {
     }
 
     private static boolean isFullMergeDue(StoreRuntime runtime, List<SegmentEntry> segments) {
-        long oldestBytes = segments.getFirst().record().getStoredBytes();
-        return getStoredBytes(segments) - oldestBytes >= oldestBytes / FULL_MERGE_GROWTH_DIVISOR
-                && isSearchable(runtime, segments);
+        SegmentEntry oldest = segments.getFirst();
+        long oldestBytes = oldest.record().getStoredBytes();
+        boolean hasGrown = getStoredBytes(segments) - oldestBytes >= oldestBytes / FULL_MERGE_GROWTH_DIVISOR;
+        boolean mayLackDeltas = !oldest.isCompacted()
+                && oldestBytes
+                        > (long) MAX_PACKED_BYTES_PER_OBJECT * oldest.record().getObjectCount();
+        return (hasGrown || mayLackDeltas) && isSearchable(runtime, segments);
     }
 
     /** Ignores the oldest segment, so that an import is not rewritten after its first few pushes. */

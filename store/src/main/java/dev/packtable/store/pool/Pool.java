@@ -24,6 +24,7 @@ import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.Search;
+import dev.packtable.table.DataLossException;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
 import java.util.ArrayList;
@@ -46,6 +47,8 @@ import org.roaringbitmap.RoaringBitmap;
  * decides what a repository may see.
  */
 public final class Pool {
+    private static final int MAX_PREFETCHED_HEADER_COUNT = 64;
+
     private final Pools pools;
     private final PoolId id;
     private final Manifest manifest;
@@ -248,6 +251,11 @@ public final class Pool {
         return parts;
     }
 
+    /** Returns whether {@link #getSegment} needs no read. */
+    public boolean isLoaded(SegmentEntry entry) {
+        return loadedSegments.containsKey(entry) || getCaches().derived().contains(entry);
+    }
+
     public Segment getSegment(SegmentEntry entry) {
         if (!loadedSegments.containsKey(entry)) {
             loadSegments(List.of(entry));
@@ -266,6 +274,21 @@ public final class Pool {
         List<Segment> segments = getCaches().derived().getAll(missing, this::readSegments);
         for (int i = 0; i < missing.size(); i++) {
             loadedSegments.putIfAbsent(missing.get(i), segments.get(i));
+        }
+    }
+
+    /**
+     * Reads in one batch the headers of the newest pushes that {@code reachable} includes. A delta chain would otherwise
+     * find them one at a time.
+     */
+    public void prefetchRecentPushes(RoaringBitmap reachable) {
+        try {
+            loadSegments(manifest.getSegments().reversed().stream()
+                    .limit(MAX_PREFETCHED_HEADER_COUNT)
+                    .filter(entry -> reachable.contains(entry.record().getMaxNumber()) && !isLoaded(entry))
+                    .toList());
+        } catch (DataLossException _) {
+            // The request may not need the lost header. If it does, its own read fails.
         }
     }
 

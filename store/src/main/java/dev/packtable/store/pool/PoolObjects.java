@@ -1,6 +1,5 @@
 package dev.packtable.store.pool;
 
-import static dev.packtable.store.format.DeltaSource.NO_BASE;
 import static java.util.Objects.requireNonNull;
 
 import dev.packtable.store.chunk.ChunkAddress;
@@ -17,13 +16,11 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -33,8 +30,6 @@ public record PoolObjects(Pool pool) implements DeltaSource {
 
     private static final int LOCATE_BATCH_SIZE = 256;
     private static final int MAX_CACHED_CONTENT_BYTES = 128 << 10;
-    /** Bounds the chunks that a prefetch adds to the cache. The rest of a delta chain is read on demand. */
-    private static final int MAX_PREFETCH_ROUND_COUNT = 3;
 
     public ObjectInfo readInfo(int number) {
         ObjectLocation location = pool.locate(number);
@@ -86,39 +81,16 @@ public record PoolObjects(Pool pool) implements DeltaSource {
     }
 
     /**
-     * Loads the chunks of the first {@link #MAX_PREFETCH_COUNT} objects and of their delta bases in batches, so that
+     * Loads a bounded number of the chunks of {@code numbers} and of their delta bases in batches, so that
      * reading them does not wait for each chunk in turn.
      */
     public void prefetch(List<Integer> numbers) {
-        prefetchChunks(numbers, /* includesLocalIndexes= */ true);
+        new DeltaChainPrefetch(this, numbers).loadChains(numbers);
     }
 
     /** Like {@link #prefetch}, for a caller that does not need {@link #readInfo}. */
     public void prefetchContent(List<Integer> numbers) {
-        prefetchChunks(numbers, /* includesLocalIndexes= */ false);
-    }
-
-    private void prefetchChunks(List<Integer> numbers, boolean includesLocalIndexes) {
-        Stream<Integer> candidates = numbers.stream().limit(MAX_PREFETCH_COUNT);
-        for (int round = 0; round < MAX_PREFETCH_ROUND_COUNT; round++) {
-            List<Integer> uncached =
-                    candidates.filter(number -> findContent(number) == null).toList();
-            if (uncached.isEmpty()) {
-                return;
-            }
-            List<ObjectLocation> locations = locateAll(uncached);
-            List<ChunkAddress> addresses = new ArrayList<>();
-            locations.forEach(location -> addresses.add(location.chunk().data()));
-            if (round == 0 && includesLocalIndexes) {
-                locations.forEach(location -> addresses.add(location.chunk().index()));
-            }
-            List<byte[]> chunks = pool.getChunks().readAll(addresses);
-            candidates = IntStream.range(0, locations.size())
-                    .map(i -> new DataChunk(chunks.get(i))
-                            .findExternalBase(locations.get(i).entry()))
-                    .filter(base -> base != NO_BASE)
-                    .boxed();
-        }
+        new DeltaChainPrefetch(this, List.of()).loadChains(numbers);
     }
 
     public ContentReader createReader() {

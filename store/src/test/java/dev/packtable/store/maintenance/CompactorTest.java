@@ -155,7 +155,7 @@ class CompactorTest {
 
     private ObjectId pushBlob(String text) throws IOException {
         byte[] content = text.getBytes(ISO_8859_1);
-        ObjectId id = TestPack.computeBlobId(content);
+        ObjectId id = fixture.history.createBlob(text);
         new TestPack().addObject(OBJ_BLOB, content).pushTag(fixture.store.open(UPSTREAM), id);
         return id;
     }

@@ -7,6 +7,8 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.RepositoryStore;
+import dev.packtable.store.RoundTripCounter;
 import dev.packtable.store.StoreFixture;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
@@ -37,6 +39,7 @@ class HistoryReplayBenchmark {
     private static final Client CLIENT = Client.valueOf(System.getProperty("replay.client", "JGIT"));
     private static final int COMMIT_COUNT = Integer.getInteger("replay.commits", 2000);
     private static final int PUSHES_PER_CLONE = 100;
+    private static final int PUSHES_PER_COLD_PUSH = 5;
 
     enum Client {
         JGIT,
@@ -49,6 +52,7 @@ class HistoryReplayBenchmark {
         StoreFixture fixture = new StoreFixture(directory);
         PoolMaintenance maintenance = TestMaintenance.create(fixture);
         Duration compactionCpu = Duration.ZERO;
+        List<Integer> roundTripCounts = new ArrayList<>();
         try (var source = FileRepositoryBuilder.create(new File(GIT_DIRECTORY));
                 RevWalk walk = new RevWalk(source)) {
             List<ObjectId> commits = listFirstParents(walk, source.resolve("HEAD"));
@@ -56,8 +60,16 @@ class HistoryReplayBenchmark {
                 ObjectId tip = commits.get(i);
                 Set<ObjectId> haves = i == 0 ? Set.of() : Set.of(commits.get(i - 1));
                 byte[] pack = CLIENT == Client.JGIT ? packWithJgit(walk, tip, haves) : packWithGit(tip, haves);
-                assertThat(StoreFixture.pushPack(fixture.store.open(UPSTREAM), MAIN, tip, pack))
-                        .isEqualTo(UPDATED);
+                if (CLIENT == Client.GIT && i % PUSHES_PER_COLD_PUSH == 1) {
+                    RoundTripCounter counter = new RoundTripCounter();
+                    try (RepositoryStore store =
+                            counter.createColdStore(fixture, StoreFixture.createOptions(directory, false))) {
+                        pushPack(store, tip, pack);
+                    }
+                    roundTripCounts.add(counter.getRoundTripCount());
+                } else {
+                    pushPack(fixture.store, tip, pack);
+                }
                 if (maintenance.isCompactionDue(
                         maintenance.pools().readOrThrow(maintenance.poolId()).pool())) {
                     Duration startCpu = getProcessCpu();
@@ -69,8 +81,14 @@ class HistoryReplayBenchmark {
                 }
             }
         }
+        System.out.println(
+                "cold_push_round_trips=" + roundTripCounts.stream().sorted().toList());
         assertThat(fixture.runMaintenance(UPSTREAM, VERIFY).affectedRepositories())
                 .isEmpty();
+    }
+
+    private static void pushPack(RepositoryStore store, ObjectId tip, byte[] pack) throws IOException {
+        assertThat(StoreFixture.pushPack(store.open(UPSTREAM), MAIN, tip, pack)).isEqualTo(UPDATED);
     }
 
     private static void printFigures(StoreFixture fixture, ObjectId tip, Duration compactionCpu) throws IOException {

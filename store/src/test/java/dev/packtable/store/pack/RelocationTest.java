@@ -38,7 +38,7 @@ class RelocationTest {
     private int compactionCount;
 
     @ParameterizedTest(name = "{0} files of {1} KiB, thin: {2}, trailer cached: {3}")
-    @CsvSource({"60, 100, false, false", "60, 100, true, false", "60, 100, false, true", "1, 6000, false, false"})
+    @CsvSource({"90, 100, false, false", "90, 100, true, false", "90, 100, false, true", "1, 6000, false, false"})
     void packIsExact(int fileCount, int fileKibibytes, boolean isThin, boolean isTrailerCached, @TempDir Path directory)
             throws IOException {
         fixture = new StoreFixture(directory);

@@ -1,0 +1,102 @@
+package dev.packtable.store.pool;
+
+import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.segment.DataChunk;
+import dev.packtable.store.segment.ObjectLocation;
+import dev.packtable.store.segment.Segment;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Loads the chunks of several delta chains. Each round follows every chain as far as the caches allow, and then reads what
+ * all of them lack at once, so the round trips are those of the longest chain. Not thread-safe.
+ */
+final class DeltaChainPrefetch {
+    private static final int MAX_READ_BYTES = 16 << 20;
+    private static final int CACHE_BYTES_PER_READ_BYTE = 4;
+
+    private final Pool pool;
+    private final PoolObjects objects;
+    private final IntSet visitedNumbers = new IntOpenHashSet();
+    private final Set<ChunkAddress> requestedChunks = new HashSet<>();
+    private final List<ChunkAddress> missingChunks = new ArrayList<>();
+    private final Set<SegmentEntry> missingHeaders = new LinkedHashSet<>();
+    private final IntSet numbersWithLocalIndex;
+
+    /** The chains are read on demand beyond this. */
+    private long remainingBytes;
+
+    DeltaChainPrefetch(PoolObjects objects, List<Integer> numbersWithLocalIndex) {
+        this.objects = objects;
+        this.numbersWithLocalIndex = new IntOpenHashSet(numbersWithLocalIndex);
+        pool = objects.pool();
+        remainingBytes = Math.min(MAX_READ_BYTES, pool.getCaches().heapBytes() / CACHE_BYTES_PER_READ_BYTE);
+    }
+
+    void loadChains(List<Integer> numbers) {
+        for (IntList pending = new IntArrayList(numbers); !pending.isEmpty() && remainingBytes > 0; ) {
+            pending = IntArrayList.toList(
+                    pending.intStream().map(this::followChain).filter(number -> number != DeltaSource.NO_BASE));
+            if (missingHeaders.isEmpty() || missingChunks.isEmpty()) {
+                pool.loadSegments(missingHeaders);
+                pool.getChunks().readAll(missingChunks);
+            } else {
+                Parallel.runAll(
+                        pool.getRuntime(),
+                        () -> pool.loadSegments(missingHeaders),
+                        () -> pool.getChunks().readAll(missingChunks));
+            }
+            missingHeaders.clear();
+            missingChunks.clear();
+        }
+    }
+
+    /** Returns the number at which the chain needs a read, or {@link DeltaSource#NO_BASE} if it needs none. */
+    private int followChain(int firstNumber) {
+        int number = firstNumber;
+        while (number != DeltaSource.NO_BASE
+                && !visitedNumbers.contains(number)
+                && objects.findContent(number) == null) {
+            SegmentEntry entry = pool.getSegmentOrThrow(number);
+            if (!pool.isLoaded(entry)) {
+                missingHeaders.add(entry);
+                return number;
+            }
+            Segment segment = pool.getSegment(entry);
+            if (requestChunk(segment.getLocatorPage(number))) {
+                return number;
+            }
+            ObjectLocation location = segment.locate(number);
+            if (numbersWithLocalIndex.contains(number)) {
+                requestChunk(location.chunk().index());
+            }
+            if (requestChunk(location.chunk().data())) {
+                return number;
+            }
+            visitedNumbers.add(number);
+            number = new DataChunk(pool.getChunks().read(location.chunk().data())).findExternalBase(location.entry());
+        }
+        return DeltaSource.NO_BASE;
+    }
+
+    /** Returns whether the caller must wait for the next read. A chunk is requested once, even if no cache admits it. */
+    private boolean requestChunk(ChunkAddress address) {
+        if (pool.getChunks().isCached(address)) {
+            return false;
+        }
+        if (remainingBytes > 0 && requestedChunks.add(address)) {
+            missingChunks.add(address);
+            remainingBytes -= address.size();
+        }
+        return remainingBytes <= 0 || missingChunks.contains(address);
+    }
+}

@@ -1,0 +1,65 @@
+package dev.packtable.store.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.StoreFixture;
+import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.support.Codecs;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CompactionPolicyTest {
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "too few small pushes, 10000000, 50000, true, 31, 1000, 0",
+        "enough small pushes, 10000000, 50000, true, 32, 1000, 32",
+        "pushes of 64 KiB, 1000000, 5000, true, 2, 32768, 0",
+        "pushes of over 64 KiB, 1000000, 5000, true, 2, 32769, 2",
+        "a small fraction of the pool, 10000000, 50000, true, 2, 32769, 0",
+        "a single push, 1000000, 5000, true, 1, 100000, 0",
+        "growth of under a quarter, 1000000, 5000, true, 2, 124999, 2",
+        "growth of a quarter, 1000000, 499998, true, 2, 125000, 3",
+        "too many objects for a search, 1000000, 499999, true, 2, 125000, 2",
+        "an import with deltas, 1024000, 1000, false, 32, 1000, 32",
+        "an import without deltas, 1024001, 1000, false, 32, 1000, 33",
+        "large objects after a search, 1024001, 1000, true, 32, 1000, 32"
+    })
+    void selectsTheNewestSegments(
+            String description,
+            long oldestBytes,
+            int oldestObjectCount,
+            boolean isOldestCompacted,
+            int pushCount,
+            long pushBytes,
+            int expectedCount) {
+        List<SegmentEntry> segments =
+                new ArrayList<>(List.of(createSegment(1, oldestBytes, oldestObjectCount, isOldestCompacted)));
+        for (int i = 0; i < pushCount; i++) {
+            segments.add(createSegment(2 + i, pushBytes, 1, false));
+        }
+
+        assertThat(CompactionPolicy.selectDue(StoreFixture.RUNTIME, segments, 0, Integer.MAX_VALUE))
+                .as(description)
+                .isEqualTo(segments.subList(segments.size() - expectedCount, segments.size()));
+        assertThat(CompactionPolicy.selectDue(StoreFixture.RUNTIME, segments, /* claimedRank= */ 1, Integer.MAX_VALUE))
+                .doesNotContain(segments.getFirst());
+    }
+
+    private static SegmentEntry createSegment(int rank, long bytes, int objectCount, boolean isCompacted) {
+        ByteString key = Codecs.encodeLongs(rank);
+        return new SegmentEntry(
+                key,
+                rank,
+                SegmentRecord.newBuilder()
+                        .setHeader(StoredValue.newBuilder().setWriteId(key))
+                        .setMinRank(isCompacted ? rank : 0)
+                        .setStoredBytes(bytes)
+                        .setObjectCount(objectCount)
+                        .build());
+    }
+}
