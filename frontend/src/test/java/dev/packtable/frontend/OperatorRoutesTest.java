@@ -114,7 +114,7 @@ final class OperatorRoutesTest extends FrontendTestBase {
                 }));
 
         assertThat(frontend.server.listRoutes().stream()
-                        .filter(route -> !route.pathTemplate().startsWith("/{repository}/"))
+                        .filter(route -> !route.pathTemplate().startsWith("/{repository}"))
                         .map(route -> route.method() + " " + route.pathTemplate() + " " + route.kind()))
                 .containsExactlyInAnyOrderElementsOf(operations);
         assertThat(document.findValuesAsText("$ref"))

@@ -30,6 +30,11 @@ public record RepositoryName(String value) {
         return new RepositoryName(value);
     }
 
+    /** Returns whether an import or restore is still filling this repository, and will then rename it. */
+    public boolean isStaging() {
+        return value.startsWith("_import/");
+    }
+
     public String getLastLevel() {
         return value.substring(value.lastIndexOf('/') + 1);
     }

@@ -63,6 +63,17 @@ final class EventFeedTest {
     }
 
     @Test
+    void omitsRefUpdatesOfStagingRepository() throws IOException {
+        RepositoryName staging = new RepositoryName("_import/1");
+        fixture.store.fork(UPSTREAM, staging);
+        createTags(fixture.store, staging, "imported", 1);
+        rename(fixture.store, staging, FORK);
+        createTags(fixture.store, FORK, "pushed", 1);
+
+        assertThat(readNewEvents()).extracting(Event::type).containsExactly(CREATE, UPDATE, REF_UPDATE);
+    }
+
+    @Test
     void splitsPushThatExceedsOneWrite() throws IOException {
         List<RefCommand> commands = createTags(fixture.store, UPSTREAM, "x".repeat(200), 5_000);
 

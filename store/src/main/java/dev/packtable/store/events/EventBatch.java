@@ -2,6 +2,7 @@ package dev.packtable.store.events;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.Event;
+import dev.packtable.store.RepositoryName;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.proto.EventProgress;
 import dev.packtable.store.proto.EventRecord;
@@ -91,7 +92,10 @@ final class EventBatch {
     }
 
     private void addRefUpdates(RefLogRecord record) {
-        int index = record.getIsForEventFeed() ? progress.getUpdateCount() : record.getUpdatesCount();
+        // The import of a fork replaces the inherited refs, which can be those of a private repository.
+        boolean isPublished = record.getIsForEventFeed()
+                && !new RepositoryName(progress.getSource().getName()).isStaging();
+        int index = isPublished ? progress.getUpdateCount() : record.getUpdatesCount();
         while (index < record.getUpdatesCount()) {
             if (isFull()) {
                 progress.setUpdateCount(index);
