@@ -94,6 +94,29 @@ class ExportTest extends TransferTestBase {
     }
 
     @Test
+    void readTokenRetiresDeletedRepositoryButNothingOutsideItsScope() throws Exception {
+        createSource("a/deleted", Map.of());
+        createSource("b/unreadable", Map.of());
+        cluster.run("import", sourceDirectory);
+        cluster.run("export", outputDirectory);
+        cluster.deleteRepository("a/deleted");
+        Path tokenFile =
+                Files.writeString(directory.resolve("token"), InMemoryCluster.createToken(Permission.READ, "a/*"));
+
+        InMemoryCluster.executeOffline(
+                        "export",
+                        outputDirectory,
+                        "--url",
+                        cluster.getFrontend().getEndpoint().url(),
+                        "--token-file",
+                        tokenFile)
+                .expectSuccess();
+        otherCluster.run("import", outputDirectory);
+
+        assertThat(otherCluster.listNames()).containsExactly("b/unreadable");
+    }
+
+    @Test
     void followsSwappedNames() throws Exception {
         createSource("a/first", Map.of(MAIN, history.get(0)));
         createSource("a/second", Map.of(MAIN, history.get(1)));

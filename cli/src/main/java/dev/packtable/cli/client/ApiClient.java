@@ -94,12 +94,16 @@ public final class ApiClient {
         call("DELETE", REPOSITORIES + "/" + name + "/-/ref-log", null);
     }
 
+    public JsonNode readRefLog(RepositoryName name, String query) throws IOException, InterruptedException {
+        return call("GET", REPOSITORIES + "/" + name + "/-/ref-log" + query, null);
+    }
+
     /** Returns whether the subject of any entry of the ref log matches {@code condition}. */
     public boolean hasRefLogSubject(RepositoryName name, Predicate<String> condition)
             throws IOException, InterruptedException {
         String query = "";
         while (true) {
-            JsonNode page = call("GET", REPOSITORIES + "/" + name + "/-/ref-log" + query, null);
+            JsonNode page = readRefLog(name, query);
             if (page.required("entries")
                     .valueStream()
                     .map(entry -> entry.required("subject").asText())

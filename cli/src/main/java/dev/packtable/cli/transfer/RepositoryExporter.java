@@ -65,10 +65,10 @@ record RepositoryExporter(ExportDirectory output, Endpoint endpoint, ApiClient a
         }
     }
 
-    /** A name outside the token's scope is not listed either, but an update of it gets 403 instead of 404. */
+    /** A name outside the token's scope is not listed either, but its ref log gets 403 instead of 404. */
     private boolean isUnused(RepositoryName name) throws IOException, InterruptedException {
         try {
-            api.updateRepository(name, Map.of());
+            api.readRefLog(name, "?page_size=1");
             return false;
         } catch (RequestException e) {
             if (e.getStatus() != Problem.NOT_FOUND && e.getStatus() != Problem.FORBIDDEN) {
