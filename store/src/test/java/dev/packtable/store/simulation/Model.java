@@ -48,6 +48,7 @@ final class Model {
     private final Map<RepositoryName, Set<ByteString>> partitionsByName = new HashMap<>();
     private final Map<RepositoryName, RepositoryVersion> versionsByName = new HashMap<>();
     private final Set<String> usedIds = new HashSet<>();
+    private ObjectSet pushedObjects = ObjectSet.EMPTY;
     private Set<ByteString> readPartitions = new HashSet<>();
 
     Model(List<RepositoryName> names, ObjectGraph graph, Tables storage, Path scratchDirectory) {
@@ -76,12 +77,9 @@ final class Model {
         return Optional.ofNullable(states.getLast().get(name));
     }
 
-    /** Returns the objects outside {@code known} that some repository reaches, the oldest first. */
+    /** Returns the objects outside {@code known} that some repository has ever reached, the oldest first. */
     List<ModelObject> listForeignObjects(ObjectSet known) {
-        return graph.listObjects(listRepositories().stream()
-                .map(ModelRepository::computeReachable)
-                .reduce(ObjectSet.EMPTY, ObjectSet::union)
-                .subtract(known));
+        return graph.listObjects(pushedObjects.subtract(known));
     }
 
     MemberId getMemberId(ModelRepository repository) {
@@ -134,6 +132,7 @@ final class Model {
                 !transition.isCreation() || usedIds.add(transition.after().id()),
                 "a repository ID is reused: %s",
                 transition);
+        pushedObjects = pushedObjects.union(transition.computeGainedObjects());
         return Optional.of(transition);
     }
 

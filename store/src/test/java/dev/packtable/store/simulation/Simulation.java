@@ -77,7 +77,7 @@ final class Simulation {
                 random.nextInt(VersionRange.SUPPORTED.min(), VersionRange.SUPPORTED.max() + 1));
         Tables storage = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), metadata);
         ObjectGraph graph = new ObjectGraph(random);
-        List<RepositoryName> names = IntStream.range(0, random.nextInt(2, 6))
+        List<RepositoryName> names = IntStream.range(0, random.nextInt(focus == Focus.ISOLATION ? 3 : 2, 6))
                 .mapToObj(i -> new RepositoryName("test/r" + i))
                 .toList();
         model = new Model(names, graph, storage, scratchDirectory);

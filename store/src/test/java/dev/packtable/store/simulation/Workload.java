@@ -122,7 +122,9 @@ final class Workload {
 
     private void addIsolationGenerators() {
         addGenerator(3, this::createMixedPush);
-        addGenerator(8, () -> createPush(PushOperation.Kind.INCOMPLETE_PACK, 0.1, pushes::createForeignCommands));
+        addGenerator(8, () -> createPush(PushOperation.Kind.INCOMPLETE_PACK, 0.6, pushes::createForeignCommands));
+        addGenerator(3, () -> createPush(PushOperation.Kind.NO_PACK, 0.6, pushes::createForeignCommands));
+        addGroupGenerator(3, this::createCopyAndSourceUpdate);
         addGenerator(6, this::createFetch);
         addGenerator(3, this::createRead);
         addGenerator(3, this::createRefUpdate);
@@ -167,6 +169,20 @@ final class Workload {
                         PushOperation.Kind.COMPLETE_PACK, 0, (state, _) -> pushes.createBulkCommands(state, commit)))
                 .limit(random.nextInt(1, 4))
                 .toList();
+    }
+
+    /** Returns a ref update from a source, and an update of settings that can make the source private meanwhile. */
+    private List<Operation> createCopyAndSourceUpdate() {
+        RepositoryName sourceName = selectUsedName();
+        return List.of(
+                new PushOperation(
+                        context,
+                        selectUsedName(),
+                        sourceName,
+                        PushOperation.Kind.NO_PACK,
+                        (state, available) -> pushes.createCommandsTo(
+                                state, context.graph().listObjects(available.subtract(state.computeReachable())))),
+                new UpdateOperation(context, sourceName, sourceName));
     }
 
     /** Removes the topic branch from a repository that has it. If none has, it pushes the branch again. */
