@@ -23,19 +23,21 @@ final class SessionLimiter<S> {
     }
 
     /**
-     * Adds {@code session}, and returns the one to close if the set is full. That is {@code session} itself if the holder
-     * with the most has none that {@code isReplaceable}.
+     * Adds {@code session}, and returns the one to close if the set is full. If the holder with the most has none that
+     * {@code isReplaceable}, that is its newest session, or {@code session} itself if {@code holder} has as many.
      */
     synchronized Optional<S> add(Object holder, S session, Predicate<S> isReplaceable) {
         holders.put(session, holder);
-        sessionsByHolder.computeIfAbsent(holder, _ -> new LinkedHashSet<>()).add(session);
+        LinkedHashSet<S> ownSet = sessionsByHolder.computeIfAbsent(holder, _ -> new LinkedHashSet<>());
+        ownSet.add(session);
         if (holders.size() <= maxCount) {
             return Optional.empty();
         }
-        S evicted = Collections.max(sessionsByHolder.values(), Comparator.comparingInt(Set::size)).stream()
+        LinkedHashSet<S> largestSet = Collections.max(sessionsByHolder.values(), Comparator.comparingInt(Set::size));
+        S evicted = largestSet.stream()
                 .filter(isReplaceable)
                 .findFirst()
-                .orElse(session);
+                .orElse(largestSet.size() > ownSet.size() ? largestSet.getLast() : session);
         remove(evicted);
         return Optional.of(evicted);
     }

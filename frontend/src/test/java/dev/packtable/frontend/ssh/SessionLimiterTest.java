@@ -16,4 +16,13 @@ class SessionLimiterTest {
         limiter.remove("a1");
         assertThat(limiter.add("d", "d1", _ -> true)).isEmpty();
     }
+
+    @Test
+    void holderWithOnlyBusySessionsCannotKeepOthersOut() {
+        SessionLimiter<String> limiter = new SessionLimiter<>(2);
+        assertThat(limiter.add("a", "a1", _ -> false)).isEmpty();
+        assertThat(limiter.add("a", "a2", _ -> false)).isEmpty();
+        assertThat(limiter.add("b", "b1", _ -> false)).contains("a2");
+        assertThat(limiter.add("c", "c1", _ -> false)).contains("c1");
+    }
 }
