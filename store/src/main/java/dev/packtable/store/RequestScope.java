@@ -79,12 +79,18 @@ public final class RequestScope {
 
     /** Returns whether this thread may allocate heap buffers of {@code size} bytes. Does not wait. */
     public static boolean tryReserveBuffers(int size) {
-        return size <= SMALL_BYTES || !CURRENT.isBound() || CURRENT.get().tryGrowBuffers(size, Duration.ZERO);
+        if (size <= SMALL_BYTES || !CURRENT.isBound()) {
+            return true;
+        }
+        RequestScope scope = CURRENT.get();
+        // These callers can use the disk, and may then wait for slow clients. They leave half to those that cannot.
+        boolean hasRoom = scope.budgets.bufferBytes.availablePermits() > scope.budgets.maxBufferBytes / 2;
+        return (hasRoom || size <= scope.bufferBytes / BUFFERS_PER_THREAD) && scope.tryGrowBuffers(size, Duration.ZERO);
     }
 
     /** Like {@link #tryReserveBuffers}, but waits for other requests, and throws if they keep the memory. */
     public static void reserveBuffers(int size) {
-        if (tryReserveBuffers(size)) {
+        if (size <= SMALL_BYTES || !CURRENT.isBound() || CURRENT.get().tryGrowBuffers(size, Duration.ZERO)) {
             return;
         }
         // Threads that wait while they hold memory could wait for each other.

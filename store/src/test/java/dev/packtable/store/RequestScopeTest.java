@@ -44,6 +44,18 @@ class RequestScopeTest {
     }
 
     @Test
+    void buffersThatCanUseTheDiskLeaveHalfOfTheBudgetToOthers() {
+        runRequest(() -> {
+            assertThat(RequestScope.tryReserveBuffers(MIB / 2)).isTrue();
+            runRequest(() -> {
+                assertThat(RequestScope.tryReserveBuffers(MIB / 2)).isFalse();
+                RequestScope.reserveBuffers(MIB / 2);
+                assertThat(RequestScope.tryReserveBuffers(MIB / 2)).isTrue();
+            });
+        });
+    }
+
+    @Test
     void onlyLongWorkLeavesAVirtualThread() {
         Supplier<Boolean> isVirtual = () -> Thread.currentThread().isVirtual();
         CompletableFuture.runAsync(

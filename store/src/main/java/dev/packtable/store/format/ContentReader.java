@@ -62,6 +62,9 @@ public final class ContentReader {
                     firstDeltas.add(entry.payload());
                 }
                 nextKey = entry.baseKey();
+                if (nextKey == chainKeys.getInt(chainKeys.size() / 2)) {
+                    throw new IllegalStateException("the delta chain of entry " + key + " has a cycle");
+                }
                 content = findContent(nextKey);
             }
         }
