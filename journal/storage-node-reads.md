@@ -30,3 +30,5 @@ A read of up to 64 keys ran on the event loop that received it, and so did `send
 The guess that copies dominate a cold byte was wrong: with two fewer, a read under TLS costs no less. The likely reason is that handing it to another thread and back costs as much as they did. The change is kept, because a disk read must not stall a network thread.
 
 The outage costs a seventh of the requests, but ends no sooner on a machine with idle cores. With or without the change, the table's backlog is gone within half a second of its first answer, so slowness that lasts longer arises above the table.
+
+A CPU profile of `TableBenchmark chunks` under TLS, taken afterwards on a busy machine, is flat. Waking and parking threads took about 17% of the samples, socket reads and writes 11%, `memmove` 5%, AES-GCM in both directions 6% and `pread` 3%. Fewer, larger requests look more promising than fewer copies.
