@@ -108,7 +108,7 @@ final class PushOperation extends Operation {
         ModelRepository before = transition.before();
         ModelRepository after = transition.after();
         appliedCommands = checkRefLogEntry(before.refLog(), after.refLog()).commands();
-        ObjectSet permitted = computePermittedObjects();
+        ObjectSet permitted = computePermittedObjects(after);
         checkInvariant(
                 permitted.containsAll(pack.getExternalBases()),
                 "P6: a push used the foreign delta bases %s",
@@ -230,13 +230,15 @@ final class PushOperation extends Operation {
                 .apply(before);
     }
 
-    /** Returns what the target has reached since it was opened, and what the source has offered since the request. */
-    private ObjectSet computePermittedObjects() {
+    /** Returns what the target has reached since it was opened, and what the source has offered since the request. It omits {@code ownResult}, the state that this push has caused. */
+    @SuppressWarnings("ReferenceEquality") // an earlier state that is equal counts
+    private ObjectSet computePermittedObjects(@Nullable ModelRepository ownResult) {
         Stream<ModelRepository> sourceStates = context.model().listStatesSince(requestStateIndex, sourceName).stream()
                 .filter(state -> state.id().equals(source.id())
                         && (state.settings().isPublic() || !source.settings().isPublic()));
         return Stream.concat(
                         listStates(name).stream().filter(state -> state.id().equals(target.id())), sourceStates)
+                .filter(state -> state != ownResult)
                 .map(ModelRepository::computeReachable)
                 .reduce(ObjectSet.EMPTY, ObjectSet::union);
     }
@@ -319,7 +321,7 @@ final class PushOperation extends Operation {
         // The store may take a base of a thin pack from the repository even if the pack has it too.
         ObjectSet bases = pack.getExternalBases().isEmpty()
                 ? ObjectSet.EMPTY
-                : pack.getExternalBases().union(pack.bases().intersect(computePermittedObjects()));
+                : pack.getExternalBases().union(pack.bases().intersect(computePermittedObjects(null)));
         return !computeAlwaysReachable(target).containsAll(bases);
     }
 }
