@@ -11,6 +11,7 @@ import dev.packtable.store.pool.NumberAllocator;
 import dev.packtable.store.refs.RefSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
@@ -20,9 +21,12 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
     /** Rejects in {@code commands} what fails a check, and returns the history of the others. */
     ValidatedPush validate(PushDefects defects, ProgressListener progress) {
         PushedHistory history = PushedHistory.compute(snapshot, packIndex, match, defects, listTipIds(), progress);
-        commands.rejectIf(
-                command -> !command.isDelete() && !history.isConnected(history.getTipHandle(command.newId())),
-                "missing necessary objects");
+        Predicate<RefCommand> isUnconnected =
+                command -> !command.isDelete() && !history.isConnected(history.getTipHandle(command.newId()));
+        if (commands.getPending().stream().anyMatch(isUnconnected)) {
+            snapshot.getPool().checkIndexCellsRetained();
+            commands.rejectIf(isUnconnected, "missing necessary objects");
+        }
         commands.rejectIf(
                 command -> !command.isDelete()
                         && command.name().startsWith(R_HEADS)

@@ -161,15 +161,16 @@ public final class Pool {
 
     /** Returns the error for an object that is live in this manifest, but has no index cell. */
     public RuntimeException createIndexMissError(ObjectId objectId) {
-        // The sweep deletes the index cells of dead objects, and of deleted pools, for which refresh throws.
-        return refresh()
-                        .getManifest()
-                        .getEpoch()
-                        .getDead()
-                        .equals(manifest.getEpoch().getDead())
-                ? new DanglingReferenceException(
-                        "the object index of pool " + id + " lacks " + objectId.name() + "; run verify")
-                : new UnavailableException("the request outlasted the grace period of objects that GC has removed");
+        checkIndexCellsRetained();
+        return new DanglingReferenceException(
+                "the object index of pool " + id + " lacks " + objectId.name() + "; run verify");
+    }
+
+    /** Throws {@link UnavailableException} if the sweep may have deleted index cells of this manifest's live objects, because GC has run or the pool was deleted. */
+    public void checkIndexCellsRetained() {
+        if (!refresh().getDead().equals(getDead())) {
+            throw new UnavailableException("GC removed objects of the pool during the request");
+        }
     }
 
     /** Reads a stored bitmap, which the caller must not modify. */

@@ -123,17 +123,23 @@ class SweeperTest {
         };
         var request = new PushRequest(
                 List.of(new RefCommand(MAIN, base, tip)), true, /* isAdmin= */ true, sweepingPolicy, "test");
-        StoreRuntime runtime = new InlineRuntime() {
-            @Override
-            public boolean exceeds(Threshold threshold, long size) {
-                return threshold == Threshold.INCREMENTAL_PUSH_OBJECT_COUNT || super.exceeds(threshold, size);
-            }
-        };
-        Repository repository = new TableRepositoryStore(
-                        fixture.tables, StoreFixture.createOptions(directory, false), runtime)
-                .open(UPSTREAM);
+        Repository repository = openAboveThreshold(directory, Threshold.INCREMENTAL_PUSH_OBJECT_COUNT);
 
         assertThatThrownBy(() -> repository.push(request, pack, ProgressListener.NONE))
+                .isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void completePushThatOutlastsSomeIndexCellsIsNotRejected(@TempDir Path directory) throws IOException {
+        fixture.push(UPSTREAM, "refs/heads/topic", topic);
+        fixture.push(UPSTREAM, "refs/heads/topic", ObjectId.zeroId());
+        Repository stale = openAboveThreshold(directory, Threshold.OPTIMISTIC_PUSH_OBJECT_COUNT);
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.GC);
+        ByteString blobId = Codecs.encodeId(fixture.history.createBlob("b"));
+        fixture.objectIndex.getValues().keySet().removeIf(key -> key.row().endsWith(blobId));
+        byte[] pack = fixture.history.createThinPack(List.of(topic), List.of(base));
+
+        assertThatThrownBy(() -> StoreFixture.pushPack(stale, MAIN, topic, pack))
                 .isInstanceOf(UnavailableException.class);
     }
 
@@ -271,6 +277,17 @@ class SweeperTest {
         assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.VERIFY).repairedCopyCount())
                 .isZero();
         return callCount.get() > step;
+    }
+
+    private Repository openAboveThreshold(Path directory, Threshold exceeded) {
+        StoreRuntime runtime = new InlineRuntime() {
+            @Override
+            public boolean exceeds(Threshold threshold, long size) {
+                return threshold == exceeded || super.exceeds(threshold, size);
+            }
+        };
+        return new TableRepositoryStore(fixture.tables, StoreFixture.createOptions(directory, false), runtime)
+                .open(UPSTREAM);
     }
 
     private ObjectId pushTopicInTwoSegments() throws IOException {
