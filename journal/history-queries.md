@@ -58,3 +58,7 @@ JGit's `ResolveMerger` was not tried: it builds an index of the whole tree, and 
 rename/delete and rename/rename cleanly where git reports a conflict. `TreeMerger` applies the merged side's changes to our
 tree, and lists our side's changes only if a file or directory has vanished. Content is merged by JGit's `MergeAlgorithm`.
 JGit's histogram diff throws on texts with a common prefix, while git's does not trim one, so both texts get sentinel lines.
+
+JGit's rename detector alone gave a wrong tree that the samples above had missed. When two equal files swapped directories,
+it paired them by directory where git pairs them by name, so the other side's edit went into the other file. `Renames` now
+runs git's passes for equal content and equal names itself, and leaves only the similarity score to JGit.

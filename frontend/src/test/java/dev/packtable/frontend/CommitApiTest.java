@@ -93,6 +93,32 @@ final class CommitApiTest extends FrontendTestBase {
         }
     }
 
+    /** {@code p/x.txt} and {@code q/y.txt} are equal, and so are {@code p/u.txt} and {@code p/v.txt} but for line 1. */
+    @Test
+    void pairsSimilarRenamedFilesByNameAsGitDoes() throws Exception {
+        List<String> moves = List.of(
+                "mv p/x.txt q; mv q/y.txt p",
+                "mv p/x.txt q/m.txt; mv q/y.txt p/n.txt",
+                "mkdir r; cp p/v.txt r/u.txt; cp p/u.txt r/v.txt; rm p/[uv].txt; edit r/u.txt 5; edit r/v.txt 5");
+        runScript(FUNCTIONS + """
+                mkdir p q; seq 200 220 | tee p/x.txt > q/y.txt; seq 300 320 | tee p/u.txt > p/v.txt; edit p/v.txt 1; commit
+                git checkout -qb edits; edit p/x.txt 20; edit p/u.txt 20; commit
+                """);
+        for (int i = 0; i < moves.size(); i++) {
+            String branch = "move" + i;
+            String id = runScript(FUNCTIONS
+                    + "git checkout -qb %s main; %s; commit; git rev-parse HEAD".formatted(branch, moves.get(i)));
+            runGit("-C work push " + frontend.getGitUrl() + " edits " + branch);
+
+            assertThat(post(ADMIN_TOKEN, "merge", branch, id, "'revision':'edits'")
+                            .getJson()
+                            .path("tree_id")
+                            .asText())
+                    .as(moves.get(i))
+                    .isEqualTo(runGit("-C work merge-tree --write-tree " + branch + " edits"));
+        }
+    }
+
     @Test
     void mergesAfterCrissCrossMerges() throws Exception {
         String oursId = runScript(FUNCTIONS + """

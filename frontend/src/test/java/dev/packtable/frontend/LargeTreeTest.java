@@ -71,7 +71,7 @@ final class LargeTreeTest extends FrontendTestBase {
     }
 
     @Test
-    void detectsNoRenamesAmongThousandsOfEqualFiles() throws Exception {
+    void detectsRenamesAmongThousandsOfEqualFiles() throws Exception {
         String treeId = runGit("-C work rev-parse " + pushNestedTree(3) + "^{tree}");
         String commitId = "main";
         for (String names : List.of("a b", "c d")) {
@@ -85,7 +85,7 @@ final class LargeTreeTest extends FrontendTestBase {
                 .assertStatus(200)
                 .getJson();
 
-        assertThat(diff.get("files")).hasSize(4_000);
+        assertThat(diff.findValuesAsText("change")).hasSize(2_000).containsOnly("rename");
     }
 
     private String pushNestedTree(int depth) throws Exception {
