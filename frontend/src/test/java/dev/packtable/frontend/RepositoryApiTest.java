@@ -92,6 +92,16 @@ final class RepositoryApiTest extends FrontendTestBase {
     }
 
     @Test
+    void restoreRenamesToNameThatOnlyAnEarlierReleaseAllowed() throws Exception {
+        String staging = "/repositories/_import/copy";
+        frontend.callApi("POST", "/repositories", "{'name':'_import/copy'}").assertStatus(201);
+
+        frontend.callApi("PATCH", staging, "{'name':'a.git/b'}").assertStatus(200);
+
+        frontend.callApi("GET", "/repositories/a.git/b", "").assertStatus(200);
+    }
+
+    @Test
     void showsPoolFiguresOnlyToClusterAdmin() throws Exception {
         String token = TestFrontend.createToken(Permission.ADMIN, "acme/*");
 

@@ -81,7 +81,10 @@ final class RepositoryEndpoints {
             throw new InvalidRequestException("id and fork_of cannot be changed");
         }
         if (change.name() != null && !change.name().equals(name.value())) {
-            call.grant().requirePermission(Permission.ADMIN, RepositoryName.parseNew(change.name()));
+            // An import or restore ends with a rename, which brings back an existing name.
+            RepositoryName newName =
+                    name.isStaging() ? new RepositoryName(change.name()) : RepositoryName.parseNew(change.name());
+            call.grant().requirePermission(Permission.ADMIN, newName);
         }
         call.sendJson(RepositoryJson.from(store.updateSettings(name, change::applyTo), call.grant()));
     }
