@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.admission.AdmissionLimits;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -108,6 +109,29 @@ final class HistoryApiTest extends FrontendTestBase {
                         .assertStatus(400)
                         .getText())
                 .contains("ambiguous");
+    }
+
+    @Test
+    void abbreviationFindsObjectsOfHiddenRefsOnlyForAdmin() throws Exception {
+        String visibleId = runGit("-C work rev-parse main");
+        String branchId = commitFile("fix", "first");
+        String pullId = commitFile("fix", "second");
+        runGit("-C work push " + frontend.getGitUrl() + " main~:refs/heads/security/fix main:refs/pull/1/head");
+        String token = TestFrontend.createToken(Permission.WRITE, "acme/app");
+        String objects = APP + "/-/objects/";
+        frontend.callApi(token, "GET", objects + pullId.substring(0, 8), "").assertStatus(200);
+
+        frontend.callApi("PATCH", APP, "{'hidden_ref_prefixes':['refs/heads/security/','refs/pull/']}")
+                .assertStatus(200);
+
+        frontend.callApi(token, "GET", objects + visibleId.substring(0, 8), "").assertStatus(200);
+        for (String id : List.of(branchId, pullId, runGit("-C work rev-parse main:fix"))) {
+            frontend.callApi(token, "GET", objects + id.substring(0, 8), "").assertStatus(404);
+            frontend.callApi(token, "GET", APP + "/-/commit?revision=" + id.substring(0, 8), "")
+                    .assertStatus(404);
+            frontend.callApi(token, "GET", objects + id, "").assertStatus(200);
+            frontend.callApi("GET", objects + id.substring(0, 8), "").assertStatus(200);
+        }
     }
 
     private void assertBlameEqualsGit(String revision, String path) throws Exception {

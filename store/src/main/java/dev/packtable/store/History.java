@@ -40,6 +40,9 @@ public interface History {
     /** Returns the reachable objects whose ID starts with {@code prefix}, each with its type. */
     Map<ObjectId, Integer> findByPrefix(AbbreviatedObjectId prefix);
 
+    /** Like {@link #findByPrefix}, among the objects that the repository's own refs reach, without the hidden ones. */
+    Map<ObjectId, Integer> findVisibleByPrefix(AbbreviatedObjectId prefix);
+
     /** Returns a prefix that no other reachable object has, of at least the length that git would choose. */
     String abbreviateId(ObjectId id);
 }

@@ -182,7 +182,11 @@ public final class RepositoryBrowser {
         if (text.length() < MIN_ABBREVIATION_LENGTH || !AbbreviatedObjectId.isId(text)) {
             return Optional.empty();
         }
-        List<ObjectId> matches = history.findByPrefix(AbbreviatedObjectId.fromString(text)).entrySet().stream()
+        AbbreviatedObjectId prefix = AbbreviatedObjectId.fromString(text);
+        // Unlike a full ID, an abbreviation can be guessed.
+        Map<ObjectId, Integer> typesById =
+                refs.isFiltered() ? history.findVisibleByPrefix(prefix) : history.findByPrefix(prefix);
+        List<ObjectId> matches = typesById.entrySet().stream()
                 .filter(match -> isExpectedType.test(match.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.AbbreviatedObjectId;
@@ -116,11 +117,20 @@ public final class GraphHistory implements History {
 
     @Override
     public Map<ObjectId, Integer> findByPrefix(AbbreviatedObjectId prefix) {
+        return findByPrefix(prefix, this::isReachable);
+    }
+
+    private Map<ObjectId, Integer> findByPrefix(AbbreviatedObjectId prefix, IntPredicate isIncluded) {
         Map<ObjectId, Integer> types = new HashMap<>();
         pool.getIndex()
-                .findByPrefix(pool.getId(), prefix, this::isReachable)
+                .findByPrefix(pool.getId(), prefix, isIncluded)
                 .forEach((id, object) -> types.put(id, object.type()));
         return types;
+    }
+
+    @Override
+    public Map<ObjectId, Integer> findVisibleByPrefix(AbbreviatedObjectId prefix) {
+        return findByPrefix(prefix, members.getFirst().getVisibleReachable()::contains);
     }
 
     @Override

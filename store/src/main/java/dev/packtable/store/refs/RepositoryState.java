@@ -198,6 +198,21 @@ public final class RepositoryState {
         return result;
     }
 
+    /** Like {@link #getReachable}, without the hidden refs. */
+    public RoaringBitmap getVisibleReachable() {
+        RepositorySettings settings = getSettings();
+        return pool.getCaches()
+                .derived()
+                .get(
+                        new VisibleReachableKey(getVersion()),
+                        () -> new Graph(pool)
+                                .computeReachable(getRefs()
+                                        .listAll()
+                                        .filter(ref -> !settings.isHidden(ref.name()))
+                                        .map(RefEntry::getTarget)
+                                        .toList()));
+    }
+
     /** Returns the objects among {@code ids} that the refs reach. */
     public Map<ObjectId, NumberedObject> findReachable(Collection<ObjectId> ids) {
         return ids.isEmpty() ? Map.of() : pool.getIndex().find(id.pool(), ids, getReachable()::contains);
@@ -258,4 +273,6 @@ public final class RepositoryState {
     }
 
     private record ReachableKey(RepositoryVersion version) implements BitmapCacheKey {}
+
+    private record VisibleReachableKey(RepositoryVersion version) implements BitmapCacheKey {}
 }
