@@ -61,3 +61,19 @@ Snapshots are ordered by a sequence number, so a wrong clock cannot make `prune`
 
 A restore imports from a scratch copy of the pool: it forks, pushes, reads back and renames. A server-side bulk load would
 save the git processes of each repository, but it would be a second write path beside the push, with its own bugs.
+
+## At 40,000 repositories
+
+[The manual](../docs/backup.md#time-and-size) has the figures. Other jobs shared the VM, whose load average was between 85
+and 125, so the times are upper bounds.
+
+Everything but packs takes 192 bytes per repository in the first backup. A third backup, after only the background load's
+pushes, still took 12.5 s and added 3.3 MB, since it rewrites the large pool's manifest and the list of 10,001 pools.
+
+The restore did not finish in the time for which the VM was available. It restored about 50 forks per second, a little
+under the 55 of the import. Each costs four git processes and about eight requests, and a thread dump showed no single one
+dominating. All 18,210 restored repositories had the source's ID, settings, refs and pool. Whether a complete restore stays
+within 1.1 times the stored bytes was not measured at this size. With 13 repositories the ratio was 0.88.
+
+The next thing to try is to push a pool's packs once, into one staging repository, and give each fork its refs with the
+`source` of the ref API. That needs no git process per fork, but that API first needs ref names that are not UTF-8.
