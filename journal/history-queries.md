@@ -62,3 +62,6 @@ JGit's histogram diff throws on texts with a common prefix, while git's does not
 JGit's rename detector alone gave a wrong tree that the samples above had missed. When two equal files swapped directories,
 it paired them by directory where git pairs them by name, so the other side's edit went into the other file. `Renames` now
 runs git's passes for equal content and equal names itself, and leaves only the similarity score to JGit.
+Then 1,500 generated merges with moved, deleted and retyped files and directories gave no tree other than that of git
+2.56. Five conflicted only here, and four only in git. One of those four renamed a link that the other side had made a
+file, which is now a conflict. Two deleted one of two equal files and moved the other; one was not examined.

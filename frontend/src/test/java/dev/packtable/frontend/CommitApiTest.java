@@ -44,6 +44,7 @@ final class CommitApiTest extends FrontendTestBase {
             echo 1 > n | echo 1 > n; echo 1 > d.txt
             echo 1 > n | mkdir n; echo 1 > n/n
             rm a; ln -s d a | edit a 1
+            rm a; ln -s d a | mv a n
             edit binary 1 | edit binary 20
             """;
 

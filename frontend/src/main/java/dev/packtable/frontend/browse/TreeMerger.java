@@ -139,6 +139,8 @@ final class TreeMerger {
             conflicts.add((ours.isDeletion() ? theirs : ours).newPath());
         } else if (ours.isRename() && theirs.isRename() && !ours.newPath().equals(theirs.newPath())) {
             conflicts.addAll(List.of(ours.oldPath(), ours.newPath(), theirs.newPath()));
+        } else if ((ours.isRename() || theirs.isRename()) && !ours.newEntry().hasSameType(theirs.newEntry())) {
+            conflicts.add((theirs.isRename() ? theirs : ours).newPath());
         } else {
             String path = (theirs.isRename() ? theirs : ours).newPath();
             mergeEntries(theirs.oldEntry(), ours.newEntry(), theirs.newEntry())
