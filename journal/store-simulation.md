@@ -30,8 +30,8 @@ the pack holds that base too.
 
 ## Planted bugs
 
-The first workload was one random mix of all operations. It was tested with 72 changes that each remove a condition,
-fence, rescue or isolation check, and 1,500 seeds found 62. Three changes followed:
+The first workload was one random mix of all operations. It was tested with 71 changes that each remove a condition,
+fence, rescue or isolation check, and 1,500 seeds found 61. Three changes followed:
 
 - Each run has a focus.
 - A held write is applied at the last instant at which its conditions hold. A plain pause mostly ended after an epoch
