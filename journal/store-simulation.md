@@ -23,6 +23,7 @@ None of them lost data. Each has a direct test that failed before the fix.
 | A large push failed with a `NullPointerException` in the same situation. | 9 of 20,000 | `SweeperTest.largePushThatOutlastsItsIndexCellsIsToldToRetry` |
 | A detach that the sweep had fenced went on copying. The copy had the source's settings by then, so a forced update ended the detach as an invalid request. | 2 of 20,000 | `DetacherTest.cancelledDetachDoesNotCopyAForcedUpdate` |
 | A complete push, or the copy of a cancelled detach, was rejected as unconnected after the sweep had deleted index cells of its snapshot. It is now told to retry. | 3 of about 20,000, after the changes below | `SweeperTest.completePushThatOutlastsSomeIndexCellsIsNotRejected` |
+| The thin pack of such a detach was called invalid, since its delta base had no index cell any more. | 2 of about 26,000 | `SweeperTest.thinPackForADeletedPoolIsNotCalledInvalid` |
 
 The model allows two other findings. A request that outlasts the grace period can miss an object that its repository has
 lost since the snapshot. A thin pack can be rejected if the repository loses a delta base during the push, even though

@@ -74,6 +74,7 @@ final class DeltaResolver {
         });
         List<ObjectId> missingBases = children.listMissingBases();
         if (!missingBases.isEmpty()) {
+            state.getPool().checkIndexCellsRetained();
             throw new InvalidRequestException("the pack has unresolved deltas: base "
                     + Collections.min(missingBases).name() + " is missing");
         }

@@ -17,6 +17,7 @@ import dev.packtable.store.RefCommand;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
+import dev.packtable.store.TestHistory;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.PoolCell;
@@ -32,6 +33,7 @@ import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.table.CellKey;
+import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
 import java.io.ByteArrayInputStream;
@@ -140,6 +142,22 @@ class SweeperTest {
         byte[] pack = fixture.history.createThinPack(List.of(topic), List.of(base));
 
         assertThatThrownBy(() -> StoreFixture.pushPack(stale, MAIN, topic, pack))
+                .isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void thinPackForADeletedPoolIsNotCalledInvalid() throws IOException {
+        ObjectId parent = fixture.history.createCommit(Map.of("b", TestHistory.createText(1)), base);
+        ObjectId tip = fixture.history.createCommit(Map.of("b", TestHistory.createText(1) + "edit"), parent);
+        fixture.push(UPSTREAM, MAIN, parent);
+        Repository stale = fixture.createColdStore().open(UPSTREAM);
+        fixture.assertCloneIsExact(stale);
+        pools.getMetadata()
+                .write(fixture.getMemberId(UPSTREAM).pool(), List.of(), List.of(Mutation.deleteRange(KeyRange.ALL)));
+        sweepTwice();
+        byte[] pack = fixture.history.createThinPack(List.of(tip), List.of(parent));
+
+        assertThatThrownBy(() -> StoreFixture.pushPack(stale, MAIN, tip, pack))
                 .isInstanceOf(UnavailableException.class);
     }
 
