@@ -58,3 +58,20 @@ No method of ours had over 5% of the Java samples, so I left it.
 
 A v0 advertisement of 100,000 refs (6.6 MB) takes 12 to 22 ms from the cache. One of a million refs (67 MB) does not fit
 the cache of a 512 MiB heap, and is encoded as it is sent in 0.5 to 1.0 s.
+
+## TLS on the response's thread
+
+With release 0.1.0, a cached clone of 8 million objects cost 4.2 CPU s under TLS. The event loop read each buffer from another
+core's cache, and allocated one output buffer per 16 KiB record.
+
+| Option | Decision |
+| --- | --- |
+| `SslHandler.setWrapDataSize` | Not tried. It saves the allocations, but keeps the wake-ups and the cache misses. |
+| The native epoll transport | Not tried. A raw descriptor that the event loop closes can be reused while another thread writes to it; `SocketChannel` prevents that. |
+| Call the handler's `SSLEngine` from the response's thread | Built |
+
+TLS records must reach the socket in the order of their encryption, and the event loop still reads. BoringSSL answers a key
+update only with the next application data, so the loop writes nothing meanwhile. `HttpsTest` updates keys during a response.
+With the JDK's engine, responses still go through the loop.
+
+This change was timed only together with the [off-heap cache](off-heap-cache.md).

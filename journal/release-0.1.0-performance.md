@@ -1,4 +1,6 @@
-# Performance
+# The measurements of release 0.1.0
+
+These runs had 2 million objects, no TLS unless stated, and that release's benchmark, whose defaults differ from today's.
 
 On 16 cores, with 3 replicas and one storage node down, packtable sustained **6.1 units of the hosting mix per second** for
 1,000 units, on a busy host. Tuned, unreplicated stock git with a response cache sustained **1.25** at best, on a quiet one.
@@ -14,7 +16,7 @@ caches, and the p99 while a storage node restarts.
 | --- | --- |
 | Machine | One virtual machine: 32 AMD EPYC cores, 64 GiB, loopback network. Servers on 16 cores, clients on the other 16. The host is shared, and its hypervisor stole 0 to 6 cores. |
 | packtable | 6 storage nodes; 8 front ends with 3 GiB of heap and 1 GiB of cache each; a grace period of 15 s |
-| git | 2.56 behind lighttpd, with or without its cache, whichever is faster. [benchmark.md](benchmark.md) has its tuning and the workload. |
+| git | 2.56 behind lighttpd, with or without its cache, whichever is faster. [benchmark.md](../docs/benchmark.md) has its tuning and the workload. |
 | Data | 2 million objects from a seed that was not used for tuning; 1,000 forks aged by 100,000 pushes; 100 small repositories |
 
 ```
@@ -233,11 +235,37 @@ it from a storage node adds a SHA-256 pass and a hop, for about 1.9 in all.
 | Goal | Cause |
 | --- | --- |
 | 8.3 units per second, reached in every search on a quiet host and in one of three on a busy one | CPU: on the busy host, the servers use 14.6 to 15.5 of their 16 cores at that rate. |
-| 2,000 pushes per second | CPU, and then compaction. A push costs 15 to 17 ms with 8 front ends, each of which rebuilds the same delta chains. A pool's compaction gets a quarter of a core on the saturated machine, so its backlog throttles pushes for up to a third of their latency. [Without the throttle](../journal/small-push-cost.md#what-pushes-wait-for) the rate is a quarter higher. |
+| 2,000 pushes per second | CPU, and then compaction. A push costs 15 to 17 ms with 8 front ends, each of which rebuilds the same delta chains. A pool's compaction gets a quarter of a core on the saturated machine, so its backlog throttles pushes for up to a third of their latency. [Without the throttle](small-push-cost.md#what-pushes-wait-for) the rate is a quarter higher. |
 | Clones through empty caches | CPU: they keep 14 of 16 cores busy. Each front end reads and hashes the pack's chunks for itself, so 12 clones through 8 share little. JIT compilation after the restart is a sixth to a quarter of the CPU. The real repositories meet the goal with 2 front ends. |
-| p99 while a node restarts | Probably [full GCs in the front ends](../journal/full-gc-pauses.md). They have had a larger G1 reserve since commit 03e2015, and had no full GC in the runs of 23b3218 and 064b2ec. The faults were not measured again. The starting JVM also takes 0.6 to 1.6 cores where at most 2.3 are idle, which raised the p99 of polls by up to 2.6 times. |
+| p99 while a node restarts | Probably [full GCs in the front ends](full-gc-pauses.md). They have had a larger G1 reserve since commit 03e2015, and had no full GC in the runs of 23b3218 and 064b2ec. The faults were not measured again. The starting JVM also takes 0.6 to 1.6 cores where at most 2.3 are idle, which raised the p99 of polls by up to 2.6 times. |
 | `git clone` of 2 million objects | The difference is within the range of the runs. |
 | Pack bytes of a fetch inside imported history, which the workload does not send | 0.8 to 2.2 times git's. Only large entries get a new delta, against one candidate base. |
 
-The mix, the push rate and the faults were not measured on real repositories. [capacity.md](capacity.md) has the
-8-million-object history and the cluster of 260 processes.
+The mix, the push rate and the faults were not measured on real repositories. [capacity.md](../docs/capacity.md) has the
+cluster of 260 processes.
+
+## 8 million objects
+
+```
+options='--systems packtable --objects 8000000 --forks 11 --ageing-pushes 0 --small-repositories 10
+    --storage-nodes 3 --frontends 1 --cluster-option=--frontend-cache=256MiB'
+bin/packtable-bench run $options --scenarios set-up --cluster-option=--frontend-heap=3328MiB
+bin/packtable-bench run $options --scenarios clone-storm --repeats 1 --warm-up-seconds 50 \
+    --cluster-option=--frontend-heap=1GiB --cluster-option=--jvm-option=-Xmx768m
+```
+
+The history's pack has 1.74 GB. At commit eb67307, one run imported and forked it in 47 s, with at most 3,683 MiB of
+anonymous memory in the front end (goal: 4 GiB). The spool is a mapped file, and is not counted.
+
+Twelve clients then clone it at once through one restarted front end, which also serves the polls and pushes of 8.3 units
+per second. The servers have 16 cores.
+
+| | Median and range of 3 runs | Goal |
+| --- | --- | --- |
+| Last byte of the 12 clones, s | 6.25 (6.24 to 6.40) | |
+| Peak resident memory of the front end, MiB | 1,080 (1,020 to 1,080) | 1,024 plus the cache's 256 |
+| Ref poll, p99 ms, of about 3,700 | 24 (21 to 31) | 100 |
+| Small push, p99 ms, of about 380 | 144 (135 to 148) | 500 |
+
+No request failed. Beside stock git, at the earlier commit ae58b5d, such clones took **0.76** of git's time, for a goal of
+0.5. They are bound by CPU, since every byte is read from a storage node and hashed twice.
