@@ -35,3 +35,24 @@ was mostly wrong: the JVM relocates the archive at start-up, which makes most of
 
 Jackson binds records only after it has read the whole mapping, so `zome:` was reported as "zone is required", on the
 wrong line. The reader now checks keys against the record types before it binds.
+
+## Warming up a front end
+
+A front end reported ready before it had loaded the classes of a push. The AOT cache does not help there: front ends mostly
+restart for an upgrade, which invalidates it. Replaying reads of real repositories would leave pushes cold. Neither was built.
+
+Instead, a starting front end runs a private server on tables in memory for 15 s, which is 600 to 700 rounds of a commit, a
+fetch, a push and a depth-1 clone. `frontend-restart` then offered 4 units per second for 3 s, on 100,000 objects, with one of
+two front ends restarted. Both sides refilled their chunk cache. Medians and ranges of 3 alternating runs:
+
+| | No warm-up | 15 s |
+| --- | --- | --- |
+| Ready after, s | 3.3 | 17.8 |
+| Poll, p99 ms | 267 (257 to 296) | 54 (44 to 68) |
+| Fetch, p99 ms | 455 (377 to 463) | 111 (97 to 121) |
+| Push, p99 ms | 782 (668 to 828) | 98 (57 to 184) |
+| Depth-1 clone's first byte, p99 ms | 615 (484 to 618) | 190 (180 to 220) |
+| Runs within the limits | none | all |
+
+The servers still used 7.5 to 8.6 cores afterwards, against 3.7 to 6.1 before the restart, so much compilation is left. A local
+cluster skips the warm-up, because all its front ends would run it at once on the same cores.
