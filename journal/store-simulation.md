@@ -14,7 +14,7 @@
 
 ## Bugs found
 
-None of them lost data. Each has a direct test that failed before the fix.
+None of them lost an object or a ref. Each has a direct test that failed before the fix.
 
 | Bug | Found in | Test |
 | --- | --- | --- |
@@ -24,6 +24,7 @@ None of them lost data. Each has a direct test that failed before the fix.
 | A detach that the sweep had fenced went on copying. The copy had the source's settings by then, so a forced update ended the detach as an invalid request. | 2 of 20,000 | `DetacherTest.cancelledDetachDoesNotCopyAForcedUpdate` |
 | A complete push, or the copy of a cancelled detach, was rejected as unconnected after the sweep had deleted index cells of its snapshot. It is now told to retry. | 3 of about 20,000, after the changes below | `SweeperTest.completePushThatOutlastsSomeIndexCellsIsNotRejected` |
 | The thin pack of such a detach was called invalid, since its delta base had no index cell any more. | 2 of about 26,000 | `SweeperTest.thinPackForADeletedPoolIsNotCalledInvalid` |
+| The event feed withheld acknowledged changes. A slow writer replaced the mark of a renamed repository with one that had its former name, and after a detach neither that name nor the former member ID led to it. A mark is now keyed by its value. | 2 of about 50,000 | `EventFeedTest.slowPushDoesNotHideARenamedAndDetachedRepository` |
 
 The model allows two other findings. A request that outlasts the grace period can miss an object that its repository has
 lost since the snapshot. A thin pack can be rejected if the repository loses a delta base during the push, even though

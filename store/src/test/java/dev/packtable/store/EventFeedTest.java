@@ -63,6 +63,28 @@ final class EventFeedTest {
     }
 
     @Test
+    void slowPushDoesNotHideARenamedAndDetachedRepository() {
+        boolean hasMoreSteps = true;
+        for (int step = 0; hasMoreSteps; step++) {
+            fixture.store.fork(UPSTREAM, FORK);
+            readNewEvents();
+            try (var push = new PausedOperation(fixture, step, store -> createTags(store, FORK, "slow", 1))) {
+                hasMoreSteps = push.wasPaused();
+                if (fixture.store.open(FORK).readRefLog(0, 1, _ -> {}).isEmpty()) {
+                    push.kill();
+                } else {
+                    rename(fixture.store, FORK, RENAMED);
+                    push.finish();
+                    fixture.runMaintenance(RENAMED, MaintenanceTask.DETACH);
+                    assertThat(readNewEvents()).extracting(Event::type).containsExactly(REF_UPDATE, UPDATE);
+                    rename(fixture.store, RENAMED, FORK);
+                }
+            }
+            fixture.store.delete(FORK);
+        }
+    }
+
+    @Test
     void omitsRefUpdatesOfStagingRepository() throws IOException {
         RepositoryName staging = new RepositoryName("_import/1");
         fixture.store.fork(UPSTREAM, staging);

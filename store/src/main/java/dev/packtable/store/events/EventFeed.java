@@ -81,12 +81,12 @@ public final class EventFeed {
     public void onChange(RepositoryState state) {
         EventSource source = EventBatch.describeSource(state);
         EventShard shard = getShard(source);
-        ByteString key = EventShard.MARK_PREFIX.concat(source.getCreatedAs());
+        // A slow caller has a former name, and must not replace the mark that has the current one.
+        ByteString key = EventShard.MARK_PREFIX.concat(
+                ByteString.copyFrom(Codecs.createDigest("SHA-256").digest(source.toByteArray())));
         runAfterChange(() -> {
-            if (shard.read(RangeQuery.ofKey(key))
-                    .findFirst(0)
-                    .filter(mark -> mark.value().equals(source.toByteString()))
-                    .isEmpty()) {
+            if (shard.read(RangeQuery.ofKey(key)).findFirst(0).isEmpty()) {
+
                 shard.write(List.of(), List.of(new Mutation.Put(key, source.toByteString())));
             }
         });

@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One metadata partition of the feed: its schema, and its log of events, in which a position is a byte offset. */
 record EventShard(MetadataTable table, int index, long retainedBytes, StoreRuntime runtime) {
-    /** By incarnation: the {@link EventSource} of a repository that may have unpublished changes. */
+    /** By digest of its value: the {@link EventSource} of a repository that may have unpublished changes. */
     static final ByteString MARK_PREFIX = ByteString.copyFromUtf8("m");
 
-    /** By incarnation: a mark that a reader has started to publish. Later changes need a new mark. */
+    /** By digest of its value: a mark that a reader has started to publish. Later changes need a new mark. */
     static final ByteString CLAIM_PREFIX = ByteString.copyFromUtf8("c");
 
     private static final ByteString HEAD_KEY = ByteString.copyFromUtf8("h");
