@@ -106,6 +106,17 @@ final class EventFeedTest {
     }
 
     @Test
+    void pushLargerThanItsShardExpiresNoCurrentCursor() throws IOException {
+        createTags(fixture.store, UPSTREAM, ("x".repeat(199) + "/").repeat(20) + "x", 9_600);
+
+        assertThat(fixture.store.readEvents(cursor, 1).events()).hasSize(1);
+        // A reader that does not advance must not cause further events to be appended.
+        for (int i = 0; i < 80; i++) {
+            assertThat(fixture.store.readEvents(cursor, 1).events()).hasSize(1);
+        }
+    }
+
+    @Test
     void publishesMoreRepositoriesThanOneReadClaims() {
         List<RepositoryName> names = IntStream.range(0, 600)
                 .mapToObj(i -> new RepositoryName("test/" + i))

@@ -94,13 +94,16 @@ public final class EventFeed {
 
     /** Publishes a deletion that has just taken effect. */
     public void onDeletion(RepositoryState state) {
-        runAfterChange(() -> publish(EventBatch.describeSource(state), /* isDeleted= */ true, List.of()));
+        runAfterChange(() -> publishBatch(EventBatch.describeSource(state), /* isDeleted= */ true, List.of()));
     }
 
     /** Publishes every change up to {@code state}, for a caller whose own change has not taken effect yet. */
     public void publishChanges(RepositoryState state) {
         try {
-            publish(EventBatch.describeSource(state), /* isDeleted= */ false, List.of());
+            boolean hasMoreChanges = true;
+            while (hasMoreChanges) {
+                hasMoreChanges = publishBatch(EventBatch.describeSource(state), /* isDeleted= */ false, List.of());
+            }
         } catch (UnknownOutcomeException e) {
             throw toRetryable(e);
         }
@@ -137,7 +140,7 @@ public final class EventFeed {
         while (true) {
             boolean hasMoreMarks;
             try {
-                hasMoreMarks = publishMarked(shard);
+                hasMoreMarks = publishMarked(shard, cursor);
             } catch (UnknownOutcomeException e) {
                 throw toRetryable(e);
             }
@@ -149,11 +152,16 @@ public final class EventFeed {
     }
 
     /** Also publishes the claims of other readers, which may have died. Returns whether more marks may be left. */
-    private boolean publishMarked(EventShard shard) {
+    private boolean publishMarked(EventShard shard, @Nullable EventCursor cursor) {
         ReadResult read = shard.read(
                 new RangeQuery(KeyRange.ofPrefix(EventShard.CLAIM_PREFIX), 0, MAX_CELLS_PER_READ),
                 new RangeQuery(KeyRange.ofPrefix(EventShard.MARK_PREFIX), 0, MAX_CELLS_PER_READ));
-        read.cells().getFirst().forEach(claim -> publishClaim(claim, claim.version()));
+        List<VersionedCell> claims = read.cells().getFirst();
+        // One push can exceed what the shard retains, so it is published no faster than it is read.
+        if (!claims.isEmpty()
+                && shard.readEvents(cursor, MAX_CELLS_PER_READ).cells().size() < MAX_CELLS_PER_READ) {
+            claims.forEach(claim -> publishClaim(claim, claim.version()));
+        }
         List<VersionedCell> marks = read.cells().getLast();
         if (marks.isEmpty()) {
             return false;
@@ -170,11 +178,11 @@ public final class EventFeed {
         return true;
     }
 
-    /** A repository that cannot be read keeps its claim, and holds up no other. */
+    /** A repository that cannot be read, or has over one batch of changes, keeps its claim and holds up no other. */
     private void publishClaim(VersionedCell cell, long claimVersion) {
         EventSource source = Codecs.parseRecord(EventSource.parser(), cell.value());
         try {
-            publish(
+            publishBatch(
                     source,
                     /* isDeleted= */ false,
                     List.of(new Mutation.Delete(KeyRange.ofKey(getClaimKey(cell)), claimVersion)));
@@ -183,8 +191,8 @@ public final class EventFeed {
         }
     }
 
-    /** Applies {@code lastMutations} together with the last batch. */
-    private void publish(EventSource source, boolean isDeleted, List<Mutation> lastMutations) {
+    /** Applies {@code lastMutations} together with the last batch. Returns whether another batch must follow. */
+    private boolean publishBatch(EventSource source, boolean isDeleted, List<Mutation> lastMutations) {
         EventShard shard = getShard(source);
         ByteString key = EventShard.getProgressKey(source);
         Backoff backoff = new Backoff(runtime, "publishing the events of " + source.getName());
@@ -200,11 +208,10 @@ public final class EventFeed {
             }
             Condition isUnchanged = new Condition.VersionEquals(
                     key, cell.map(VersionedCell::version).orElse(0L));
-            if (!mutations.isEmpty() && !shard.tryAppend(batch.getEvents(), isUnchanged, mutations)) {
-                backoff.awaitRetry();
-            } else if (!batch.isFull()) {
-                return;
+            if (mutations.isEmpty() || shard.tryAppend(batch.getEvents(), isUnchanged, mutations)) {
+                return batch.isFull();
             }
+            backoff.awaitRetry();
         }
     }
 
