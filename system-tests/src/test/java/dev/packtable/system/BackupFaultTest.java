@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.table.UnknownOutcomeException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -211,6 +212,37 @@ class BackupFaultTest extends BackupTestBase {
         otherCluster.run("backup", "restore", outputDirectory);
 
         assertThat(readState(otherCluster)).isEqualTo(readState(cluster));
+    }
+
+    @Test
+    void restoreKeepsPoolTogetherAfterRenameWithUnknownOutcome() throws Exception {
+        cluster.getApi().deleteRepositoryIfExists(new RepositoryName("c/tool"));
+        createSnapshot();
+        otherCluster.runBefore(
+                "updateSettings",
+                () -> otherCluster.runBefore("getPoolStatistics", () -> {
+                    throw new UnknownOutcomeException("injected failure after the rename", new IOException());
+                }));
+
+        otherCluster.run("backup", "restore", outputDirectory);
+
+        assertThat(readState(otherCluster)).isEqualTo(readState(cluster));
+    }
+
+    @Test
+    void pruneKeepsLastCopyOfSkippedPool() throws Exception {
+        createSnapshot();
+        String completeId = createSnapshot();
+        createSnapshot("--skip-pool", cluster.getPoolId("c/tool"));
+        String partialId = createSnapshot("--skip-pool", cluster.getPoolId("c/tool"));
+
+        executeBackup("prune", "--keep=1").expectSuccess();
+        assertThat(listSnapshotIds()).containsExactly(completeId, partialId);
+        assertRestores(completeId, readState(cluster));
+
+        String newestId = createSnapshot();
+        executeBackup("prune", "--keep=1").expectSuccess();
+        assertThat(listSnapshotIds()).containsExactly(newestId);
     }
 
     private void detachFork() throws IOException, InterruptedException {

@@ -2,6 +2,7 @@ package dev.packtable.cli.backup;
 
 import dev.packtable.cli.transfer.Jobs;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,11 +15,12 @@ record BackupPruner(BackupDirectory directory, Jobs jobs) {
     /** Returns a summary. */
     String pruneSnapshots(int keepCount) throws IOException, InterruptedException {
         List<String> ids = directory.listSnapshotIdsOrThrow();
-        int deletedCount = Math.max(0, ids.size() - keepCount);
+        List<String> keptIds = selectKeptSnapshots(ids, keepCount);
+        List<String> deletedIds =
+                ids.stream().filter(id -> !keptIds.contains(id)).toList();
         Set<DataFile> neededFiles = listCheckpointFiles();
-        neededFiles.addAll(
-                new BackupVerifier(directory, jobs, null).verifySnapshots(ids.subList(deletedCount, ids.size())));
-        directory.deleteSnapshots(ids.subList(0, deletedCount));
+        neededFiles.addAll(new BackupVerifier(directory, jobs, null).verifySnapshots(keptIds));
+        directory.deleteSnapshots(deletedIds);
         long deletedBytes = 0;
         for (DataFile file : directory.getDataFiles().listFiles()) {
             if (!neededFiles.contains(file)) {
@@ -26,7 +28,27 @@ record BackupPruner(BackupDirectory directory, Jobs jobs) {
                 deletedBytes += file.sizeBytes();
             }
         }
-        return "deleted " + deletedCount + " snapshots and " + deletedBytes + " bytes";
+        return "deleted " + deletedIds.size() + " snapshots and " + deletedBytes + " bytes";
+    }
+
+    /** Returns the newest {@code keepCount} of {@code ids}, and those with the last copy of a pool that the newest skipped. */
+    private List<String> selectKeptSnapshots(List<String> ids, int keepCount) throws IOException {
+        Set<String> missingPoolIds =
+                new HashSet<>(directory.readSnapshot(ids.getLast()).skippedPoolIds());
+        List<String> keptIds = new ArrayList<>();
+        for (String id : ids.reversed()) {
+            boolean hasLastCopy = !missingPoolIds.isEmpty()
+                    && missingPoolIds.removeAll(directory.readSnapshot(id).pools().stream()
+                            .map(Snapshot.Pool::id)
+                            .toList());
+            if (hasLastCopy) {
+                System.out.println("snapshot " + id + " is kept: it has the last copy of a skipped pool");
+            }
+            if (hasLastCopy || keptIds.size() < keepCount) {
+                keptIds.addFirst(id);
+            }
+        }
+        return keptIds;
     }
 
     private Set<DataFile> listCheckpointFiles() throws IOException {

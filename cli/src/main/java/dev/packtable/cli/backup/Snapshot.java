@@ -9,8 +9,9 @@ import java.util.List;
  *
  * @param time when the backup started
  * @param sshKeys a JSON array of the keys, as the REST API lists them
+ * @param skippedPoolIds the pools that the operator left out
  */
-record Snapshot(Instant time, DataFile sshKeys, List<Pool> pools) {
+record Snapshot(Instant time, DataFile sshKeys, List<Pool> pools, List<String> skippedPoolIds) {
     private static final String HEADER = "packtable-snapshot 1\n";
 
     record Pool(String id, int repositoryCount, DataFile manifest) {}
@@ -22,16 +23,21 @@ record Snapshot(Instant time, DataFile sshKeys, List<Pool> pools) {
         List<String[]> lines =
                 text.lines().skip(1).map(line -> line.split(" ", -1)).toList();
         List<Pool> pools = lines.stream()
-                .skip(2)
+                .filter(fields -> fields[0].equals("pool"))
                 .map(fields -> new Pool(fields[1], Integer.parseInt(fields[2]), DataFile.parse(fields[3])))
                 .toList();
-        return new Snapshot(Instant.parse(lines.get(0)[1]), DataFile.parse(lines.get(1)[1]), pools);
+        List<String> skippedPoolIds = lines.stream()
+                .filter(fields -> fields[0].equals("skipped-pool"))
+                .map(fields -> fields[1])
+                .toList();
+        return new Snapshot(Instant.parse(lines.get(0)[1]), DataFile.parse(lines.get(1)[1]), pools, skippedPoolIds);
     }
 
     String format() {
         StringBuilder text = new StringBuilder(HEADER + "time " + time + "\nssh-keys " + sshKeys + "\n");
         pools.forEach(
                 pool -> text.append("pool " + pool.id() + " " + pool.repositoryCount() + " " + pool.manifest() + "\n"));
+        skippedPoolIds.forEach(id -> text.append("skipped-pool " + id + "\n"));
         return text.toString();
     }
 

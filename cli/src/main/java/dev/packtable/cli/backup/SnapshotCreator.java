@@ -78,7 +78,8 @@ final class SnapshotCreator {
                         entry.getValue().manifest().members().size(),
                         entry.getValue().file()))
                 .toList();
-        String id = directory.addSnapshot(new Snapshot(startTime, sshKeys, pools));
+        String id = directory.addSnapshot(new Snapshot(
+                startTime, sshKeys, pools, skippedPoolIds.stream().sorted().toList()));
         PathUtils.cleanDirectory(files.temporaryDirectory());
         return id;
     }

@@ -69,6 +69,10 @@ public final class PoolImporter {
         }
         Optional<JsonNode> existing = api.findRepository(member.name());
         if (existing.isPresent()) {
+            if (ApiClient.getId(existing.get()).equals(member.id())) {
+                // An earlier attempt can have succeeded without an answer, after the live repositories were listed.
+                parent.compareAndSet(null, member.name());
+            }
             return policy == ConflictPolicy.SKIP
                     ? "skipped: its name is in use"
                     : importer.updateRepository(member, existing.get(), policy);
