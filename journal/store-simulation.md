@@ -72,3 +72,8 @@ of 1,000. The check could not fail. It permitted whatever the repository had rea
 the state that the push itself had just caused. Without that state, 15 of the first 100 seeds find the bug. Two earlier
 misses had pointed to the same hole, and were taken for rare races: a push from a source that had become private, and a
 duplicate commit that counted as connected.
+
+## The long run
+
+With all fixes above, the seeds 1 to 100,000 passed in 169 s, on 32 AMD EPYC cores with a 20 GiB heap and the parallel
+collector. The rarest `RarePath`, a reused ref layer, ran 6,417 times.
