@@ -149,6 +149,13 @@ public final class DeltaSearch {
         int storedBase = pack.getBaseKey(entry);
         int storedBytes = pack.getEntry(entry).payload().inflatedSize();
         boolean isEncodable = pack.getObjectSize(entry) <= Deltas.MAX_ENCODABLE_BYTES;
+        // Such an object can get no other delta, so only a base that upstream lacks is worth a whole copy.
+        if (!isEncodable
+                && (!upstream.reachable().contains(content.getNumber(entry))
+                        || upstream.reachable().contains(content.getNumber(storedBase)))) {
+            keepStoredChain(entry);
+            return;
+        }
         Choice best = new Choice(NO_BASE, pack.getObjectSize(entry), /* isBranch= */ true);
         if (isAllowedBase(entry, storedBase) && !(isEncodable && reencodedEntries.get(entry))) {
             if (!isEncodable || !isNewestFirst(entry) || storedBase == order[position - 1]) {
