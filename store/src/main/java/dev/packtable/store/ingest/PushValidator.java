@@ -81,15 +81,17 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
     }
 
     private Set<String> findNonFastForwards(PushedHistory history) {
+        RefSet refs = snapshot.state().getRefs();
         List<RefCommand> updates = commands.getPending().stream()
                 .filter(command -> !command.isCreate() && !command.isDelete())
+                .filter(command -> !history.isRecentFirstParent(
+                        refs.find(command.name()).orElseThrow().getId(), command.newId()))
                 .toList();
         if (updates.isEmpty()) {
             return Set.of();
         }
         NumberedHistory numbered = numberProvisionally(
                 history, updates.stream().map(RefCommand::newId).toList());
-        RefSet refs = snapshot.state().getRefs();
         return updates.stream()
                 .filter(command -> !numbered.isReachableFrom(
                         command.newId(),

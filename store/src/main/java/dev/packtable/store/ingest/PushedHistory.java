@@ -39,6 +39,7 @@ final class PushedHistory {
     private static final int BATCHES_PER_WORKER = 4;
     private static final int MAX_DIFFED_PARENT_COUNT = 8;
 
+    private static final int MAX_FIRST_PARENT_DISTANCE = 64;
     private static final int LINK_LIMIT_PER_OBJECT = 20;
 
     private final PushSnapshot snapshot;
@@ -144,6 +145,21 @@ final class PushedHistory {
             }
         }
         return order;
+    }
+
+    /** Returns whether a short first-parent chain of new commits leads from {@code tipId} to {@code ancestorId}. */
+    boolean isRecentFirstParent(ObjectId ancestorId, ObjectId tipId) {
+        PushedNode node = nodes.get(getTipHandle(tipId));
+        for (int distance = 0; distance < MAX_FIRST_PARENT_DISTANCE; distance++) {
+            if (node == null || node.type != OBJ_COMMIT || node.parents.length == 0) {
+                return false;
+            }
+            if (references.getId(node.parents[0]).equals(ancestorId)) {
+                return true;
+            }
+            node = nodes.get(node.parents[0]);
+        }
+        return false;
     }
 
     /** Returns the handles of a connected tree and of everything below it. */

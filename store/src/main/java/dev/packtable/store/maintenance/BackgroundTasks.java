@@ -40,6 +40,11 @@ final class BackgroundTasks {
         }
     }
 
+    /** Returns whether a task with this {@code kind} and {@code subject} is scheduled and has not started. */
+    boolean isPending(String kind, Object subject) {
+        return pending.contains(new TaskId(kind, subject));
+    }
+
     void scheduleRecurring(String kind, Duration interval, Runnable task) {
         runtime.schedule(interval.plusMillis(1), () -> {
             runNow(kind, "all pools", task);

@@ -27,6 +27,7 @@ final class CompactionPolicy {
 
     private static final int LARGE_FRACTION_DIVISOR = 32;
     private static final int FULL_MERGE_GROWTH_DIVISOR = 4;
+    private static final int DELTA_SEARCH_COST_FACTOR = 16;
 
     /** A history of source code has fewer bytes per object if it has deltas. */
     private static final int MAX_PACKED_BYTES_PER_OBJECT = 1 << 10;
@@ -117,8 +118,10 @@ final class CompactionPolicy {
         return segments.subList(start, segments.size());
     }
 
-    static boolean isMajor(StoreRuntime runtime, List<SegmentEntry> inputs) {
-        return runtime.exceeds(Threshold.MINOR_COMPACTION_BYTES, getStoredBytes(inputs));
+    /** Returns whether merging {@code inputs}, of a pool's {@code segments}, takes too long for the minor lease. */
+    static boolean isMajor(StoreRuntime runtime, List<SegmentEntry> inputs, List<SegmentEntry> segments) {
+        int costFactor = isLarge(inputs, segments) && isSearchable(runtime, inputs) ? DELTA_SEARCH_COST_FACTOR : 1;
+        return runtime.exceeds(Threshold.MINOR_COMPACTION_BYTES, costFactor * getStoredBytes(inputs));
     }
 
     static long getStoredBytes(List<SegmentEntry> segments) {

@@ -43,6 +43,11 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
      * needs a read of every member, so only a large compaction or the rewrite of one segment drops them.
      */
     boolean compact(Pool pool, List<SegmentEntry> inputs, ProgressListener progress) {
+        return compact(pool, inputs, /* maySearchDeltas= */ true, progress);
+    }
+
+    /** Unless {@code maySearchDeltas} is set, even a large compaction keeps the stored deltas. */
+    boolean compact(Pool pool, List<SegmentEntry> inputs, boolean maySearchDeltas, ProgressListener progress) {
         pool.loadSegments(inputs);
         WriteId writeId = pool.createWriteId();
         RoaringBitmap served = findServedObjects(pool, inputs);
@@ -56,7 +61,7 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
                 input.verifyIds(progress);
             }
             output = SegmentBuilder.writeSegment(
-                    pool, writeId, planContent(pool, inputs, kept, input, progress), progress);
+                    pool, writeId, planContent(pool, inputs, kept, input, maySearchDeltas, progress), progress);
         }
         MeterRegistry metrics = pool.getRuntime().getMetrics();
         metrics.counter("packtable.maintenance.compaction.written.bytes")
@@ -126,6 +131,7 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
             List<SegmentEntry> inputs,
             RoaringBitmap kept,
             CompactionInput input,
+            boolean maySearchDeltas,
             ProgressListener progress) {
         List<SegmentEntry> segments = pool.getManifest().getSegments();
         List<SegmentEntry> olderSegments = segments.subList(0, segments.indexOf(inputs.getFirst()));
@@ -148,7 +154,7 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         // An older segment can have deltas against a superseding one, so a new delta could close a cycle.
         boolean mayCloseCycle = inputs.size() < segments.size()
                 && segments.stream().anyMatch(segment -> segment.record().getIsSuperseding());
-        if (mayCloseCycle || !CompactionPolicy.isSearchable(pool.getRuntime(), inputs)) {
+        if (!maySearchDeltas || mayCloseCycle || !CompactionPolicy.isSearchable(pool.getRuntime(), inputs)) {
             return content;
         }
         RoaringBitmap olderObjects = RoaringBitmap.andNot(pool.listNumbers(olderSegments), pool.getDead());

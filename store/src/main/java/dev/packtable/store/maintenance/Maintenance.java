@@ -37,6 +37,7 @@ public final class Maintenance {
     private static final int MEAN_PUSHES_PER_LOG_PAGE = 16;
 
     private static final int MAX_SEGMENT_COUNT = 8192;
+    private static final String COMPACTION_TASK_KIND = "compact";
     private static final Duration LOG_ARCHIVE_DELAY = Duration.ofSeconds(5);
 
     /** Limits how often a front end asks for a lease that another one holds. */
@@ -168,8 +169,11 @@ public final class Maintenance {
 
     private void scheduleCompaction(Pool pool) {
         PoolId id = pool.getId();
-        if (!compactingPools.contains(id) && createPoolMaintenance(id).isCompactionDue(pool)) {
-            scheduleAutomatic("compact", id, COMPACTION_DELAY, () -> compactIfDue(id));
+        // The policy takes time linear in the segment count, so it is evaluated last.
+        if (!compactingPools.contains(id)
+                && !tasks.isPending(COMPACTION_TASK_KIND, id)
+                && createPoolMaintenance(id).isCompactionDue(pool)) {
+            scheduleAutomatic(COMPACTION_TASK_KIND, id, COMPACTION_DELAY, () -> compactIfDue(id));
         }
     }
 

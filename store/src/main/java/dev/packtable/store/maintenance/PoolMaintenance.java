@@ -34,20 +34,27 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                 .isEmpty();
     }
 
-    /** Runs the minor compactions that are due, and passes a due major one to {@code majorExecutor}. */
+    /**
+     * Runs the minor compactions that are due, and passes a due major one to {@code majorExecutor}. If the major lease is
+     * taken, that one runs here without a delta search, during which new segments would accumulate and throttle pushes.
+     */
     void compactWhileDue(Executor majorExecutor) {
         if (selectUnclaimedInputs(readWithMajorLease()).isEmpty()) {
             return;
         }
         Lease.tryAcquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MINOR).ifPresent(lease -> {
             try (lease) {
-                PoolRead read;
+                Pool pool;
                 List<SegmentEntry> inputs;
+                boolean isMajor;
                 do {
-                    read = readWithMajorLease();
+                    PoolRead read = readWithMajorLease();
+                    pool = read.pool();
                     inputs = selectUnclaimedInputs(read);
-                } while ((CompactionPolicy.isMajor(runtime, inputs) && tryStartMajor(majorExecutor))
-                        || compactReadable(read.pool(), inputs));
+                    isMajor = CompactionPolicy.isMajor(
+                            runtime, inputs, pool.getManifest().getSegments());
+                } while ((isMajor && tryStartMajor(majorExecutor))
+                        || compactReadable(pool, inputs, /* maySearchDeltas= */ !isMajor));
             }
         });
     }
@@ -111,19 +118,20 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                 compactReadable(
                         pool,
                         CompactionPolicy.selectDue(
-                                runtime, lease.listClaimedSegments(pool), /* claimedRank= */ 0, getMaxObjectCount()));
+                                runtime, lease.listClaimedSegments(pool), /* claimedRank= */ 0, getMaxObjectCount()),
+                        /* maySearchDeltas= */ true);
             }
         }));
         return majorLease.isPresent();
     }
 
     /** Returns whether all {@code inputs} were compacted. If one has lost or invalid data, the newer ones are merged. */
-    private boolean compactReadable(Pool pool, List<SegmentEntry> inputs) {
+    private boolean compactReadable(Pool pool, List<SegmentEntry> inputs, boolean maySearchDeltas) {
         try {
-            return inputs.size() > 1 && compactor.compact(pool, inputs, ProgressListener.NONE);
+            return inputs.size() > 1 && compactor.compact(pool, inputs, maySearchDeltas, ProgressListener.NONE);
         } catch (DataLossException | IllegalStateException | InvalidRequestException e) {
             LOG.error("cannot compact {} segments of pool {}; run verify: {}", inputs.size(), poolId, e.getMessage());
-            compactReadable(pool, inputs.subList(inputs.size() / 2, inputs.size()));
+            compactReadable(pool, inputs.subList(inputs.size() / 2, inputs.size()), maySearchDeltas);
             return false;
         }
     }

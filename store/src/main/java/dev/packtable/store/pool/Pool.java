@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -235,19 +236,25 @@ public final class Pool {
         Predicate<SegmentEntry> mayOverlap = entry -> remaining.intersects(
                 entry.record().getMinNumber(), entry.record().getMaxNumber() + 1L);
         loadSegments(manifest.getSparseSegments().stream().filter(mayOverlap).toList());
-        for (List<SegmentEntry> entries : List.of(manifest.getSparseSegments(), manifest.getDenseSegments())) {
-            for (SegmentEntry entry : entries) {
-                if (mayOverlap.test(entry)) {
-                    RoaringBitmap part = RoaringBitmap.and(remaining, getNumbers(entry));
-                    if (!part.isEmpty()) {
-                        parts.put(entry, part);
-                        remaining.andNot(part);
-                    }
-                }
+        Consumer<SegmentEntry> movePart = entry -> {
+            RoaringBitmap part = RoaringBitmap.and(remaining, getNumbers(entry));
+            if (!part.isEmpty()) {
+                parts.put(entry, part);
+                remaining.andNot(part);
+            }
+        };
+        for (SegmentEntry entry : manifest.getSparseSegments()) {
+            if (mayOverlap.test(entry)) {
+                movePart.accept(entry);
             }
         }
-        if (!remaining.isEmpty()) {
-            throw createMissingNumberError(remaining.first());
+        // Thousands of dense segments can wait for compaction, so they are searched instead of scanned.
+        while (!remaining.isEmpty()) {
+            SegmentEntry entry = findDenseSegment(remaining.first());
+            if (entry == null) {
+                throw createMissingNumberError(remaining.first());
+            }
+            movePart.accept(entry);
         }
         return parts;
     }
@@ -307,6 +314,10 @@ public final class Pool {
                 return entry;
             }
         }
+        return findDenseSegment(number);
+    }
+
+    private @Nullable SegmentEntry findDenseSegment(int number) {
         List<SegmentEntry> dense = manifest.getDenseSegments();
         int index = Search.findFirst(dense.size(), i -> dense.get(i).record().getMaxNumber() >= number);
         return index < dense.size() && dense.get(index).isInRange(number) ? dense.get(index) : null;

@@ -42,7 +42,7 @@ public enum Threshold {
     UNSEARCHED_PUSH_BYTES(64 << 10),
     /** A compaction of more objects keeps their stored deltas. */
     DELTA_SEARCH_OBJECT_COUNT(500_000),
-    /** A larger compaction takes the major lease. */
+    /** A larger compaction takes the major lease. The limit is lower for one that searches for deltas. */
     MINOR_COMPACTION_BYTES(32 << 20);
 
     private final int defaultValue;

@@ -50,6 +50,24 @@ class CompactionPolicyTest {
                 .doesNotContain(segments.getFirst());
     }
 
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "a search of 2 MiB, 10000000, 2097152, 1000, false",
+        "a search of over 2 MiB, 10000000, 2097153, 1000, true",
+        "too many objects for a search, 10000000, 2097153, 500001, false",
+        "a copy of 32 MiB, 2000000000, 33554432, 1000, false",
+        "a copy of over 32 MiB, 2000000000, 33554433, 1000, true"
+    })
+    void classifiesLongCompactionsAsMajor(
+            String description, long oldestBytes, long inputBytes, int inputObjectCount, boolean expected) {
+        SegmentEntry input = createSegment(2, inputBytes, inputObjectCount, false);
+        List<SegmentEntry> segments = List.of(createSegment(1, oldestBytes, 1000, true), input);
+
+        assertThat(CompactionPolicy.isMajor(StoreFixture.RUNTIME, List.of(input), segments))
+                .as(description)
+                .isEqualTo(expected);
+    }
+
     private static SegmentEntry createSegment(int rank, long bytes, int objectCount, boolean isCompacted) {
         ByteString key = Codecs.encodeLongs(rank);
         return new SegmentEntry(
