@@ -34,7 +34,8 @@ final class LargeTreeTest extends FrontendTestBase {
 
     @Test
     void archiveRefusesPathThatNoFileSystemHolds() throws Exception {
-        String entry = "100644," + runGit("-C work rev-parse main:README") + "," + "A".repeat(5_000);
+        String entry =
+                "100644," + runGit("-C work rev-parse main:README") + "," + "A".repeat(2_500) + "/" + "B".repeat(2_500);
         runGit("-C work update-index --add --cacheinfo " + entry);
         runGit("-C work commit -q -m long");
         runGit("-C work push " + frontend.getGitUrl() + " main");
