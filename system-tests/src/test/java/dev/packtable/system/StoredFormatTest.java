@@ -21,7 +21,7 @@ class StoredFormatTest {
     private static final int BASE_PORT = 17_900;
 
     @ParameterizedTest
-    @ValueSource(ints = 1)
+    @ValueSource(ints = {1, 2})
     void readsAndExtendsStoredCluster(int formatVersion, @TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.createEmpty()) {
             LocalCluster.prepare(
@@ -53,6 +53,10 @@ class StoredFormatTest {
                 mirror.assertMirroredBy(url);
             }
             assertThat(cluster.run("verify")).contains("0 objects lost", "Pools checked: 1.");
+            if (formatVersion >= 2) {
+                Packtable.execute("backup", "verify", cluster.getDirectory().resolve("expected", "backup"))
+                        .expectSuccess();
+            }
         }
     }
 }
