@@ -25,6 +25,7 @@ None of them lost an object or a ref. Each has a direct test that failed before 
 | A complete push, or the copy of a cancelled detach, was rejected as unconnected after the sweep had deleted index cells of its snapshot. It is now told to retry. | 3 of about 20,000, after the changes below | `SweeperTest.completePushThatOutlastsSomeIndexCellsIsNotRejected` |
 | The thin pack of such a detach was called invalid, since its delta base had no index cell any more. | 2 of about 26,000 | `SweeperTest.thinPackForADeletedPoolIsNotCalledInvalid` |
 | The event feed withheld acknowledged changes. A slow writer replaced the mark of a renamed repository with one that had its former name, and after a detach neither that name nor the former member ID led to it. A mark is now keyed by its value. | 2 of about 50,000 | `EventFeedTest.slowPushDoesNotHideARenamedAndDetachedRepository` |
+| A push with a pack and a source failed with an internal error if GC had removed its delta base. Only retries checked for that, but such a push reads a new snapshot before its first attempt. | 1 of 100,000, in a second run after other changes had shifted the schedules | `PushRetryTest.pushWithASourceIsRejectedIfGcRemovedItsDeltaBase` |
 
 The model allows two other findings. A request that outlasts the grace period can miss an object that its repository has
 lost since the snapshot. A thin pack can be rejected if the repository loses a delta base during the push, even though

@@ -6,6 +6,7 @@ import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -76,6 +77,24 @@ class PushRetryTest {
         assertThat(fixture.store.open(UPSTREAM).pushFrom(fixture.store.open(FORK), request))
                 .containsExactly(UPDATED, UPDATED);
         fixture.assertCloneIsExact(UPSTREAM);
+    }
+
+    @Test
+    void pushWithASourceIsRejectedIfGcRemovedItsDeltaBase() throws IOException {
+        StoreFixture fixture = createPool();
+        ObjectId topic = history.createCommit(Map.of("b", TestHistory.createText(1)), base);
+        ObjectId child = history.createCommit(Map.of("b", TestHistory.createText(1) + "edit"), base);
+        ObjectId merge = history.createCommit(Map.of(), child, topic);
+        fixture.push(FORK, "refs/heads/topic", topic);
+        Repository stale = fixture.store.open(FORK);
+        fixture.push(FORK, "refs/heads/topic", ZERO);
+        fixture.runMaintenance(FORK, MaintenanceTask.GC);
+        var request = new PushRequest(
+                List.of(new RefCommand(MAIN, base, child)), true, /* isAdmin= */ true, PushPolicy.ALLOW_ALL, "test");
+        var pack = new ByteArrayInputStream(history.createThinPack(List.of(merge), List.of(topic)));
+
+        assertThat(stale.pushFrom(fixture.store.open(UPSTREAM), request, pack, ProgressListener.NONE))
+                .containsExactly(new RefResult.Rejected("missing necessary objects"));
     }
 
     private void runAtEachStep(PausedOperation.Operation paused, PausedOperation.Operation other) throws IOException {

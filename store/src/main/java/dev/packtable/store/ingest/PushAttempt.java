@@ -51,7 +51,7 @@ record PushAttempt(
             }
             pool.getRuntime().recordPath(RarePath.PUSH_DISCARDS_STAGED_WORK);
         }
-        if (!retry.isFirst() && !packIndex.getPack().hasAllBases()) {
+        if (!packIndex.getPack().hasAllBases()) {
             commands.rejectIf(_ -> true, "missing necessary objects");
         }
         if (commands.getPending().isEmpty()) {
