@@ -114,6 +114,9 @@ class ClusterLifecycleTest {
                     .body());
         }
 
+        // Only a node with TLS has this gauge, and TlsClusterTest reads it.
+        metrics.append("packtable_certificate_expiry_timestamp_seconds");
+
         // A counter that first appears with its first event never shows that event to increase().
         for (String file : List.of("../deploy/alerts.yaml", "../docs/runbook.md")) {
             assertThat(listMetricNames(Files.readString(Path.of(file))))

@@ -35,7 +35,8 @@ class FetchTest extends ProtocolTestBase {
     }
 
     @Test
-    void advertisesHeadAndPeeledTagsLikeStockGit() {
+    void advertisesHeadAndPeeledTagsLikeStockGit() throws Exception {
+        writer.getApi().updateRepository(repository, Map.of("default_branch", "main"));
         pushRef(TOPIC, history.get(1));
         assertThat(source.run("ls-remote", "--symref", readUrl)).isEqualTo(source.run("ls-remote", "--symref", "."));
 
@@ -65,7 +66,7 @@ class FetchTest extends ProtocolTestBase {
                 createChain("topic", 2, history.get(1)).getLast(),
                 "refs/tags/v4",
                 createTag("v4", history.get(4))));
-        ClientPair clients = new ClientPair(source, readUrl);
+        ClientPair clients = new ClientPair(TestClients.useNewestGit(source), readUrl);
 
         Stream.of(steps.split("; ")).forEach(options -> clients.transferAndCompare(List.of(options.split(" "))));
     }
