@@ -74,7 +74,7 @@ final class DeltaResolver {
         });
         List<ObjectId> missingBases = children.listMissingBases();
         if (!missingBases.isEmpty()) {
-            state.getPool().checkIndexCellsRetained();
+            state.getPool().checkIndexCellsRetained(state.getReachable()::contains);
             throw new InvalidRequestException("the pack has unresolved deltas: base "
                     + Collections.min(missingBases).name() + " is missing");
         }

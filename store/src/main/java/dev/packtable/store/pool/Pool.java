@@ -162,14 +162,17 @@ public final class Pool {
 
     /** Returns the error for an object that is live in this manifest, but has no index cell. */
     public RuntimeException createIndexMissError(ObjectId objectId) {
-        checkIndexCellsRetained();
+        checkIndexCellsRetained(_ -> true);
         return new DanglingReferenceException(
                 "the object index of pool " + id + " lacks " + objectId.name() + "; run verify");
     }
 
-    /** Throws {@link UnavailableException} if the sweep may have deleted index cells of this manifest's live objects, because GC has run or the pool was deleted. */
-    public void checkIndexCellsRetained() {
-        if (!refresh().getDead().equals(getDead())) {
+    /**
+     * Throws {@link UnavailableException} if the sweep may have deleted the index cell of a live object for which {@code
+     * isVisible} holds, because GC has since removed that object or the pool was deleted.
+     */
+    public void checkIndexCellsRetained(IntPredicate isVisible) {
+        if (RoaringBitmap.andNot(refresh().getDead(), getDead()).stream().anyMatch(isVisible)) {
             throw new UnavailableException("GC removed objects of the pool during the request");
         }
     }
