@@ -5,6 +5,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Ends a chain of futures without discarding an exception. Callbacks run on the thread that completes the future. */
 public final class Futures {
@@ -38,6 +39,7 @@ public final class Futures {
     }
 
     private static void logFailure(Throwable failure) {
-        LOG.error("asynchronous task failed", failure);
+        boolean isReported = unwrap(failure) instanceof ReportableFailure reportable && reportable.isReported();
+        LOG.atLevel(isReported ? Level.DEBUG : Level.ERROR).setCause(failure).log("asynchronous task failed");
     }
 }

@@ -224,6 +224,7 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
                 "RocksDB in " + directory + ": " + message,
                 cause);
         failureListener.accept(failure);
+        failure.markReported();
         return failure;
     }
 

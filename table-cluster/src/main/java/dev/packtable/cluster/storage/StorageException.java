@@ -2,10 +2,11 @@ package dev.packtable.cluster.storage;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import dev.packtable.cluster.runtime.ReportableFailure;
 import org.jspecify.annotations.Nullable;
 
 /** A local store cannot be read or written. */
-public final class StorageException extends RuntimeException {
+public final class StorageException extends RuntimeException implements ReportableFailure {
     public enum Kind {
         /** Reopening the store may help, as after a full disk. */
         IO_ERROR,
@@ -16,10 +17,20 @@ public final class StorageException extends RuntimeException {
     }
 
     private final Kind kind;
+    private volatile boolean isReported;
 
     public StorageException(Kind kind, String message, @Nullable Throwable cause) {
         super(message, cause);
         this.kind = kind;
+    }
+
+    @Override
+    public boolean isReported() {
+        return isReported;
+    }
+
+    void markReported() {
+        isReported = true;
     }
 
     public Kind getKind() {
