@@ -24,7 +24,9 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
         Predicate<RefCommand> isUnconnected =
                 command -> !command.isDelete() && !history.isConnected(history.getTipHandle(command.newId()));
         if (commands.getPending().stream().anyMatch(isUnconnected)) {
-            snapshot.getPool().checkIndexCellsRetained(snapshot::isReachable);
+            snapshot.getPool()
+                    .checkIndexCellsRetained(number ->
+                            snapshot.isReachable(number) || match.duplicates().contains(number));
             commands.rejectIf(isUnconnected, "missing necessary objects");
         }
         commands.rejectIf(

@@ -14,6 +14,7 @@ import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushPolicy;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
+import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
@@ -143,6 +144,17 @@ class SweeperTest {
 
         assertThatThrownBy(() -> StoreFixture.pushPack(stale, MAIN, topic, pack))
                 .isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void unrelatedGcDoesNotTurnARejectionIntoARefusal() throws IOException {
+        fixture.push(UPSTREAM, "refs/heads/topic", topic);
+        fixture.push(UPSTREAM, "refs/heads/topic", ObjectId.zeroId());
+        Repository stale = fixture.store.open(UPSTREAM);
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.GC);
+
+        assertThat(StoreFixture.pushPack(stale, MAIN, topic, null))
+                .isEqualTo(new RefResult.Rejected("missing necessary objects"));
     }
 
     @Test
