@@ -53,6 +53,13 @@ Seven seeds with all 26 faults showed none of those four. The search of the logs
 | An uncaught `StorageException` in a worker thread, after `FLIP_BITS` | The task that refreshes tablet statistics read a corrupt block, and had no handler. |
 | MicroRaft's "Cannot decrement next index below match index", as `LOSE_QUORUM` ended | Likely, from the timing: a follower rejected delayed requests of an earlier term, and their sender was the leader again. The same line would also report a follower that lost acknowledged entries, so the audit does not exempt it. |
 
+With both fixed, 20 of 20 seeds passed. A second run, on later code and beside two other scenarios, failed 5 of 20:
+
+| Seeds | Violation | Cause and fix |
+| --- | --- | --- |
+| 4 | One push got 503 although a quorum existed. | A fix for a finding of the store simulation told an unconnected push to retry after any GC of its pool. It now does so only if GC removed an object that the push could use. The first run had the same code, and missed it. |
+| 1 | A node logged "asynchronous task failed" after `FLIP_BITS`. | A write that waited for a failed commit logged the store's failure a second time. A failure that the store has reported is now logged once. |
+
 ## Wrong guesses
 
 - The first `REUSED_ADDRESS` blocked the front ends' links to the third node. It lost data in only 1 of 7 seeds. In the three
