@@ -60,6 +60,8 @@ With both fixed, 20 of 20 seeds passed. A second run, on later code and beside t
 | 4 | One push got 503 although a quorum existed. | A fix for a finding of the store simulation told an unconnected push to retry after any GC of its pool. It now does so only if GC removed an object that the push could use. The first run had the same code, and missed it. |
 | 1 | A node logged "asynchronous task failed" after `FLIP_BITS`. | A write that waited for a failed commit logged the store's failure a second time. A failure that the store has reported is now logged once. |
 
+A third run, with both fixes, was stopped after 391 of its 520 faults, before any history was checked.
+
 ## Wrong guesses
 
 - The first `REUSED_ADDRESS` blocked the front ends' links to the third node. It lost data in only 1 of 7 seeds. In the three
