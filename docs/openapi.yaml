@@ -2,7 +2,9 @@ openapi: 3.1.0
 info:
   title: packtable
   version: "1"
-  description: The REST API and operator endpoints of a front end. docs/api.md has examples and limits.
+  description: >-
+    The REST API and operator endpoints of a front end. docs/api.md has examples and limits, and docs/access.md describes
+    the optional request header Packtable-Repository-Id.
 security:
   - bearer: []
   - basic: []
@@ -495,6 +497,49 @@ paths:
             application/x-git-packed-objects: {}
         default: {$ref: "#/components/responses/Problem"}
 
+  /api/v1/transfer-records:
+    get:
+      operationId: list_transfer_records
+      summary: List what import, backup and restore have recorded. Every such operation needs admin permission on *.
+      parameters:
+        - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: One page in key order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  records: {type: array, items: {$ref: "#/components/schemas/TransferRecord"}}
+                  next_page_token: {$ref: "#/components/schemas/PageToken"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/transfer-records/{key}:
+    parameters:
+      - {name: key, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9-]{1,100}$"}}
+    get:
+      operationId: get_transfer_record
+      summary: Get a transfer record.
+      responses:
+        "200":
+          description: The record.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TransferRecord"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: replace_transfer_record
+      summary: Replace the record of the given version, or create one with version 0.
+      description: The answer is 409 if the version differs, and 412 below cluster version 3.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TransferRecord"}}}
+      responses:
+        "200":
+          description: The record, with its new version.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TransferRecord"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /api/v1/ssh-keys:
     post:
       operationId: add_ssh_key
@@ -590,7 +635,7 @@ paths:
   /cache:
     delete:
       operationId: clear_cache
-      summary: Empty this front end's store caches, to measure cold requests. Needs admin permission on *.
+      summary: Empty this front end's store caches and drop its unused object numbers, to measure cold requests. Needs admin permission on *.
       responses:
         "204": {description: The caches are empty.}
         default: {$ref: "#/components/responses/Problem"}
@@ -652,6 +697,13 @@ components:
           schema: {$ref: "#/components/schemas/Problem"}
 
   schemas:
+    TransferRecord:
+      type: object
+      required: [version, value]
+      properties:
+        key: {type: string, readOnly: true}
+        version: {type: integer, format: int64}
+        value: {type: object, description: At most 128 KiB of JSON.}
     ObjectId: {type: string, pattern: "^[0-9a-f]{40}$"}
     PageToken: {type: [string, "null"], description: Null on the last page.}
     Problem:

@@ -33,6 +33,17 @@ uses the JDK's class file API to add a constant after each read of the wall cloc
 **The audit reads the nodes' logs.** A failure in a background task reaches no client, and one in the middle of a response
 looks like a killed front end. Every line at the level ERROR fails the seed, except a node's report of its failed disk.
 
+**A commit through REST becomes a ref update before the check.** Its ID depends on the server's clock and is lost with the
+response. A pull request therefore has its own repositories and stops at its first failed write, so one request at most can
+explain an unknown ID.
+
+**A snapshot is one read of each name,** which lasts as long as the backup. That alone accepts the loss of a renamed repository,
+since each of its names was absent at some instant. A second check follows renames.
+
+**MicroRaft's "no leadership transfer state" is a stale timer.** A transfer's retry is never cancelled. If the sender is leader
+again within half a second, the retry finds no transfer. `LeadershipTransferTest` reproduced the line, and `RaftTiming` now drops
+a retry whose term has ended.
+
 ## What it finds in release 0.1.0
 
 These runs had one or two faults each, and 130 to 435 acknowledged pushes.

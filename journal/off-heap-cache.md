@@ -18,6 +18,11 @@ Caffeine's admission by frequency keeps a stable part of a scan: with three time
 quarters of the cache in every pass. The same policy keeps the chunks of a replaced segment, which were popular. So a large
 pack that misses a full cache first evicts its pool's other writes.
 
+That test failed in 14 of 60 runs. Caffeine admits some entries by `ThreadLocalRandom`: with that generator's seed fixed by
+reflection, 20 scans had the same worst pass and mean. Over 1,000 unseeded scans, the worst pass had 625 to 837 hits, and 165
+scans were below the limit of 750. The limit was inside the policy's normal range. It now applies to the mean of 25 caches in
+each pass, and a second limit of 870 applies to the mean of all passes, whose median is 898.
+
 ## Collector
 
 A prototype on the store of 0.1.0 had this cache and [TLS on the response's thread](response-streaming.md). It served 8 million

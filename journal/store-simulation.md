@@ -78,3 +78,11 @@ duplicate commit that counted as connected.
 
 With all fixes above, the seeds 1 to 100,000 passed in 169 s, on 32 AMD EPYC cores with a 20 GiB heap and the parallel
 collector. The rarest `RarePath`, a reused ref layer, ran 6,417 times.
+
+## Quarantines and refusals
+
+The first run that read a pending push's objects failed or looped in 42 of its first 155 seeds. `QuarantinedPack` computed offsets
+from the default chunk size, so only a smaller `CHUNK_BYTES` exposed it.
+
+Every 503 used to count as justified. `RefusalChecker` now requires the cause that the message names, and rejects a message that
+it does not know.

@@ -3,6 +3,7 @@ package dev.packtable.chaos;
 import dev.packtable.chaos.check.Coverage;
 import dev.packtable.chaos.check.HistoryChecker;
 import dev.packtable.chaos.check.Violation;
+import dev.packtable.chaos.fault.ChaosCluster;
 import dev.packtable.chaos.fault.Fault;
 import dev.packtable.chaos.record.HistoryFile;
 import dev.packtable.chaos.record.Operation;
@@ -12,6 +13,7 @@ import dev.packtable.testkit.process.Parallel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -34,7 +37,8 @@ import picocli.CommandLine.Spec;
         description =
                 "Runs clients on a local cluster under faults, and checks their history. Exits with 1 if any seed fails.")
 public final class ChaosCommand implements Callable<Integer> {
-    private static final int PORTS_PER_SEED = 80;
+    private static final int PORTS_PER_SEED = 90;
+    private static final int RESTORE_PORT_OFFSET = 80;
     private static final int MAX_PRINTED_VIOLATIONS_PER_KIND = 2;
 
     @Spec
@@ -104,6 +108,9 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--jvm-option", description = "An extra JVM option for every node.")
     private List<String> jvmOptions = List.of();
 
+    @Mixin
+    private final RemoteRun remoteRun = new RemoteRun();
+
     @Override
     public Integer call() throws IOException {
         checkOptions();
@@ -141,20 +148,38 @@ public final class ChaosCommand implements Callable<Integer> {
         List<String> options = new ArrayList<>(List.of(
                 "--storage-nodes=" + Objects.requireNonNullElse(storageNodeCount, defaultNodeCount),
                 "--frontends=" + frontendCount,
-                "--base-port=" + (basePort + (seed - firstSeed) * PORTS_PER_SEED)));
+                "--base-port=" + getBasePort(seed)));
         if (scenario == ChaosScenario.TRANSPORTS) {
             options.addAll(List.of("--tls", "--mutual-tls", "--ssh"));
         } else if (scenario == ChaosScenario.ACCESS) {
             options.addAll(List.of("--ssh", "--frontend-setting=pre_receive_url=" + preReceiveUrl));
         }
-        Stream.concat(Stream.of("-Xms64m", "-Xmx512m"), jvmOptions.stream())
-                .forEach(option -> options.add("--jvm-option=" + option));
+        options.addAll(listJvmOptions());
         return options;
+    }
+
+    /** Returns the options of the cluster that a backup is restored into. */
+    List<String> listRestoreLauncherOptions(long seed) {
+        List<String> options = new ArrayList<>(listJvmOptions());
+        options.addAll(List.of(
+                "--storage-nodes=1", "--frontends=1", "--base-port=" + (getBasePort(seed) + RESTORE_PORT_OFFSET)));
+        return options;
+    }
+
+    private long getBasePort(long seed) {
+        return basePort + (seed - firstSeed) * PORTS_PER_SEED;
+    }
+
+    private List<String> listJvmOptions() {
+        return Stream.concat(Stream.of("-Xms64m", "-Xmx512m"), jvmOptions.stream())
+                .map(option -> "--jvm-option=" + option)
+                .toList();
     }
 
     private void checkOptions() {
         checkExistence(getExecutable(), true);
-        checkRange("--seed-count", seedCount, 1, 100);
+        remoteRun.checkOptions(spec.commandLine(), scenario == ChaosScenario.REMOTE);
+        checkRange("--seed-count", seedCount, 1, scenario == ChaosScenario.REMOTE ? 1 : 100);
         checkRange("--parallel", parallelSeedCount, 1, 100);
         checkRange("--storage-nodes", Objects.requireNonNullElse(storageNodeCount, 3), 3, 9);
         checkRange("--frontends", frontendCount, 1, 8);
@@ -199,7 +224,11 @@ public final class ChaosCommand implements Callable<Integer> {
         if (scenario != ChaosScenario.CHECK) {
             Files.createDirectories(getHistoryFile(seed).getParent());
             try {
-                ChaosRun.recordHistory(this, seed);
+                if (scenario == ChaosScenario.REMOTE) {
+                    remoteRun.recordHistory(this, seed);
+                } else {
+                    ChaosRun.recordHistory(this, seed);
+                }
             } catch (IOException | RuntimeException e) {
                 LoggerFactory.getLogger(ChaosCommand.class).error("seed {} was aborted", seed, e);
                 problems.add("the run was aborted: " + e);
@@ -207,7 +236,7 @@ public final class ChaosCommand implements Callable<Integer> {
         }
         List<Operation> history = HistoryFile.readOperations(getHistoryFile(seed));
         Coverage coverage = Coverage.measureHistory(history);
-        if (!scenario.listDefaultFaults().isEmpty()
+        if ((scenario == ChaosScenario.REMOTE || !scenario.listDefaultFaults().isEmpty())
                 && Math.min(coverage.pushCount(), 10 * Math.min(coverage.raceCount(), coverage.cloneCount()))
                         < minPushCount) {
             problems.add("too few pushes, races or clones for --min-pushes " + minPushCount);
@@ -215,13 +244,17 @@ public final class ChaosCommand implements Callable<Integer> {
         if (scenario == ChaosScenario.ACCESS && coverage.accessCheckCount() < minPushCount) {
             problems.add("too few access checks for --min-pushes " + minPushCount);
         }
-        problems.addAll(describeViolations(HistoryChecker.findViolations(history)));
+        // The grace period of an attached or remote cluster is unknown.
+        Duration gracePeriod = scenario == ChaosScenario.ATTACH || scenario == ChaosScenario.REMOTE
+                ? Duration.ofDays(1)
+                : ChaosCluster.GRACE_PERIOD;
+        problems.addAll(describeViolations(HistoryChecker.findViolations(history, gracePeriod)));
         String report = "seed " + seed + (problems.isEmpty() ? " passed: " : " FAILED: ") + coverage + "\n"
                 + problems.stream().map(problem -> problem.indent(2)).collect(Collectors.joining());
         System.out.print(report);
         if (scenario != ChaosScenario.CHECK) {
             Files.writeString(getHistoryFile(seed).resolveSibling("report.txt"), report);
-            if (problems.isEmpty() && scenario != ChaosScenario.ATTACH) {
+            if (problems.isEmpty() && scenario.ownsCluster()) {
                 Directories.deleteRecursively(getClusterDirectory(seed));
             }
         }

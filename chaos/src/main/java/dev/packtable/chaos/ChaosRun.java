@@ -5,11 +5,10 @@ import dev.packtable.chaos.fault.Fault;
 import dev.packtable.chaos.fault.FaultInjector;
 import dev.packtable.chaos.record.HistoryFile;
 import dev.packtable.chaos.record.Invariant;
-import dev.packtable.chaos.record.Outcome;
-import dev.packtable.chaos.record.Request;
-import dev.packtable.chaos.record.Response;
+import dev.packtable.chaos.workload.Backups;
 import dev.packtable.chaos.workload.PreReceiveServer;
 import dev.packtable.chaos.workload.Probes;
+import dev.packtable.chaos.workload.TargetCluster;
 import dev.packtable.chaos.workload.Workload;
 import dev.packtable.testkit.cluster.LocalCluster;
 import dev.packtable.testkit.process.Parallel;
@@ -22,16 +21,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** One seed: starts a cluster, runs a scenario on it, and audits what is left. Everything is recorded in the history. */
 final class ChaosRun {
     private static final int BULK_OBJECT_COUNT = 100_000;
-    private static final int FRONTENDS_PER_AUDIT_THREAD = 10;
     private static final String BULK_REPOSITORY = "bulk/objects";
     private static final String LARGE_BLOB_REPOSITORY = "bulk/large-blobs";
     private static final Duration FAULT_FREE_INTERVAL = Duration.ofSeconds(2);
@@ -39,27 +34,34 @@ final class ChaosRun {
     private final ChaosCommand options;
     private final long seed;
     private final ChaosCluster cluster;
-    private final HistoryFile history;
     private final Workload workload;
     private final Probes probes;
     private final SplittableRandom random;
     private final FaultInjector injector;
+    private final Audit audit;
+    private final Backups backups;
 
     private ChaosRun(
             ChaosCommand options,
             long seed,
             ChaosCluster cluster,
+            TargetCluster target,
             HistoryFile history,
             Workload workload,
             SplittableRandom random) {
         this.options = options;
         this.seed = seed;
         this.cluster = cluster;
-        this.history = history;
         this.workload = workload;
         this.random = random;
         probes = workload.createProbes();
         injector = new FaultInjector(cluster, probes, history, random.split());
+        audit = new Audit(seed, options.getHistoryFile(seed), history, workload, probes);
+        backups = new Backups(
+                target,
+                history,
+                options.getClusterDirectory(seed).resolve("backup"),
+                options.listRestoreLauncherOptions(seed));
     }
 
     static void recordHistory(ChaosCommand options, long seed) throws IOException {
@@ -70,11 +72,14 @@ final class ChaosRun {
                 PreReceiveServer callback = new PreReceiveServer();
                 ChaosCluster cluster = new ChaosCluster(nodes, options.scenario == ChaosScenario.ATTACH)) {
             cluster.startCluster(options.listLauncherOptions(seed, callback.getUrl()));
+            TargetCluster target = TargetCluster.ofLocal(nodes);
             try (Workload workload =
-                    new Workload(nodes, history, random.split(), options.scenario.getTextBlobBytes())) {
-                ChaosRun run = new ChaosRun(options, seed, cluster, history, workload, random);
-                if (run.assertStep(
-                        Invariant.CLUSTER_RECOVERS, "the cluster recovers from each fault", run::runScenario)) {
+                    new Workload(target, history, random.split(), options.scenario.getTextBlobBytes())) {
+                ChaosRun run = new ChaosRun(options, seed, cluster, target, history, workload, random);
+                if (run.audit.assertStep(
+                        Invariant.CLUSTER_RECOVERS,
+                        "the cluster recovers from each fault",
+                        () -> run.runScenario(nodes))) {
                     workload.stopClients();
                     run.auditCluster();
                 }
@@ -82,7 +87,7 @@ final class ChaosRun {
         }
     }
 
-    private void runScenario() throws IOException {
+    private void runScenario(LocalCluster nodes) throws IOException {
         if (options.scenario == ChaosScenario.RESUME) {
             return;
         }
@@ -90,7 +95,10 @@ final class ChaosRun {
         // The messages of other clients would count as steps of the push.
         if (options.scenario != ChaosScenario.PUSH_STEPS) {
             workload.startClients(options.clientsPerFrontend);
-            workload.startForkNetworkClient();
+            workload.startForgeClients();
+            if (options.scenario.ownsCluster()) {
+                workload.startBackupClient(backups);
+            }
         }
         switch (options.scenario) {
             case FAULTS, OPERATIONS, ATTACH -> injectFaults();
@@ -99,7 +107,7 @@ final class ChaosRun {
                 injectFaults();
             }
             case ACCESS -> {
-                workload.startAccessClients();
+                workload.startAccessClients(nodes);
                 injectFaults();
             }
             case STALE_REPLICA -> restoreStaleReplica();
@@ -150,7 +158,7 @@ final class ChaosRun {
     }
 
     private void assertBulkReplicas() {
-        assertStep(Invariant.REPLICAS_CONVERGE, "the returned replica has every cell", () -> {
+        audit.assertStep(Invariant.REPLICAS_CONVERGE, "the returned replica has every cell", () -> {
             requireNoRepair(BULK_REPOSITORY);
             requireNoRepair(LARGE_BLOB_REPOSITORY);
         });
@@ -210,8 +218,7 @@ final class ChaosRun {
 
     /** Reads every name that the history mentions, through front ends with empty caches. */
     private void auditCluster() {
-        Set<String> existingNames = new ConcurrentSkipListSet<>();
-        boolean hasRecovered = assertStep(Invariant.CLUSTER_RECOVERS, "all tablets regain their replicas", () -> {
+        boolean hasRecovered = audit.assertStep(Invariant.CLUSTER_RECOVERS, "all tablets regain their replicas", () -> {
             waitForRecovery();
             cluster.killNodes(cluster.listFrontendIds());
             cluster.startNodes(cluster.listFrontendIds());
@@ -221,16 +228,9 @@ final class ChaosRun {
         if (!hasRecovered) {
             return;
         }
-        assertStep(Invariant.REACHABLE_HISTORY_READABLE, "every repository can be cloned", () -> {
-            List<String> names = listRecordedNames();
-            Parallel.forEachIndex(
-                    Math.ceilDiv(cluster.getFrontends().size(), FRONTENDS_PER_AUDIT_THREAD), names.size(), index -> {
-                        if (probes.cloneRepository(names.get(index))) {
-                            existingNames.add(names.get(index));
-                        }
-                    });
-        });
-        assertStep(Invariant.REPLICAS_CONVERGE, "a second verify has nothing to repair", () -> {
+        Set<String> existingNames =
+                audit.cloneRepositories(cluster.getFrontends().size());
+        audit.assertStep(Invariant.REPLICAS_CONVERGE, "a second verify has nothing to repair", () -> {
             for (String name : existingNames) {
                 if (probes.verifyPool(name) > 0) {
                     cluster.waitUntilReplicated();
@@ -239,18 +239,11 @@ final class ChaosRun {
                 probes.verifyPoolWithSmallCache(name);
             }
         });
-        assertStep(Invariant.CLUSTER_RECOVERS, "refs can be read right after each update", probes::probeStaleReads);
-        assertStep(Invariant.TRANSFERS_COMPLETE, "an export and an import succeed", probes::transferNetwork);
-        assertStep(Invariant.NO_INTERNAL_ERROR, "no node has logged an error", cluster::requireNoLoggedError);
-    }
-
-    private List<String> listRecordedNames() throws IOException {
-        return HistoryFile.readOperations(options.getHistoryFile(seed)).stream()
-                .flatMap(operation -> operation.request() instanceof Request.OnRepository request
-                        ? Stream.of(request.repository())
-                        : Stream.empty())
-                .distinct()
-                .toList();
+        audit.checkRequests();
+        if (options.scenario.ownsCluster()) {
+            audit.checkBackups(backups, random);
+        }
+        audit.assertStep(Invariant.NO_INTERNAL_ERROR, "no node has logged an error", cluster::requireNoLoggedError);
     }
 
     private void requireNoRepair(String name) throws IOException {
@@ -258,20 +251,5 @@ final class ChaosRun {
         if (repairedCount > 0) {
             throw new IOException(repairedCount + " copies in the pool of " + name + " were missing or corrupt");
         }
-    }
-
-    /** Runs {@code step}, records its failure as a violation of {@code invariant}, and returns whether it succeeded. */
-    private boolean assertStep(Invariant invariant, String description, Parallel.Task step) {
-        Progress.log("seed %d: checking that %s", seed, description);
-        Supplier<Response> call = () -> {
-            try {
-                step.run();
-                return Response.OK;
-            } catch (IOException e) {
-                return Response.of(Outcome.UNEXPECTED_ERROR, e.toString());
-            }
-        };
-        return history.recordOperation("test", new Request.Assertion(invariant, description), call)
-                .hasSucceeded();
     }
 }

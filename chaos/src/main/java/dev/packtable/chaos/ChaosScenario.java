@@ -28,6 +28,8 @@ enum ChaosScenario {
     LOAD,
     /** Restarts the cluster of a killed run, and continues its history with the audit. */
     RESUME,
+    /** Runs clients on a cluster that it reaches only by URL, while something else injects the faults. */
+    REMOTE,
     /** Only checks an existing history. */
     CHECK;
 
@@ -54,6 +56,11 @@ enum ChaosScenario {
     /** The servers compute new deltas for a thin pack only from 2 KiB, which is above the default size. */
     int getTextBlobBytes() {
         return this == TRANSPORTS ? 8 << 10 : GeneratedCommit.DEFAULT_TEXT_BLOB_BYTES;
+    }
+
+    /** Returns whether the run creates its cluster. Any other may be of any size, so it is not backed up. */
+    boolean ownsCluster() {
+        return this != ATTACH && this != REMOTE;
     }
 
     int getDefaultStorageNodeCount(long seed) {

@@ -1,6 +1,7 @@
 package dev.packtable.frontend;
 
 import dev.packtable.frontend.admission.AdmissionLimits;
+import dev.packtable.store.MemoryLayout;
 import java.time.Duration;
 
 /**
@@ -22,13 +23,14 @@ public record FrontendLimits(
 
     /** Returns limits that fit this JVM's heap and cores. */
     public static FrontendLimits createDefault() {
-        long heapBytes = Runtime.getRuntime().maxMemory();
+        MemoryLayout layout = MemoryLayout.forCurrentHeap();
+        long heapBytes = layout.heapBytes();
         int coreCount = Runtime.getRuntime().availableProcessors();
         return new FrontendLimits(
                 Math.clamp(heapBytes / (256 << 20), 1, Math.ceilDiv(coreCount, 2)),
                 Math.clamp(heapBytes / (64 << 10), 1_024, 65_536),
                 Duration.ofMinutes(10),
-                heapBytes / 16,
+                layout.getAdvertisementCacheBytes(),
                 AdmissionLimits.createFor(heapBytes, coreCount));
     }
 }

@@ -21,6 +21,7 @@ import dev.packtable.frontend.smarthttp.SmartHttpRoutes;
 import dev.packtable.frontend.ssh.GitSshServer;
 import dev.packtable.frontend.ssh.SshKeyStore;
 import dev.packtable.frontend.ssh.SshServices;
+import dev.packtable.store.MemoryPool;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,9 +58,11 @@ public final class FrontendServer implements AutoCloseable {
                 ? null
                 : new ServerCertificate(
                         config.tls().certificateChainFile(), config.tls().privateKeyFile());
-        tracker = new RequestTracker(services.registry());
+        MemoryPool memory = services.store().getMemory();
+        tracker = new RequestTracker(
+                services.registry(), memory, limits.admission().maxRequestBytes());
         Heartbeats heartbeats = new Heartbeats();
-        AdmissionController admission = new AdmissionController(limits.admission(), services.registry());
+        AdmissionController admission = new AdmissionController(limits.admission(), memory, services.registry());
         TokenSigner signer = new TokenSigner(config.tokenSigningKey());
         Authenticator authenticator = new Authenticator(config.adminToken(), signer);
         RepositoryAccess access = new RepositoryAccess(services.store());
@@ -73,7 +76,7 @@ public final class FrontendServer implements AutoCloseable {
 
         routes.addAll(new SmartHttpRoutes(authenticator, protocol).listRoutes());
         routes.addAll(new ApiRoutes(authenticator, admission)
-                .listRoutes(services.store(), access, pushAuthorizer, sshKeys, heartbeats));
+                .listRoutes(services.store(), access, pushAuthorizer, sshKeys, services.metadata(), heartbeats));
         routes.addAll(new LfsRoutes(authenticator, admission, lfs).listRoutes());
         routes.addAll(new OperatorRoutes(services, authenticator, statistics, isDraining::get).listRoutes());
         // SSH listens first, so that /readyz cannot succeed while the SSH port still refuses connections.

@@ -87,6 +87,78 @@ final class AccessTest extends FrontendTestBase {
     }
 
     @Test
+    void grantByIdFollowsTheRepositoryAndNotItsName() throws Exception {
+        startWithOneCommit();
+        String pattern =
+                "id:" + frontend.callApi("GET", APP, "").getJson().get("id").asText();
+        String token = createToken(Permission.ADMIN, pattern);
+        for (String path : READ_PATHS) {
+            frontend.sendGet(token, path).assertStatus(200);
+        }
+        frontend.callApi("PATCH", APP, "{'name':'acme/renamed'}").assertStatus(200);
+        List<String> missingAnswers = collectAnswers(token);
+        assertWritesRefused(token, 404);
+
+        frontend.callApi("POST", "/repositories", "{'name':'acme/app','fork_of':'acme/renamed'}")
+                .assertStatus(201);
+        assertThat(collectAnswers(token)).isEqualTo(missingAnswers);
+        assertWritesRefused(token, 404);
+        frontend.callApi("PATCH", APP, "{'public':true}").assertStatus(200);
+        assertWritesRefused(token, 403);
+
+        String renamed = "/repositories/acme/renamed";
+        runGit("-C work push " + frontend.getGitUrl(token, "acme/renamed") + " main:topic");
+        frontend.callApi(createToken(Permission.WRITE, pattern), "DELETE", renamed, "")
+                .assertStatus(403);
+        frontend.callApi(token, "PATCH", renamed, "{'name':'acme/other'}").assertStatus(403);
+        frontend.callApi(token, "POST", renamed + "/-/maintenance", "{'tasks':['detach']}")
+                .assertStatus(200);
+        frontend.callApi(token, "DELETE", renamed, "").assertStatus(204);
+    }
+
+    @Test
+    void repositoryIdHeaderOnlyNarrowsAGrant() throws Exception {
+        startWithOneCommit();
+        String id = frontend.callApi("GET", APP, "").getJson().get("id").asText();
+        String adminToken = createToken(Permission.ADMIN, "*");
+        String header = "Packtable-Repository-Id";
+
+        for (String path : READ_PATHS) {
+            frontend.sendGet(adminToken, path, header, id).assertStatus(200);
+            frontend.sendGet(adminToken, path, header, "0".repeat(32)).assertStatus(404);
+            frontend.sendGet(adminToken, path, header, "*").assertStatus(400);
+            frontend.sendGet(createToken(Permission.ADMIN, "other/*"), path, header, id)
+                    .assertStatus(403);
+        }
+    }
+
+    private void assertWritesRefused(String token, int status) throws Exception {
+        String zeroId = "0".repeat(40);
+        String target = "'ref':'refs/heads/new','old_id':'" + zeroId + "'";
+        frontend.sendGet(token, "/acme/app.git/info/refs?service=git-receive-pack")
+                .assertStatus(status);
+        frontend.callApi(token, "GET", APP + "/-/ref-log", "").assertStatus(status);
+        frontend.callApi(
+                        token,
+                        "POST",
+                        APP + "/-/refs",
+                        "{'updates':[{" + target.replace("'ref'", "'name'") + ",'new_id':'" + zeroId + "'}]}")
+                .assertStatus(status);
+        frontend.callApi(
+                        token,
+                        "POST",
+                        APP + "/-/commits",
+                        "{" + target + ",'changes':[{'path':'a','content_base64':''}]}")
+                .assertStatus(status);
+        frontend.callApi(token, "POST", APP + "/-/merge", "{" + target + ",'revision':'main','dry_run':true}")
+                .assertStatus(status);
+        frontend.callApi(token, "POST", APP + "/-/maintenance", "{'tasks':['gc']}")
+                .assertStatus(status);
+        frontend.callApi(token, "PATCH", APP, "{'allow_force_push':true}").assertStatus(status);
+        frontend.callApi(token, "DELETE", APP, "").assertStatus(status);
+    }
+
+    @Test
     void refusesExpiredForeignAndUnsignedTokens() throws Exception {
         frontend.start(directory);
         Grant grant = new Grant("user-1", Permission.READ, List.of("*"));

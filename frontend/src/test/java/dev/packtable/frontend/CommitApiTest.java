@@ -99,7 +99,6 @@ final class CommitApiTest extends FrontendTestBase {
     void pairsSimilarRenamedFilesByNameAsGitDoes() throws Exception {
         List<String> moves = List.of(
                 "mv p/x.txt q; mv q/y.txt p",
-                "mv p/x.txt q/m.txt; mv q/y.txt p/n.txt",
                 "mkdir r; cp p/v.txt r/u.txt; cp p/u.txt r/v.txt; rm p/[uv].txt; edit r/u.txt 5; edit r/v.txt 5");
         runScript(FUNCTIONS + """
                 mkdir p q; seq 200 220 | tee p/x.txt > q/y.txt; seq 300 320 | tee p/u.txt > p/v.txt; edit p/v.txt 1; commit
@@ -118,6 +117,60 @@ final class CommitApiTest extends FrontendTestBase {
                     .as(moves.get(i))
                     .isEqualTo(runGit("-C work merge-tree --write-tree " + branch + " edits"));
         }
+    }
+
+    @Test
+    void tieBetweenRenamesOfEqualFilesIsAConflict() throws Exception {
+        String id = runScript(FUNCTIONS + """
+                mkdir p q; seq 200 220 | tee p/x.txt > q/y.txt; commit; git checkout -qb edits; edit p/x.txt 20; commit
+                git checkout -qb moves main; mv p/x.txt q/m.txt; mv q/y.txt p/n.txt; commit; git rev-parse HEAD
+                """);
+        pushAll();
+
+        assertThat(post(ADMIN_TOKEN, "merge", "moves", id, "'revision':'edits'")
+                        .assertStatus(409)
+                        .getJson()
+                        .get("conflicts"))
+                .isNotEmpty();
+    }
+
+    @Test
+    void rebaseUsesTheAttributesOfTheReplayedCommits() throws Exception {
+        String id = runScript(FUNCTIONS + """
+                git checkout -qb topic; echo 'a merge=binary' > .gitattributes; commit; edit a 1; commit
+                git checkout -qb target main; edit a 20; commit; git rev-parse HEAD
+                """);
+        pushAll();
+
+        assertThat(runScript("git rebase target topic > /dev/null 2>&1 || git diff --name-only --diff-filter=U"))
+                .isEqualTo("a");
+        assertThat(post(ADMIN_TOKEN, "merge", "target", id, "'revision':'topic','method':'rebase'")
+                        .assertStatus(409)
+                        .getJson()
+                        .get("conflicts")
+                        .toString())
+                .isEqualTo("[\"a\"]");
+    }
+
+    @Test
+    void grantOnTheSourceDoesNotAllowAMergeIntoAPublicTarget() throws Exception {
+        runScript(FUNCTIONS + "git checkout -qb topic; edit a 1; commit");
+        pushAll();
+        frontend.callApi("PATCH", APP, "{'public':true}").assertStatus(200);
+        String forkId = frontend.callApi("POST", "/repositories", "{'name':'user/app','fork_of':'acme/app'}")
+                .getJson()
+                .get("id")
+                .asText();
+
+        post(
+                        createToken(Permission.ADMIN, "id:" + forkId),
+                        "merge",
+                        "main",
+                        baseId,
+                        "'revision':'topic','source':'user/app'")
+                .assertStatus(403);
+
+        assertThat(read("commit").getJson().get("id").asText()).isEqualTo(baseId);
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectInserter;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +67,50 @@ final class HistoryApiTest extends FrontendTestBase {
                         .isEqualTo(runGit("-C work rev-list -1 " + tip + " -- " + path));
             }
             assertBlameEqualsGit(tip, file);
+        }
+    }
+
+    /** The excluded commits are older than the merge, so git simplifies it before it learns that its parent is excluded. */
+    @Test
+    void logSimplifiesMergeByParentThatIsExcludedLater() throws Exception {
+        runScript("""
+                run_git() { GIT_COMMITTER_DATE="$((2000000000 + ++seconds)) +0000" git "$@" > /dev/null; }
+                git checkout -qb side; echo side > README; run_git commit -am side
+                git checkout -qb topic main; git checkout -q main
+                for i in 1 2 3 4; do run_git commit --allow-empty -m $i; done
+                git checkout -q topic; run_git merge --no-ff -s ours side
+                """);
+        pushAll();
+
+        for (String base : runGit("-C work rev-list main").lines().toList()) {
+            assertThat(readLog("revision=topic&path=README&exclude=" + base))
+                    .isEqualTo(runGit("-C work rev-list " + base + "..topic -- README"));
+        }
+    }
+
+    /** Above 256 edits from each end git ends its search early, and above 65,536 lines it also splits at long matches. */
+    @Test
+    void blameMatchesLinesAsGitDoesAfterManyEdits() throws Exception {
+        Random random = new Random(1);
+        for (int lineCount : List.of(1_000, 6_000, 40_000)) {
+            int[] lines = random.ints(lineCount, 0, lineCount / 10).toArray();
+            for (int version = 0; version < 2; version++) {
+                commitFile(
+                        "file" + lineCount,
+                        Arrays.stream(lines).mapToObj(line -> line + "\n").collect(Collectors.joining()));
+                for (int swap = 0; swap < Math.min(40, lineCount / 300); swap++) {
+                    int length = random.nextInt(10, 120);
+                    System.arraycopy(
+                            lines,
+                            random.nextInt(lineCount - length),
+                            lines,
+                            random.nextInt(lineCount - length),
+                            length);
+                }
+            }
+            pushAll();
+
+            assertBlameEqualsGit("main", "file" + lineCount);
         }
     }
 

@@ -11,13 +11,20 @@ import dev.packtable.store.RefResult;
 import dev.packtable.store.ShallowUpdate;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.ref.WeakReference;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,6 +74,26 @@ final class OverloadTest extends FrontendTestBase {
     }
 
     @Test
+    void queuedCloneHoldsNoPlan() throws Exception {
+        startClone();
+        waitForGauge("running", "large", 1);
+        List<WeakReference<PackResponse>> plans = new CopyOnWriteArrayList<>();
+        frontend.interceptor.replacements.put("planPack", () -> {
+            PackResponse plan = new LargePack(packStart::join, 0);
+            plans.add(new WeakReference<>(plan));
+            return plan;
+        });
+
+        Socket queued = startClone();
+        waitForGauge("queued", "large", 1);
+        System.gc();
+
+        assertThat(plans).allMatch(plan -> plan.refersTo(null));
+        packStart.complete(null);
+        assertThat(readResponse(queued)).contains("TRAILER");
+    }
+
+    @Test
     void takesSlotsBackFromClientsThatDoNotRead() throws Exception {
         packStart.complete(null);
         packMebibytes = 64;
@@ -80,6 +107,86 @@ final class OverloadTest extends FrontendTestBase {
 
         assertThat(readResponse(setAside).contains("TRAILER")).isTrue();
         assertThat(readResponse(evicted).contains("TRAILER")).isFalse();
+    }
+
+    @Test
+    void steadilySlowClientsDoNotKeepACloneOut() throws Exception {
+        packStart.complete(null);
+        packMebibytes = 1024;
+        frontend.interceptor.replacements.put("planPack", () -> new LargePack(() -> {}, packMebibytes));
+        for (int i = 0; i < 2; i++) {
+            InputStream response = startClone().getInputStream();
+            response.skipNBytes(100_000);
+            Thread.startVirtualThread(new FutureTask<>(() -> {
+                while (response.readNBytes(16 << 10).length > 0) {
+                    Thread.sleep(10);
+                }
+                return true;
+            }));
+        }
+        packMebibytes = 0;
+
+        Socket queued = startClone();
+
+        waitUntil(() ->
+                frontend.registry.get("packtable.admission.evictions").counter().count() == 1);
+        assertThat(readResponse(queued)).contains("TRAILER");
+    }
+
+    @Test
+    void cloneOfLargeRepositoryIsAdmittedBeforeItIsPlanned() throws Exception {
+        startClone();
+        waitForGauge("running", "large", 1);
+        frontend.interceptor.replacements.put("hasMoreObjectsThan", () -> true);
+        frontend.interceptor.injectFailure("planPack", new UnavailableException("planned"));
+
+        Socket queued = startClone();
+
+        waitForGauge("queued", "large", 1);
+        packStart.complete(null);
+        assertThat(readResponse(queued)).contains("planned");
+    }
+
+    @Test
+    void clonesDoNotKeepAShallowFetchOut() throws Exception {
+        startClone();
+        waitForGauge("running", "large", 1);
+        frontend.interceptor.replacements.put("planPack", () -> new LargePack(() -> {}, 0));
+
+        Socket fetch = startRequest(
+                "upload-pack",
+                TestFrontend.encodeLines("command=fetch", "0001", "want " + UNKNOWN_ID, "deepen 1", "done", "0000"));
+
+        assertThat(readResponse(fetch)).contains("TRAILER");
+    }
+
+    @Test
+    void browsingAndMaintenanceDoNotKeepGitOut() throws Exception {
+        AtomicInteger blockedCount = new AtomicInteger();
+        Callable<Object> blockedCall = () -> {
+            blockedCount.incrementAndGet();
+            packStart.join();
+            throw new UnavailableException("ended");
+        };
+        frontend.interceptor.replacements.putAll(Map.of(
+                "openHistory",
+                blockedCall,
+                "runMaintenance",
+                blockedCall,
+                "planPack",
+                () -> new LargePack(() -> {}, 0)));
+        String headers = " HTTP/1.1\r\nAuthorization: Bearer " + ADMIN_TOKEN + "\r\n";
+        sockets.add(frontend.sendRaw("POST /api/v1/repositories/acme/app/-/maintenance" + headers
+                + "Content-Length: 16\r\n\r\n{\"tasks\":[\"gc\"]}"));
+        waitUntil(() -> blockedCount.get() == 1);
+        for (int i = 0; i < 60; i++) {
+            sockets.add(frontend.sendRaw("GET /api/v1/repositories/acme/app/-/blame?path=file" + headers + "\r\n"));
+        }
+        waitUntil(() -> blockedCount.get() > 1);
+
+        commitFile("file", "content");
+        runGit("-C work push " + frontend.getGitUrl() + " main");
+        assertThat(readResponse(startClone())).contains("TRAILER");
     }
 
     @Test

@@ -186,8 +186,10 @@ final class RefApiTest extends FrontendTestBase {
         assertThat(runFailingGit("-C work push " + writerUrl + " main main:topic"))
                 .contains("needs admin permission");
 
-        assertThat(runGit("ls-remote --heads " + writerUrl))
-                .isEqualTo(tipId + "\trefs/heads/main\n" + newId + "\trefs/heads/topic");
+        // git 2.56 also prints "warning: redirecting to", although the server sends no redirect.
+        assertThat(runGit("ls-remote --heads " + writerUrl).lines())
+                .filteredOn(line -> !line.startsWith("warning: redirecting to "))
+                .containsExactly(tipId + "\trefs/heads/main", newId + "\trefs/heads/topic");
         runGit("-C work push " + frontend.getGitUrl() + " main");
     }
 

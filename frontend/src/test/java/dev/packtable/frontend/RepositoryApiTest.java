@@ -93,8 +93,10 @@ final class RepositoryApiTest extends FrontendTestBase {
 
     @Test
     void restoreRenamesToNameThatOnlyAnEarlierReleaseAllowed() throws Exception {
-        String staging = "/repositories/_import/copy";
-        frontend.callApi("POST", "/repositories", "{'name':'_import/copy'}").assertStatus(201);
+        String stagingName = "_import/00000000-0000-3000-8000-000000000000.00000000-0000-4000-8000-000000000000";
+        String staging = "/repositories/" + stagingName;
+        frontend.callApi("POST", "/repositories", "{'name':'" + stagingName + "'}")
+                .assertStatus(201);
 
         frontend.callApi("PATCH", staging, "{'name':'a.git/b'}").assertStatus(200);
 

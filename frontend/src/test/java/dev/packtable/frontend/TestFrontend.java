@@ -86,7 +86,7 @@ final class TestFrontend implements AutoCloseable {
     AdmissionLimits admission = new AdmissionLimits(16, 4, 4, 2, 256, 1 << 20);
     volatile boolean isReady = true;
     volatile Supplier<List<StatusTable>> clusterStatus = List::of;
-    RepositoryStore store;
+    TableRepositoryStore store;
     FrontendServer server;
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -115,7 +115,7 @@ final class TestFrontend implements AutoCloseable {
                         limits),
                 new FrontendServices(
                         interceptor.wrap(RepositoryStore.class, store),
-                        caches::clear,
+                        store::clearCaches,
                         interceptor.wrap(MetadataTable.class, tables.metadata()),
                         registry,
                         () -> isReady,

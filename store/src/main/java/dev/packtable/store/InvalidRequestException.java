@@ -1,7 +1,7 @@
 package dev.packtable.store;
 
 /** The client's input is wrong, and a retry cannot succeed. The message is meant for the client. */
-public final class InvalidRequestException extends RuntimeException {
+public class InvalidRequestException extends RuntimeException {
     public InvalidRequestException(String message) {
         super(message);
     }

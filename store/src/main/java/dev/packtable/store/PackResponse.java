@@ -12,6 +12,11 @@ public interface PackResponse {
     /** Returns the approximate stored size of the objects, without reading them. */
     long getEstimatedBytes();
 
+    /** Returns the approximate heap of a running {@link #writeTo}: buffers, prefetched chunks, the plan and the offsets. */
+    default long estimateHeapBytes() {
+        return (1 << 20) + Math.min(getEstimatedBytes(), 6 << 20) + getObjectCount();
+    }
+
     /**
      * Streams the pack, from header to trailer. Writes range from a few bytes to a whole chunk, so {@code output} should
      * buffer. Blocking in {@code output} is backpressure, and an exception from it ends the prefetch.

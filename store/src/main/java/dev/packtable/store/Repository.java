@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
  * <p>An object that this repository's refs do not reach is treated exactly like one that does not exist.
  */
 public interface Repository {
+    /** Returns whether {@code text} has the form of {@link #getId}. */
+    static boolean isValidId(String text) {
+        return text.matches("[0-9a-f]{32}");
+    }
+
     /** Returns 32 hexadecimal digits that survive a rename, a detach and a restore, and are never reused. */
     String getId();
 
@@ -63,6 +68,12 @@ public interface Repository {
     PackResponse planPack(FetchRequest request);
 
     /**
+     * Hints that an authorized client is about to push. Returns at once, and may reserve object numbers and load the data of
+     * the default branch in the background.
+     */
+    void preparePush();
+
+    /**
      * Stores a pack and updates refs. The push is durable on return.
      *
      * @param pack the pack, or null if none follows the commands; it is closed once its trailer has been read
@@ -102,7 +113,7 @@ public interface Repository {
      *
      * @param source this repository, or another member of its pool
      */
-    History openHistory(Repository source, QueryBudget budget);
+    History openHistory(Repository source);
 
     /**
      * Returns, in order, up to {@code limit} entries of the ref log that follow {@code afterSequence}. Only an empty result
@@ -118,4 +129,7 @@ public interface Repository {
 
     /** Deletes every entry of the ref log. Later entries have higher sequences than the deleted ones. */
     void clearRefLog();
+
+    /** Returns whether the refs reach more than {@code objectCount} objects. Reads nothing in a smaller pool. */
+    boolean hasMoreObjectsThan(int objectCount);
 }

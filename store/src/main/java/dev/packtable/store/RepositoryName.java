@@ -11,6 +11,11 @@ public record RepositoryName(String value) {
     /** The Git URL of such a name would be a URL of the REST API. */
     private static final String RESERVED_PREFIX = "api/v1/";
 
+    public static final String STAGING_PREFIX = "_import/";
+
+    /** Two UUIDs. Any other name with the prefix is a user's. */
+    private static final Pattern STAGING_SYNTAX = Pattern.compile(STAGING_PREFIX + "[0-9a-f-]{36}\\.[0-9a-f-]{36}");
+
     public RepositoryName {
         if (value.length() > MAX_LENGTH || !SYNTAX.matcher(value).matches() || value.endsWith(".git")) {
             throw new InvalidRequestException("a repository name must be OWNER/NAME or have more levels, with at most "
@@ -32,7 +37,7 @@ public record RepositoryName(String value) {
 
     /** Returns whether an import or restore is still filling this repository, and will then rename it. */
     public boolean isStaging() {
-        return value.startsWith("_import/");
+        return STAGING_SYNTAX.matcher(value).matches();
     }
 
     public String getLastLevel() {

@@ -1,9 +1,12 @@
 package dev.packtable.store;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** All repositories of a cluster. Thread-safe. Each change is visible to every instance once its method returns. */
@@ -14,6 +17,9 @@ public interface RepositoryStore extends AutoCloseable {
      * @throws RepositoryNotFoundException here and in every other method, if the repository does not exist
      */
     Repository open(RepositoryName name);
+
+    /** Runs {@code task}, which opens the repository. If an earlier request opened it but read nothing of its pool, the first reads of a request for {@code ids} run meanwhile. In a private repository, that needs {@code mayReadPrivate}. */
+    <T> T prefetchDuring(RepositoryName name, Collection<ObjectId> ids, boolean mayReadPrivate, Supplier<T> task);
 
     /**
      * Creates an empty repository in a new pool.
@@ -35,12 +41,12 @@ public interface RepositoryStore extends AutoCloseable {
     /**
      * Forks, and applies {@code change} to the fork's initial settings in the same write.
      *
-     * @param parentCheck gets the settings that the parent has at that write, and throws to refuse the fork
+     * @param parentCheck gets the parent with the settings that it has at that write, and throws to refuse the fork
      */
     default Repository fork(
             RepositoryName parent,
             RepositoryName name,
-            Consumer<RepositorySettings> parentCheck,
+            Consumer<Repository> parentCheck,
             UnaryOperator<RepositorySettings> change) {
         return fork(parent, name, parentCheck, change, null);
     }
@@ -49,14 +55,27 @@ public interface RepositoryStore extends AutoCloseable {
     Repository fork(
             RepositoryName parent,
             RepositoryName name,
-            Consumer<RepositorySettings> parentCheck,
+            Consumer<Repository> parentCheck,
             UnaryOperator<RepositorySettings> change,
             @Nullable String restoredId);
 
-    /** Changes settings, the name included. {@code change} runs again after a conflict. */
-    Repository updateSettings(RepositoryName name, UnaryOperator<RepositorySettings> change);
+    default Repository updateSettings(RepositoryName name, UnaryOperator<RepositorySettings> change) {
+        return updateSettings(name, _ -> {}, change);
+    }
 
-    void delete(RepositoryName name);
+    /**
+     * Changes settings, the name included. {@code check} and {@code change} run again after a conflict.
+     *
+     * @param check here and in the methods below, gets the repository that would be affected, and throws to refuse
+     */
+    Repository updateSettings(
+            RepositoryName name, Consumer<Repository> check, UnaryOperator<RepositorySettings> change);
+
+    default void delete(RepositoryName name) {
+        delete(name, _ -> {});
+    }
+
+    void delete(RepositoryName name, Consumer<Repository> check);
 
     /** Returns, in order, the first {@code limit} names that start with {@code prefix} and sort after {@code after}. */
     List<Repository> list(String prefix, String after, int limit);
@@ -73,10 +92,19 @@ public interface RepositoryStore extends AutoCloseable {
     /** Returns a reader of a whole pool, which need not exist. Reads nothing. */
     PoolReader openPool(long poolId);
 
+    default MaintenanceReport runMaintenance(
+            RepositoryName name, Set<MaintenanceTask> tasks, ProgressListener progress) {
+        return runMaintenance(name, _ -> {}, tasks, progress);
+    }
+
     /** Runs {@code tasks} on the repository's pool, and returns when they are done. */
-    MaintenanceReport runMaintenance(RepositoryName name, Set<MaintenanceTask> tasks, ProgressListener progress);
+    MaintenanceReport runMaintenance(
+            RepositoryName name, Consumer<Repository> check, Set<MaintenanceTask> tasks, ProgressListener progress);
 
     /** Stops background maintenance. */
     @Override
     void close();
+
+    /** Returns the heap that this store, and the requests that use it, reserve from. */
+    MemoryPool getMemory();
 }

@@ -21,7 +21,7 @@ public record StoreOptions(
         Duration gracePeriod,
         Duration sweepInterval) {
     public static StoreOptions createDefault(Path scratchDirectory) {
-        long cacheBytes = Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 3);
+        long cacheBytes = Math.min(1L << 30, MemoryLayout.forCurrentHeap().heapCacheBytes());
         return new StoreOptions(
                 scratchDirectory, cacheBytes, 16L << 30, true, Duration.ofMinutes(15), Duration.ofHours(6));
     }

@@ -99,9 +99,9 @@ class AccessRuleTest {
     }
 
     private static void forkIfPublic(RepositoryStore store) {
-        Consumer<RepositorySettings> parentCheck = parent -> {
-            if (!parent.isPublic()) {
-                throw new RepositoryNotFoundException(parent.name());
+        Consumer<Repository> parentCheck = parent -> {
+            if (!parent.getSettings().isPublic()) {
+                throw new RepositoryNotFoundException(UPSTREAM);
             }
         };
         try {

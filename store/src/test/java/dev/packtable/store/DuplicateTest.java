@@ -7,8 +7,11 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.index.ObjectIndex;
+import dev.packtable.store.layout.TestPack;
+import dev.packtable.store.pool.Pool;
 import dev.packtable.table.DataLossException;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
@@ -29,6 +32,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DuplicateTest {
+    /** Makes the duplicates of a private repository large enough to be linked. It compresses to little. */
+    private static final String LARGE_CONTENT = "x".repeat(1 << 20);
+
     private StoreFixture fixture;
     private TestHistory history;
 
@@ -41,11 +47,24 @@ class DuplicateTest {
 
     @Test
     void resentObjectsAreNotStoredAgain() throws IOException {
-        ObjectId tip = createLinearHistory(30);
+        ObjectId tip = history.createCommit(Map.of("large", LARGE_CONTENT), createLinearHistory(30));
         fixture.push(UPSTREAM, MAIN, tip);
         PoolStatistics before = fixture.store.open(FORK).getPoolStatistics();
         fixture.push(FORK, MAIN, tip);
         assertThat(fixture.store.open(FORK).getPoolStatistics()).isEqualTo(before);
+        fixture.assertCloneIsExact(FORK);
+    }
+
+    @Test
+    void duplicateCommitMayOmitTheEmptyTree() throws IOException {
+        ObjectId tip = history.createCommit(Map.of());
+        fixture.push(UPSTREAM, MAIN, tip);
+        byte[] pack =
+                new TestPack().addObject(OBJ_COMMIT, history.readObject(tip)).toBytes();
+
+        assertThat(StoreFixture.pushPack(fixture.store.open(FORK), MAIN, tip, pack))
+                .isEqualTo(UPDATED);
+
         fixture.assertCloneIsExact(FORK);
     }
 
@@ -76,7 +95,10 @@ class DuplicateTest {
         fixture.push(FORK, MAIN, tip);
 
         fixture.assertCloneIsExact(FORK);
-        assertThat(fixture.objectIndex.getValues()).as("one number per object").hasSize(ObjectIndex.BATCH_SIZE + 3);
+        Pool pool = fixture.createPools()
+                .readOrThrow(fixture.getMemberId(FORK).pool())
+                .pool();
+        assertThat(pool.listLiveNumbers()).as("one number per object").hasSize(ObjectIndex.BATCH_SIZE + 3);
         fixture.createColdStore().runMaintenance(FORK, Set.of(MaintenanceTask.COMPACT), ProgressListener.NONE);
         fixture.assertCloneIsExact(FORK);
     }
@@ -177,7 +199,7 @@ class DuplicateTest {
     private ObjectId createCommitForPoolScan() throws IOException {
         return history.createCommit(IntStream.rangeClosed(0, ObjectIndex.BATCH_SIZE)
                 .boxed()
-                .collect(Collectors.toMap(i -> "f" + i, String::valueOf)));
+                .collect(Collectors.toMap(i -> "f" + i, i -> i == 0 ? LARGE_CONTENT : String.valueOf(i))));
     }
 
     /** Each call gives the same trees under new commits. */

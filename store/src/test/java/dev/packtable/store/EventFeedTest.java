@@ -9,27 +9,41 @@ import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolMetadata;
+import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.Outbox;
 import dev.packtable.table.VersionedCell;
+import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(ints = {2, 3})
 final class EventFeedTest {
+    private static final String STAGING_NAME =
+            "_import/00000000-0000-3000-8000-000000000000.00000000-0000-4000-8000-000000000000";
     private static final RepositoryName RENAMED = new RepositoryName("test/renamed");
+
+    @Parameter
+    int clusterVersion;
 
     private StoreFixture fixture;
     private ObjectId tip;
@@ -38,6 +52,7 @@ final class EventFeedTest {
     @BeforeEach
     void pushRoot(@TempDir Path directory) throws IOException {
         fixture = new StoreFixture(directory);
+        setClusterVersion(clusterVersion);
         tip = fixture.history.createCommit(Map.of("file", "content"));
         fixture.push(UPSTREAM, MAIN, tip);
         assertThat(readNewEvents()).extracting(Event::type).containsExactly(CREATE, REF_UPDATE);
@@ -86,13 +101,22 @@ final class EventFeedTest {
 
     @Test
     void omitsRefUpdatesOfStagingRepository() throws IOException {
-        RepositoryName staging = new RepositoryName("_import/1");
+        RepositoryName staging = new RepositoryName(STAGING_NAME);
         fixture.store.fork(UPSTREAM, staging);
         createTags(fixture.store, staging, "imported", 1);
         rename(fixture.store, staging, FORK);
         createTags(fixture.store, FORK, "pushed", 1);
 
         assertThat(readNewEvents()).extracting(Event::type).containsExactly(CREATE, UPDATE, REF_UPDATE);
+    }
+
+    @Test
+    void publishesRefUpdatesOfUsersRepositoryOfTheStagingOwner() throws IOException {
+        RepositoryName name = new RepositoryName("_import/mine");
+        fixture.store.fork(UPSTREAM, name);
+        createTags(fixture.store, name, "pushed", 1);
+
+        assertThat(readNewEvents()).extracting(Event::type).containsExactly(CREATE, REF_UPDATE);
     }
 
     @Test
@@ -107,13 +131,27 @@ final class EventFeedTest {
 
     @Test
     void pushLargerThanItsShardExpiresNoCurrentCursor() throws IOException {
-        createTags(fixture.store, UPSTREAM, ("x".repeat(199) + "/").repeat(20) + "x", 9_600);
+        createTags(fixture.store, UPSTREAM, ("x".repeat(199) + "/").repeat(10) + "x", 19_200);
 
         assertThat(fixture.store.readEvents(cursor, 1).events()).hasSize(1);
         // A reader that does not advance must not cause further events to be appended.
         for (int i = 0; i < 80; i++) {
             assertThat(fixture.store.readEvents(cursor, 1).events()).hasSize(1);
         }
+    }
+
+    @Test
+    void pushAfterOneThatSpansBatchesHasAllItsUpdates() throws IOException {
+        String prefix = ("x".repeat(199) + "/").repeat(10) + "x";
+        int largeCount = MetadataTable.MAX_WRITE_BYTES / prefix.length();
+        List<RefCommand> expected = new ArrayList<>(createTags(fixture.store, UPSTREAM, prefix, largeCount));
+        expected.addAll(createTags(fixture.store, UPSTREAM, "later", 2));
+
+        assertThat(readNewEvents().stream()
+                        .flatMap(event -> event.commands().stream())
+                        .collect(Collectors.toSet()))
+                .hasSameSizeAs(expected)
+                .contains(expected.getLast());
     }
 
     @Test
@@ -178,6 +216,137 @@ final class EventFeedTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {STAGING_NAME, "test/fork"})
+    void stalledReaderGivesAPushTheNameThatItHad(String formerName) throws IOException {
+        boolean hasMoreSteps = true;
+        for (int step = 0; hasMoreSteps; step++) {
+            fixture.store.fork(UPSTREAM, new RepositoryName(formerName));
+            readNewEvents();
+            // This leaves a mark without an event, so that the next rename does not advance the progress.
+            fixture.store.updateSettings(new RepositoryName(formerName), settings -> settings);
+            try (var reader = new PausedOperation(fixture, step, store -> store.readEvents(cursor, 1))) {
+                hasMoreSteps = reader.wasPaused();
+                rename(fixture.store, new RepositoryName(formerName), RENAMED);
+                createTags(fixture.store, RENAMED, "pushed", 1);
+                reader.finish();
+            }
+
+            assertThat(readNewEvents())
+                    .extracting(Event::type, Event::name)
+                    .containsExactly(tuple(UPDATE, RENAMED), tuple(REF_UPDATE, RENAMED));
+            fixture.store.delete(RENAMED);
+        }
+    }
+
+    @Test
+    void pushThatOvertakesARenamePrecedesItsEvent() throws IOException {
+        for (int step = 0; ; step++) {
+            fixture.store.fork(UPSTREAM, FORK);
+            readNewEvents();
+            try (var renaming = new PausedOperation(fixture, step, store -> rename(store, FORK, RENAMED))) {
+                if (!hasRepository(FORK)) {
+                    renaming.finish();
+                    return;
+                }
+                createTags(fixture.store, FORK, "before", 1);
+                renaming.finish();
+            }
+            createTags(fixture.store, RENAMED, "after", 1);
+            fixture.runMaintenance(RENAMED, MaintenanceTask.DETACH);
+
+            assertThat(readNewEvents())
+                    .extracting(Event::type, Event::name)
+                    .containsExactly(tuple(REF_UPDATE, FORK), tuple(UPDATE, RENAMED), tuple(REF_UPDATE, RENAMED));
+            fixture.store.delete(RENAMED);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionPrecedesTheRestoreOfItsIdAfterFinalization(boolean isKilled) {
+        setClusterVersion(Outbox.CLUSTER_VERSION);
+        String id = fixture.store.create(RepositorySettings.createDefault(FORK)).getId();
+        readNewEvents();
+        boolean hasMoreSteps = true;
+        for (int step = 0; hasMoreSteps; step++) {
+            try (var deletion = new PausedOperation(fixture, step, store -> store.delete(FORK))) {
+                hasMoreSteps = deletion.wasPaused();
+                if (hasRepository(FORK)) {
+                    deletion.kill();
+                    continue;
+                }
+                fixture.store.create(RepositorySettings.createDefault(RENAMED), id);
+                rename(fixture.store, RENAMED, FORK);
+                if (isKilled) {
+                    deletion.kill();
+                } else {
+                    deletion.finish();
+                }
+            }
+
+            assertThat(readNewEvents()).extracting(Event::type).containsExactly(DELETE, CREATE, UPDATE);
+        }
+    }
+
+    @Test
+    void pushOfAKilledFrontEndHasAnEventAfterFinalization() {
+        setClusterVersion(Outbox.CLUSTER_VERSION);
+        boolean hasMoreSteps = true;
+        for (int step = 0; hasMoreSteps; step++) {
+            String prefix = "step" + step;
+            try (var push = new PausedOperation(fixture, step, store -> createTags(store, UPSTREAM, prefix, 1))) {
+                hasMoreSteps = push.wasPaused();
+                push.kill();
+            }
+
+            boolean isApplied = fixture.store
+                    .open(UPSTREAM)
+                    .findRef("refs/tags/" + prefix + "-0")
+                    .isPresent();
+            assertThat(readNewEvents()).hasSize(isApplied ? 1 : 0);
+        }
+    }
+
+    @Test
+    void cursorAndUnreadChangesSurviveFinalizationAtAnyStepOfAPush() throws IOException {
+        boolean hasMoreSteps = true;
+        for (int step = 0; hasMoreSteps; step++) {
+            setClusterVersion(clusterVersion);
+            fixture.store.fork(UPSTREAM, FORK);
+            String prefix = "step" + step;
+            try (var push = new PausedOperation(fixture, step, store -> createTags(store, UPSTREAM, prefix, 1))) {
+                hasMoreSteps = push.wasPaused();
+                createTags(fixture.store, FORK, "before", 1);
+                setClusterVersion(Outbox.CLUSTER_VERSION);
+                push.finish();
+            }
+            fixture.store.delete(FORK);
+
+            List<Event> events = readNewEvents();
+            assertThat(events)
+                    .filteredOn(Event::name, UPSTREAM)
+                    .extracting(Event::type)
+                    .containsExactly(REF_UPDATE);
+            assertThat(events)
+                    .filteredOn(Event::name, FORK)
+                    .extracting(Event::type)
+                    .containsExactly(CREATE, REF_UPDATE, DELETE);
+        }
+    }
+
+    @Test
+    void defaultBranchThatAPushChoosesFollowsThatPushAfterFinalization() throws IOException {
+        setClusterVersion(Outbox.CLUSTER_VERSION);
+        fixture.store.create(new RepositorySettings(FORK, null, false, false, List.of(), List.of()));
+        readNewEvents();
+        fixture.push(FORK, "refs/tags/first", tip);
+        fixture.push(FORK, "refs/heads/trunk", tip);
+        fixture.push(FORK, "refs/tags/last", tip);
+
+        assertThat(readNewEvents()).extracting(Event::type).containsExactly(REF_UPDATE, REF_UPDATE, UPDATE, REF_UPDATE);
+    }
+
     @Test
     void oldRepositoryKeepsItsCursorsAndReplaysNoHistory() throws IOException {
         fixture.store.fork(UPSTREAM, FORK);
@@ -227,6 +396,14 @@ final class EventFeedTest {
                 .toList();
         assertThat(StoreFixture.pushCommands(store.open(name), commands, null)).containsOnly(UPDATED);
         return commands;
+    }
+
+    private void setClusterVersion(int version) {
+        ((InMemoryMetadataTable) fixture.tables.metadata()).setClusterVersion(version);
+    }
+
+    private boolean hasRepository(RepositoryName name) {
+        return !fixture.store.list(name.value(), "", 1).isEmpty();
     }
 
     private static void rename(RepositoryStore store, RepositoryName name, RepositoryName newName) {

@@ -167,6 +167,16 @@ public final class StoreFixture {
         return store.open(name).getPoolStatistics().objectCount();
     }
 
+    /** Returns a view of {@code table} that reports {@code clusterVersion}. */
+    public static MetadataTable withClusterVersion(MetadataTable table, int clusterVersion) {
+        return (MetadataTable) Proxy.newProxyInstance(
+                MetadataTable.class.getClassLoader(),
+                new Class<?>[] {MetadataTable.class},
+                (_, method, arguments) -> method.getName().equals("getClusterVersion")
+                        ? clusterVersion
+                        : method.invoke(table, arguments));
+    }
+
     private static <T> T addHook(Class<T> type, T table, Runnable hook) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {

@@ -35,7 +35,7 @@ class BackupFaultTest extends BackupTestBase {
         List<RepositoryState> expected = readState(cluster);
         createSnapshot();
 
-        assertThat(listFiles("")).hasSize(8);
+        assertThat(listFiles("")).hasSize(9);
         for (Path file : listFiles("")) {
             byte[] content = Files.readAllBytes(file);
             Files.delete(file);
@@ -138,9 +138,10 @@ class BackupFaultTest extends BackupTestBase {
                 .contains("no snapshot was added");
         assertThat(listSnapshotIds()).isEmpty();
 
-        assertRestores(
-                createSnapshot("--skip-pool", cluster.getPoolId("c/tool")),
-                readState(cluster).subList(0, 2));
+        createSnapshot("--skip-pool", cluster.getPoolId("c/tool"));
+        assertThat(otherCluster.execute("backup", "restore", outputDirectory).expectFailure())
+                .contains("skipped them");
+        assertThat(readState(otherCluster)).isEqualTo(readState(cluster).subList(0, 2));
     }
 
     @Test
@@ -192,7 +193,7 @@ class BackupFaultTest extends BackupTestBase {
         assertThat(listSnapshotIds()).hasSize(2);
         executeBackup("verify").expectSuccess();
         executeBackup("prune", "--keep=1").expectSuccess();
-        assertThat(listFiles("")).hasSize(8);
+        assertThat(listFiles("")).hasSize(9);
         assertRestores(listSnapshotIds().getLast(), readState(cluster));
     }
 

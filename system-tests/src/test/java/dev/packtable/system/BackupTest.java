@@ -14,12 +14,10 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyPairGenerator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
-import org.apache.sshd.common.config.keys.PublicKeyEntry;
 import org.junit.jupiter.api.Test;
 
 /** {@code packtable backup}, without faults. */
@@ -88,6 +86,8 @@ class BackupTest extends BackupTestBase {
 
     @Test
     void startsNewChainOnceMostOfItIsGarbage() throws Exception {
+        forcePush("c/tool", createCommit(createRandomBlob(100)));
+        cluster.getApi().createRepository(new RepositoryName("unchanged/tool"), new RepositoryName("c/tool"));
         forcePush("c/tool", createCommit(createRandomBlob(17 << 20)));
         createSnapshot();
         forcePush("c/tool", history.get(0));
@@ -142,7 +142,7 @@ class BackupTest extends BackupTestBase {
     }
 
     @Test
-    void restoreSkipsLiveIdsAndNames() throws Exception {
+    void restoreSkipsLiveIdsAndFailsForNamesInUse() throws Exception {
         createSnapshot();
         cluster.updateRepository("a/app", Map.of("name", "a/renamed"));
         cluster.deleteRepository("c/tool");
@@ -150,11 +150,14 @@ class BackupTest extends BackupTestBase {
         forcePush("b/app", sharedCommit);
         List<RepositoryState> expected = readState(cluster);
 
-        assertThat(cluster.run("backup", "restore", outputDirectory))
+        Execution restore = cluster.execute("backup", "restore", outputDirectory, "--allow-live-cluster");
+
+        assertThat(restore.expectFailure()).contains("1 of 3 repositories failed");
+        assertThat(restore.output())
                 .contains(
                         "a/app: skipped: its ID is live as a/renamed",
                         "b/app: skipped",
-                        "c/tool: skipped: its name is in use");
+                        "c/tool: failed: another repository has its name");
 
         assertThat(readState(cluster)).isEqualTo(expected);
     }
@@ -214,21 +217,6 @@ class BackupTest extends BackupTestBase {
     private void pushDeltaToFork() throws Exception {
         String content = new String(createRandomBlob(SHARED_BLOB_BYTES).getContent(), ISO_8859_1);
         forcePush("b/app", createCommit(createBlob(content + "appended"), sharedCommit));
-    }
-
-    private void addSshKey() throws Exception {
-        String publicKey = PublicKeyEntry.toString(
-                KeyPairGenerator.getInstance("EC").generateKeyPair().getPublic());
-        cluster.getApi()
-                .addSshKey(Json.MAPPER.valueToTree(Map.of(
-                        "public_key",
-                        publicKey,
-                        "subject",
-                        "us\u00e9r-17",
-                        "permission",
-                        "write",
-                        "repositories",
-                        List.of("a/*"))));
     }
 
     private HttpResponse<String> readRefLog(String query) throws Exception {

@@ -8,14 +8,17 @@ import static dev.packtable.system.GitObjects.createTree;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.packtable.cli.support.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPairGenerator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.sshd.common.config.keys.PublicKeyEntry;
 import org.junit.jupiter.api.BeforeEach;
 
 /** A cluster with the pools of {@code a/app} and its fork {@code b/app}, and of {@code c/tool}. */
@@ -85,6 +88,21 @@ abstract class BackupTestBase extends TransferTestBase {
         source.setRef(MAIN, tip);
         cluster.updateRepository(name, Map.of("allow_force_push", true));
         source.run("push", cluster.getGitUrl(name), "+main");
+    }
+
+    void addSshKey() throws Exception {
+        String publicKey = PublicKeyEntry.toString(
+                KeyPairGenerator.getInstance("EC").generateKeyPair().getPublic());
+        cluster.getApi()
+                .addSshKey(Json.MAPPER.valueToTree(Map.of(
+                        "public_key",
+                        publicKey,
+                        "subject",
+                        "us\u00e9r-17",
+                        "permission",
+                        "write",
+                        "repositories",
+                        List.of("a/*"))));
     }
 
     static List<RepositoryState> readState(InMemoryCluster cluster) throws Exception {

@@ -73,7 +73,7 @@ class BadInputTest extends ProtocolTestBase {
     void refusesMoreCommitsThanTheHeapHolds() throws Exception {
         PackBuilder pack = createValidPack();
         RawObject tip = commit;
-        for (int index = 0; index < 150_000; index++) {
+        for (int index = 0; index < 500_000; index++) {
             tip = createCommit(tree, tip);
             pack.add(tip);
         }

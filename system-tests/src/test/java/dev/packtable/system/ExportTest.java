@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.packtable.cli.support.Json;
 import dev.packtable.frontend.access.Permission;
+import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.RepositoryName;
 import java.io.File;
 import java.io.IOException;
@@ -162,8 +163,11 @@ class ExportTest extends TransferTestBase {
         // The export reads the repository a second time between its ref listing and its fetch.
         cluster.runBefore(
                 "getPoolStatistics",
-                () -> cluster.runBefore(
-                        "getPoolStatistics", () -> source.run("push", cluster.getGitUrl("a/app"), "+main")));
+                () -> cluster.runBefore("getPoolStatistics", () -> {
+                    source.run("push", cluster.getGitUrl("a/app"), "+main");
+                    // Until a requested GC, a fetch can still name the replaced tip.
+                    cluster.getFrontend().runMaintenance(new RepositoryName("a/app"), MaintenanceTask.GC);
+                }));
 
         cluster.run("export", outputDirectory);
 

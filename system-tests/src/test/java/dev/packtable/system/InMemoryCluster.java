@@ -50,16 +50,31 @@ final class InMemoryCluster implements AutoCloseable {
     private static final String SECRET = "secret-for-tests-0123456789abcdef";
 
     private final Map<String, ThrowingConsumer<Object[]>> hookByMethodName = new ConcurrentHashMap<>();
+    private final InMemoryMetadataTable metadata = new InMemoryMetadataTable();
     private final RepositoryStore store;
     private final FrontendServer server;
     private final Frontend frontend;
     private final Path tokenFile;
 
     InMemoryCluster(Path parentDirectory) throws IOException {
+        this(parentDirectory, StoreOptions.createDefault(parentDirectory).maxPackBytes());
+    }
+
+    InMemoryCluster(Path parentDirectory, long maxPackBytes) throws IOException {
         Path directory = Files.createTempDirectory(parentDirectory, "cluster-");
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        Tables tables = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), new InMemoryMetadataTable());
-        store = new TableRepositoryStore(tables, StoreOptions.createDefault(directory), registry);
+        Tables tables = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), metadata);
+        StoreOptions defaults = StoreOptions.createDefault(directory);
+        store = new TableRepositoryStore(
+                tables,
+                new StoreOptions(
+                        directory,
+                        defaults.cacheBytes(),
+                        maxPackBytes,
+                        true,
+                        defaults.gracePeriod(),
+                        defaults.sweepInterval()),
+                registry);
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = FrontendServer.start(
                 new FrontendConfig(
@@ -113,6 +128,16 @@ final class InMemoryCluster implements AutoCloseable {
 
     Execution execute(Object... arguments) {
         return executeOffline(addEndpointOptions(arguments));
+    }
+
+    Execution executeThrough(LoadBalancer proxy, Object... arguments) {
+        return executeOffline(
+                Stream.concat(Stream.of(arguments), Stream.of("--url", proxy.getUrl(), "--token-file", tokenFile))
+                        .toArray());
+    }
+
+    void setClusterVersion(int clusterVersion) {
+        metadata.setClusterVersion(clusterVersion);
     }
 
     String run(Object... arguments) {

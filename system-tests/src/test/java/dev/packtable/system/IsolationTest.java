@@ -182,15 +182,20 @@ class IsolationTest {
     }
 
     @Test
-    void becomesUnreachableWhenItsBranchIsDeleted() throws Exception {
+    void deletedBranchIsServedOnlyByItsRepositoryAndUntilGc() throws Exception {
         git.run("push", frontend.getGitUrl(sibling), ":refs/heads/private");
 
+        assertThat(connectTo(frontend.createFork(sibling))
+                        .fetch("want " + privateBlob.getId(), "done")
+                        .pack())
+                .isEmpty();
         assertThat(connectTo(sibling)
                         .fetch("want " + privateCommit.getId(), "done")
                         .pack())
-                .isEmpty();
-        assertThat(connectTo(frontend.createFork(sibling))
-                        .fetch("want " + privateBlob.getId(), "done")
+                .isNotEmpty();
+        frontend.runMaintenance(sibling, MaintenanceTask.GC);
+        assertThat(connectTo(sibling)
+                        .fetch("want " + privateCommit.getId(), "done")
                         .pack())
                 .isEmpty();
     }

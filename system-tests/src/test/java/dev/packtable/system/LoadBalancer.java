@@ -20,24 +20,42 @@ import java.util.zip.GZIPInputStream;
 
 /** An HTTP proxy that sends each request to the next front end in turn. */
 final class LoadBalancer implements AutoCloseable {
-    private static final List<String> FORWARDED_HEADERS = List.of("Content-Type", "Content-Encoding", "Git-Protocol");
+    private static final List<String> FORWARDED_HEADERS =
+            List.of("Content-Type", "Content-Encoding", "Git-Protocol", "Packtable-Repository-Id");
 
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final List<String> requestBodies = new CopyOnWriteArrayList<>();
 
+    interface Interceptor {
+        /** Returns the path and query to forward the request to, or null if it has answered the request. */
+        String routeRequest(HttpExchange exchange) throws IOException, InterruptedException;
+    }
+
     /** Starts the proxy. It calls {@code beforeForwarding} with the decompressed body of each request. */
     LoadBalancer(List<Frontend> frontends, Consumer<String> beforeForwarding) throws IOException {
+        this(frontends, beforeForwarding, exchange -> exchange.getRequestURI().toString());
+    }
+
+    private LoadBalancer(List<Frontend> frontends, Consumer<String> beforeForwarding, Interceptor interceptor)
+            throws IOException {
         server.createContext("/", exchange -> {
             try (exchange) {
                 byte[] body = exchange.getRequestBody().readAllBytes();
                 requestBodies.add(new String(decodeBody(exchange, body), ISO_8859_1));
                 beforeForwarding.accept(requestBodies.getLast());
-                forwardRequest(exchange, body, frontends.get(requestBodies.size() % frontends.size()));
+                String target = interceptor.routeRequest(exchange);
+                if (target != null) {
+                    forwardRequest(exchange, target, body, frontends.get(requestBodies.size() % frontends.size()));
+                }
             } catch (InterruptedException e) {
                 throw new IOException(e);
             }
         });
         server.start();
+    }
+
+    static LoadBalancer intercept(Frontend frontend, Interceptor interceptor) throws IOException {
+        return new LoadBalancer(List.of(frontend), _ -> {}, interceptor);
     }
 
     static byte[] decodeBody(HttpExchange exchange, byte[] body) throws IOException {
@@ -46,11 +64,10 @@ final class LoadBalancer implements AutoCloseable {
                 : body;
     }
 
-    private static void forwardRequest(HttpExchange exchange, byte[] body, Frontend frontend)
+    private static void forwardRequest(HttpExchange exchange, String target, byte[] body, Frontend frontend)
             throws IOException, InterruptedException {
-        HttpRequest.Builder request = frontend.createRequest(
-                        exchange.getRequestURI().toString())
-                .method(exchange.getRequestMethod(), BodyPublishers.ofByteArray(body));
+        HttpRequest.Builder request =
+                frontend.createRequest(target).method(exchange.getRequestMethod(), BodyPublishers.ofByteArray(body));
         FORWARDED_HEADERS.stream()
                 .filter(exchange.getRequestHeaders()::containsKey)
                 .forEach(name ->
@@ -63,8 +80,12 @@ final class LoadBalancer implements AutoCloseable {
         exchange.getResponseBody().write(response.body());
     }
 
+    String getUrl() {
+        return "http://127.0.0.1:" + server.getAddress().getPort();
+    }
+
     String getGitUrl(RepositoryName name) {
-        return "http://127.0.0.1:" + server.getAddress().getPort() + "/" + name + ".git";
+        return getUrl() + "/" + name + ".git";
     }
 
     List<String> getRequestBodies() {

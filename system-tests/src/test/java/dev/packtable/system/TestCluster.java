@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class TestCluster implements AutoCloseable {
     static final int FRONTEND_HEAP_MIB = 256;
 
-    /** Below the ephemeral ports, and at a random offset so that concurrent test runs are unlikely to meet. */
-    private static final AtomicInteger NEXT_BASE_PORT = new AtomicInteger(15_000 + 200 * new Random().nextInt(12));
+    /** Each test JVM has its own range below the ephemeral ports. The random offset separates concurrent test runs. */
+    private static final AtomicInteger NEXT_BASE_PORT = new AtomicInteger(
+            9_000 + 3_000 * Integer.getInteger("test.fork.number", 1) + 200 * new Random().nextInt(10));
 
     private static final int PORTS_PER_CLUSTER = 32;
     private static final AtomicInteger REPOSITORY_COUNT = new AtomicInteger();

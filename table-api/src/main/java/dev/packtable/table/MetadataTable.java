@@ -44,7 +44,16 @@ public interface MetadataTable {
      * @throws UnavailableException if no storage node has ever answered
      */
     default int getClusterVersion() {
-        return VersionRange.SUPPORTED.min();
+        return VersionRange.SUPPORTED.max();
+    }
+
+    /**
+     * Returns the number of tablets, which never changes. Each has one {@link Outbox}.
+     *
+     * @throws UnavailableException if no storage node has ever answered
+     */
+    default int getTabletCount() {
+        return 1;
     }
 
     /** Reads one cell. */

@@ -6,6 +6,9 @@ import com.google.protobuf.ByteString;
 public sealed interface Mutation {
     record Put(ByteString key, ByteString value) implements Mutation {}
 
+    /** Puts a cell into the {@link Outbox} of the partition's tablet. Needs {@link Outbox#CLUSTER_VERSION}. */
+    record PutInOutbox(ByteString key, ByteString value) implements Mutation {}
+
     /** Deletes the cells of {@code range} whose version is at most {@code maxVersion}. */
     record Delete(KeyRange range, long maxVersion) implements Mutation {}
 

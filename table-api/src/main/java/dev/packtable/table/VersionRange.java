@@ -6,7 +6,7 @@ package dev.packtable.table;
  */
 public record VersionRange(int min, int max) {
     /** What this build can read and write. */
-    public static final VersionRange SUPPORTED = new VersionRange(2, 2);
+    public static final VersionRange SUPPORTED = new VersionRange(2, 3);
 
     public boolean contains(int version) {
         return min <= version && version <= max;

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,31 @@ public abstract class MetadataTableContract {
             assertThat(table.readCell(partition.concat(copyFromUtf8("/" + index)), copyFromUtf8("a")))
                     .isEmpty();
         }
+    }
+
+    @Test
+    protected void outboxCellCommitsWithItsWrite() {
+        List<Mutation> mutations = List.of(put("a", "1"), new Mutation.PutInOutbox(partition, copyFromUtf8("mark")));
+        table.write(partition, List.of(new Condition.VersionEquals(copyFromUtf8("a"), 1)), mutations);
+        assertThat(listOutboxesWithKey(partition)).isEmpty();
+
+        long version = applyMutations(mutations.toArray(Mutation[]::new));
+        assertThat(readAllCells()).containsExactly("a=1");
+        applyMutations(Mutation.deleteRange(KeyRange.ALL));
+
+        assertThat(listOutboxesWithKey(partition)).hasSize(1);
+        ByteString outbox = listOutboxesWithKey(partition).getFirst();
+        assertThat(table.readCell(outbox, partition))
+                .contains(new VersionedCell(partition, copyFromUtf8("mark"), version));
+        table.write(outbox, List.of(), List.of(Mutation.deleteKey(partition)));
+        assertThat(listOutboxesWithKey(partition)).isEmpty();
+    }
+
+    private List<ByteString> listOutboxesWithKey(ByteString key) {
+        return IntStream.range(0, table.getTabletCount())
+                .mapToObj(Outbox::getPartition)
+                .filter(outbox -> table.readCell(outbox, key).isPresent())
+                .toList();
     }
 
     @Test

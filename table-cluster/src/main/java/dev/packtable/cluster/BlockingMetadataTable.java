@@ -34,6 +34,11 @@ record BlockingMetadataTable(MetadataClient client) implements MetadataTable {
     }
 
     @Override
+    public int getTabletCount() {
+        return TableClient.await(client::getTabletCount);
+    }
+
+    @Override
     public int getClusterVersion() {
         return TableClient.await(client::getClusterVersion);
     }

@@ -23,6 +23,10 @@ import java.util.function.Predicate;
  * @param browseCount checked answers of the commit, log, tree, diff and archive endpoints
  * @param listingCount answered listings of repositories
  * @param transferCount runs of {@code packtable import} or {@code export} that exited with 0
+ * @param apiCommitCount acknowledged commits and merges through REST
+ * @param eventCount events that the feed delivered
+ * @param backupCount snapshots that were created
+ * @param restoredCount repositories that were restored and cloned
  * @param isolationProbeCount requests that were denied because the repository did not reach an object
  * @param accessCheckCount requests that a grant, a ref restriction or the callback denied or filtered as expected
  * @param copyCount forks and renames
@@ -37,6 +41,10 @@ public record Coverage(
         long browseCount,
         long listingCount,
         long transferCount,
+        long apiCommitCount,
+        long eventCount,
+        long backupCount,
+        long restoredCount,
         long isolationProbeCount,
         long accessCheckCount,
         long copyCount,
@@ -70,6 +78,12 @@ public record Coverage(
                 countChannelSuccesses(history, "browse"),
                 countSuccesses(history, Request.ListRepositories.class::isInstance),
                 countChannelSuccesses(history, "transfer"),
+                countSuccesses(history, Request.CreateCommit.class::isInstance),
+                history.stream()
+                        .mapToLong(operation -> operation.response().events().size())
+                        .sum(),
+                countSuccesses(history, Request.CreateBackup.class::isInstance),
+                countSuccesses(history, Request.CloneRestored.class::isInstance),
                 countOutcomes(operations, Outcome.UNREACHABLE),
                 countSuccesses(
                         history,
@@ -87,7 +101,8 @@ public record Coverage(
         return String.format(
                 Locale.ROOT,
                 "%d operations, %d acknowledged pushes, %d pushes of many refs, %d same-ref races, %d verified clones,"
-                        + " %d browse checks, %d repository listings, %d imports and exports, %d denied probes,"
+                        + " %d browse checks, %d repository listings, %d imports and exports,"
+                        + " %d API commits and merges, %d events, %d backups, %d restored repositories, %d denied probes,"
                         + " %d access checks, %d forks and renames, %d deletes, %d maintenance runs, %d faults,"
                         + " %d refused or unknown",
                 operationCount,
@@ -98,6 +113,10 @@ public record Coverage(
                 browseCount,
                 listingCount,
                 transferCount,
+                apiCommitCount,
+                eventCount,
+                backupCount,
+                restoredCount,
                 isolationProbeCount,
                 accessCheckCount,
                 copyCount,

@@ -5,6 +5,7 @@ import dev.packtable.chaos.record.Operation;
 import dev.packtable.chaos.record.Outcome;
 import dev.packtable.chaos.record.RefChange;
 import dev.packtable.chaos.record.Request;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -30,15 +31,21 @@ public final class HistoryChecker {
         writes = new RefWrites(history);
     }
 
-    /** Returns the violations, earliest first. */
-    public static List<Violation> findViolations(List<Operation> history) {
+    /** Returns the violations, earliest first. {@code gracePeriod} is at least that of every front end. */
+    public static List<Violation> findViolations(List<Operation> recordedHistory, Duration gracePeriod) {
+        List<Operation> history = ApiCommits.convertToUpdates(recordedHistory);
         HistoryChecker checker = new HistoryChecker(history);
         for (Operation operation : history) {
             checker.checkOutcome(operation);
             checker.checkResponse(operation);
         }
-        for (List<Step> steps : SequentialModel.listSteps(history, checker.graph)) {
+        for (List<Step> steps : SequentialModel.listSteps(
+                history, checker.graph, new ReplacedTips(history, checker.graph, gracePeriod))) {
             checker.violations.addAll(new LinearizationSearch(steps).findViolations());
+        }
+        checker.violations.addAll(FeedChecker.findViolations(history));
+        for (RestoredSnapshot snapshot : RestoredSnapshot.listSnapshots(history)) {
+            checker.violations.addAll(snapshot.findOmittedRepositories(history));
         }
         checker.violations.sort(
                 Comparator.comparingLong(violation -> violation.operation().endNanos()));

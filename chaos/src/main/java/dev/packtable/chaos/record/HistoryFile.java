@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  * a valid history even if this process is killed.
  */
 public final class HistoryFile implements Closeable {
-    private static final String HEADER = "{\"format_version\":2}";
+    private static final String HEADER = "{\"format_version\":3}";
     private static final Response PENDING = Response.of(Outcome.UNKNOWN, "pending");
     private static final ObjectMapper JSON = createMapper();
 

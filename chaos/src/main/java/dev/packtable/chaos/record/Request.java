@@ -39,6 +39,9 @@ public sealed interface Request {
             boolean mayForce)
             implements OnRepository {}
 
+    /** A commit or merge through REST. The response's refs have the ID that the server gave the commit. */
+    record CreateCommit(String repository, String refName, List<String> parentIds) implements OnRepository {}
+
     /** A read of {@code commitIds}, or of objects that only they and their descendants reach. */
     record ReadObjects(String repository, Set<String> commitIds, boolean fullClone) implements OnRepository {}
 
@@ -48,6 +51,21 @@ public sealed interface Request {
 
     /** A listing of all names that start with {@code prefix}, in one or more pages. */
     record ListRepositories(String prefix) implements Request {}
+
+    /** One page of the event feed. An empty {@code cursor} starts at the oldest event. */
+    record ReadEvents(String cursor) implements Request {}
+
+    /** An interval in which the consumer of the feed reached its end. */
+    record DrainEvents() implements Request {}
+
+    /** A run of {@code packtable backup create}. The detail of a successful response is the snapshot's ID. */
+    record CreateBackup() implements Request {}
+
+    /** A restore of a whole snapshot into an empty cluster. */
+    record RestoreBackup(String snapshotId) implements Request {}
+
+    /** A listing and a verified clone of one repository in the cluster of a {@link RestoreBackup}. */
+    record CloneRestored(String snapshotId, String repository) implements Request {}
 
     /** Lasts from the injection of a fault until its removal. */
     record InjectFault(String fault, List<String> nodeIds) implements Request {}

@@ -55,7 +55,11 @@ record BrowseQuery(String resource, Parallel.ElementTask<byte[]> check) {
     }
 
     static BrowseQuery ofCommit(GeneratedCommit commit) {
-        return new BrowseQuery("commit?revision=" + commit.id, body -> checkCommit(commit, JSON.readTree(body)));
+        return ofCommit(commit.id, commit.tree, commit.listParentIds());
+    }
+
+    static BrowseQuery ofCommit(String id, GeneratedTree tree, List<String> parentIds) {
+        return new BrowseQuery("commit?revision=" + id, body -> checkCommit(id, tree, parentIds, JSON.readTree(body)));
     }
 
     /** Accepts any order among commits of the same second. */
@@ -73,7 +77,7 @@ record BrowseQuery(String resource, Parallel.ElementTask<byte[]> check) {
                     throw new WrongAnswerException("commit " + index + " is repeated or not an ancestor");
                 }
                 checkEqual("time of commit " + index, ancestry.get(index).time, listed.time);
-                checkCommit(listed, entries.path(index));
+                checkCommit(listed.id, listed.tree, listed.listParentIds(), entries.path(index));
             }
         });
     }
@@ -156,15 +160,12 @@ record BrowseQuery(String resource, Parallel.ElementTask<byte[]> check) {
         }
     }
 
-    private static void checkCommit(GeneratedCommit expected, JsonNode actual) {
-        checkEqual("id", expected.id, actual.path("id").asText());
-        checkEqual(
-                "tree_id",
-                expected.tree.object.id.name(),
-                actual.path("tree_id").asText());
+    private static void checkCommit(String id, GeneratedTree tree, List<String> parentIds, JsonNode actual) {
+        checkEqual("id", id, actual.path("id").asText());
+        checkEqual("tree_id", tree.object.id.name(), actual.path("tree_id").asText());
         checkEqual(
                 "parent_ids",
-                expected.listParentIds(),
+                parentIds,
                 actual.path("parent_ids").valueStream().map(JsonNode::asText).toList());
     }
 

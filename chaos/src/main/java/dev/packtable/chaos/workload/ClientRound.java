@@ -234,7 +234,7 @@ final class ClientRound {
                         name,
                         commit,
                         selectElement(List.copyOf(commit.tree.listFiles().entrySet()), random));
-            default -> client.browseCommit(name, commit, BrowseQuery.selectQuery(commit, random));
+            default -> client.browseCommit(name, commit.id, BrowseQuery.selectQuery(commit, random));
         }
     }
 

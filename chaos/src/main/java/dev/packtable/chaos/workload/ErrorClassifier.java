@@ -22,7 +22,7 @@ final class ErrorClassifier {
             createRule("HTTP 503|retry later", Outcome.REFUSED),
             createRule("repository \\S+ not found", Outcome.NOT_FOUND),
             createRule("fatal: no matching remote head", Outcome.NO_REFS),
-            createRule("it has changed|refname conflict|already exists|stale info", Outcome.CONFLICT),
+            createRule("it has changed|is not at old_id|refname conflict|already exists|stale info", Outcome.CONFLICT),
             createRule(
                     "not our ref|missing necessary objects|unresolved deltas: base|'\\p{XDigit}{40}' not found",
                     Outcome.UNREACHABLE),

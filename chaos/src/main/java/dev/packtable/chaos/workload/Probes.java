@@ -113,6 +113,13 @@ public final class Probes {
         }
     }
 
+    /** Takes a pull request through the first front end, which has the default request timeout. */
+    public void mergePullRequest() throws IOException {
+        if (!new PullRequestRound(List.of(clients.getFirst()), random).runRound()) {
+            throw new IOException("a request failed without a fault; the history has its error");
+        }
+    }
+
     /** Lists refs now, and returns a single attempt to push a new commit through the front end. */
     public Supplier<Response> preparePush(String frontendId) {
         RecordingClient client = clients.stream()
@@ -178,7 +185,7 @@ public final class Probes {
         return tip;
     }
 
-    private static IOException createFailure(Response response) {
+    static IOException createFailure(Response response) {
         return new IOException(
                 "a request that must succeed ended with " + response.outcome() + ": " + response.detail());
     }
@@ -188,7 +195,7 @@ public final class Probes {
         sendUntilAnswered(client -> client.sendPush(name, push), Outcome.CONFLICT);
     }
 
-    private Response sendUntilAnswered(Function<RecordingClient, Response> request, Outcome... toleratedOutcomes)
+    Response sendUntilAnswered(Function<RecordingClient, Response> request, Outcome... toleratedOutcomes)
             throws IOException {
         long startNanos = System.nanoTime();
         while (true) {

@@ -147,21 +147,26 @@ final class RecordingClient {
     }
 
     Response listRepositories(String prefix, int pageSize) {
-        return recordCall("rest", new Request.ListRepositories(prefix), () -> {
-            List<String> names = new ArrayList<>();
-            String firstPath = "/api/v1/repositories?prefix=" + prefix + "&page_size=" + pageSize;
-            for (String path = firstPath; ; ) {
-                JsonNode page = JSON.readTree(rest.sendRequest("GET", path, null));
-                page.required("repositories")
-                        .forEach(repository ->
-                                names.add(repository.required("name").asText()));
-                if (page.required("next_page_token").isNull()) {
-                    return Response.ofRepositoryNames(names);
-                }
-                path = firstPath + "&page_token="
-                        + URLEncoder.encode(page.required("next_page_token").asText(), UTF_8);
+        return recordCall(
+                "rest",
+                new Request.ListRepositories(prefix),
+                () -> Response.ofRepositoryNames(readRepositoryNames(prefix, pageSize)));
+    }
+
+    /** Reads all pages of a listing without recording it. */
+    List<String> readRepositoryNames(String prefix, int pageSize) throws IOException {
+        List<String> names = new ArrayList<>();
+        String firstPath = "/api/v1/repositories?prefix=" + prefix + "&page_size=" + pageSize;
+        for (String path = firstPath; ; ) {
+            JsonNode page = JSON.readTree(rest.sendRequest("GET", path, null));
+            page.required("repositories")
+                    .forEach(repository -> names.add(repository.required("name").asText()));
+            if (page.required("next_page_token").isNull()) {
+                return names;
             }
-        });
+            path = firstPath + "&page_token="
+                    + URLEncoder.encode(page.required("next_page_token").asText(), UTF_8);
+        }
     }
 
     /** Sends the request without a token with which git starts. Every repository of the workload is private. */
@@ -233,6 +238,23 @@ final class RecordingClient {
                 });
     }
 
+    /** Posts {@code fields} to {@code resource}, which is "commits" or "merge", and checks the tree of the result. */
+    Response createCommit(
+            Request.CreateCommit request, String resource, Map<String, Object> fields, GeneratedTree expectedTree) {
+        ObjectNode body = JSON.valueToTree(fields);
+        body.put("ref", request.refName()).put("old_id", request.parentIds().getFirst());
+        body.putObject("author").put("name", "Chaos").put("email", "chaos@example.com");
+        return recordCall("rest", request, () -> {
+            JsonNode answer = JSON.readTree(rest.sendRequest("POST", getPath(request.repository(), resource), body));
+            WrongAnswerException.checkEqual(
+                    "tree_id",
+                    expectedTree.object.id.name(),
+                    answer.required("tree_id").asText());
+            return Response.ofRefs(
+                    Map.of(request.refName(), answer.required("commit_id").asText()));
+        });
+    }
+
     Response cloneRepository(String name, Map<String, String> refs) {
         Request.ReadObjects request = new Request.ReadObjects(name, Set.copyOf(refs.values()), true);
         return fetchPack(
@@ -261,10 +283,10 @@ final class RecordingClient {
         });
     }
 
-    Response browseCommit(String name, GeneratedCommit commit, BrowseQuery query) {
+    Response browseCommit(String name, String commitId, BrowseQuery query) {
         return recordCall(
                 "browse",
-                new Request.ReadObjects(name, Set.of(commit.id), false),
+                new Request.ReadObjects(name, Set.of(commitId), false),
                 () -> query.checkAnswer(readResource(name, query.resource())));
     }
 
@@ -300,7 +322,7 @@ final class RecordingClient {
         });
     }
 
-    private static Response runCall(Call call) {
+    static Response runCall(Call call) {
         try {
             return call.sendRequest();
         } catch (IOException e) {

@@ -1,13 +1,10 @@
 package dev.packtable.chaos.workload;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.packtable.chaos.record.Invariant;
 import dev.packtable.chaos.record.Outcome;
 import dev.packtable.chaos.record.Request;
 import dev.packtable.chaos.record.Response;
 import dev.packtable.testkit.client.WrongAnswerException;
-import dev.packtable.testkit.cluster.LocalCluster;
 import dev.packtable.testkit.process.Directories;
 import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;
@@ -22,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Runs {@code packtable import} and {@code packtable export}. A fault may make either fail, and it is then resumed. Once
  * one exits with 0, every repository must be complete. Thread-safe.
  */
-record Transfers(LocalCluster cluster) {
+record Transfers(TargetCluster cluster) {
     private static final int MAX_ATTEMPT_COUNT = 3;
     private static final Expectation SUCCESS =
             new Expectation(Invariant.TRANSFERS_COMPLETE, "success", Response::hasSucceeded);
@@ -73,26 +70,14 @@ record Transfers(LocalCluster cluster) {
     }
 
     private boolean runCommand(RecordingClient client, Object... arguments) {
-        Subprocess command = Subprocess.of("timeout", Probes.TIMEOUT.toSeconds(), cluster.getExecutable())
-                .withArguments(arguments)
-                .withArguments("--dir", cluster.getDirectory());
         Request request = new Request.Assertion(Invariant.TRANSFERS_COMPLETE, "packtable " + List.of(arguments));
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-            if (client.recordCall("transfer", request, () -> classifyResult(command.runUnchecked(new byte[0])))
+            if (client.recordCall("transfer", request, () -> cluster.runCommand(arguments))
                     .hasSucceeded()) {
                 return true;
             }
         }
         return false;
-    }
-
-    /** A fault excuses every failure but an internal error and lost data. The audit requires a success. */
-    private static Response classifyResult(Subprocess.Result result) {
-        Response failure = ErrorClassifier.classifyMessage(result.error() + new String(result.output(), UTF_8));
-        if (failure.outcome() == Outcome.INTERNAL_ERROR || failure.outcome() == Outcome.MISSING_OBJECTS) {
-            return failure;
-        }
-        return result.exitCode() == 0 ? Response.OK : Response.of(Outcome.UNKNOWN, failure.detail());
     }
 
     private static Response checkExport(Path gitDirectory, Map<String, String> expectedRefs) {

@@ -4,8 +4,8 @@ import dev.packtable.chaos.record.HistoryFile;
 import dev.packtable.testkit.cluster.LocalCluster;
 import dev.packtable.testkit.cluster.SshIdentity;
 import dev.packtable.testkit.process.Parallel;
-import dev.packtable.testkit.process.Timing;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,10 +15,12 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
@@ -29,7 +31,9 @@ import java.util.stream.Gatherers;
  */
 public final class Workload implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
-    private static final int MAX_THINK_TIME_MILLIS = 300;
+    private static final Duration MAX_THINK_TIME = Duration.ofMillis(300);
+    private static final Duration MAX_PULL_REQUEST_INTERVAL = Duration.ofSeconds(3);
+    private static final Duration MAX_BACKUP_INTERVAL = Duration.ofSeconds(90);
     private static final int MAX_CONCURRENT_REQUEST_COUNT = 8;
 
     /** The cost of checking a history is exponential in the number of concurrent writes. */
@@ -39,21 +43,23 @@ public final class Workload implements AutoCloseable {
         void runRound(RecordingClient client, RandomGenerator random) throws IOException;
     }
 
-    private final LocalCluster cluster;
+    private final TargetCluster cluster;
+    private final FeedConsumer feedConsumer = new FeedConsumer();
     private final WorkloadState state;
     private final List<RecordingClient> clients;
     private final SplittableRandom seeds;
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final Map<RecordingClient, Semaphore> concurrentRequests = new ConcurrentHashMap<>();
     private final Queue<Exception> failures = new ConcurrentLinkedQueue<>();
-    private volatile boolean isStopped;
+    private final CountDownLatch stopSignal = new CountDownLatch(1);
 
-    public Workload(LocalCluster cluster, HistoryFile history, SplittableRandom seeds, int textBlobBytes) {
+    public Workload(TargetCluster cluster, HistoryFile history, SplittableRandom seeds, int textBlobBytes) {
         this.cluster = cluster;
         state = new WorkloadState(textBlobBytes);
         this.seeds = seeds;
-        clients = cluster.getFrontends().stream()
-                .map(node -> new RecordingClient(node.id(), node.endpoint().withTimeout(REQUEST_TIMEOUT), history))
+        clients = cluster.frontends().entrySet().stream()
+                .map(frontend -> new RecordingClient(
+                        frontend.getKey(), frontend.getValue().withTimeout(REQUEST_TIMEOUT), history))
                 .toList();
     }
 
@@ -70,24 +76,54 @@ public final class Workload implements AutoCloseable {
     private void startClients(int clientsPerGroup, Round round) {
         for (List<RecordingClient> group : groupFrontends(clients)) {
             for (int index = 0; index < clientsPerGroup; index++) {
-                startClient(group, round);
+                startClient(group, MAX_THINK_TIME, round);
             }
         }
     }
 
-    private void startClient(List<RecordingClient> group, Round round) {
+    private void startClient(List<RecordingClient> group, Duration maxThinkTime, Round round) {
         SplittableRandom random = seeds.split();
         startTask(() -> {
-            for (int roundIndex = 0; !isStopped; roundIndex++) {
+            for (int roundIndex = 0; !awaitStop(random.nextLong(maxThinkTime.toMillis())); roundIndex++) {
                 round.runRound(group.get(roundIndex % group.size()), random);
-                Timing.sleep(Duration.ofMillis(random.nextInt(MAX_THINK_TIME_MILLIS)));
             }
         });
     }
 
-    /** Adds one client that runs a {@link ForkNetworkRound} after another, through all front ends. */
-    public void startForkNetworkClient() {
-        startClient(clients, (_, random) -> new ForkNetworkRound(clients, new Transfers(cluster), random).runRound());
+    /** Returns whether the clients were stopped within {@code timeoutMillis}. */
+    private boolean awaitStop(long timeoutMillis) throws InterruptedIOException {
+        try {
+            return stopSignal.await(timeoutMillis, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("a client was interrupted between its rounds");
+        }
+    }
+
+    /** Adds one client each for fork networks, pull requests and the event feed. They use all front ends. */
+    public void startForgeClients() {
+        startClient(
+                clients,
+                MAX_THINK_TIME,
+                (_, random) -> new ForkNetworkRound(clients, new Transfers(cluster), random).runRound());
+        startClient(
+                clients, MAX_PULL_REQUEST_INTERVAL, (_, random) -> new PullRequestRound(clients, random).runRound());
+        // Page sizes are log-uniform, so that many pages end between the events of one repository.
+        startClient(
+                clients,
+                MAX_THINK_TIME,
+                (client, random) ->
+                        feedConsumer.readPage(client, (int) Math.pow(FeedConsumer.MAX_PAGE_SIZE, random.nextDouble())));
+    }
+
+    /** Adds one client that takes snapshots. Nothing else may use {@code backups} until {@link #stopClients}. */
+    public void startBackupClient(Backups backups) {
+        startClient(clients, MAX_BACKUP_INTERVAL, (_, _) -> backups.createSnapshot());
+    }
+
+    /** Reads the event feed to its end. Requires {@link #stopClients}. */
+    public void drainFeed() throws IOException {
+        feedConsumer.drainFeed(createProbes());
     }
 
     /** Adds one client per group that uses only stock git. Requires {@link Probes#createRepositories} and SSH. */
@@ -98,9 +134,9 @@ public final class Workload implements AutoCloseable {
     }
 
     /** Adds three clients per group that check access control. Requires SSH, and a {@link PreReceiveServer} as the callback. */
-    public void startAccessClients() throws IOException {
-        AccessTokens tokens = AccessTokens.createTokens(cluster);
-        Path keyDirectory = Files.createDirectory(cluster.getDirectory().resolve("ssh-client-keys"));
+    public void startAccessClients(LocalCluster nodes) throws IOException {
+        AccessTokens tokens = AccessTokens.createTokens(nodes);
+        Path keyDirectory = Files.createDirectory(nodes.getDirectory().resolve("ssh-client-keys"));
         startClients(2, (client, random) -> new AccessRound(clients, tokens, random).runRound(client));
         startClients(1, new KeyRevocationRound(state, clients, keyDirectory)::runRound);
     }
@@ -113,7 +149,7 @@ public final class Workload implements AutoCloseable {
 
     /** Waits for the requests in progress. Throws if a client has crashed, which invalidates the run. */
     public void stopClients() {
-        isStopped = true;
+        stopSignal.countDown();
         executor.close();
         Exception failure = failures.poll();
         if (failure != null) {

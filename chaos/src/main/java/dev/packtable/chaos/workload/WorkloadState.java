@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 
 /** The repository names and commits that the clients share. Thread-safe. A listed name may be stale, as a user's is. */
 final class WorkloadState {
@@ -15,6 +16,8 @@ final class WorkloadState {
     static final List<String> PERMANENT_NAMES = List.of("strict/root", FORCE_OWNER + "root");
 
     private static final int RECENT_COMMIT_COUNT = 500;
+    private static final Pattern RECORDED_NAME =
+            Pattern.compile("(strict|force|bulk|access|(network|pull)-\\p{XDigit}{16})/.*");
 
     private final List<String> names = new ArrayList<>(PERMANENT_NAMES);
     private final List<GeneratedCommit> commits = new ArrayList<>();
@@ -24,6 +27,11 @@ final class WorkloadState {
 
     WorkloadState(int textBlobBytes) {
         this.textBlobBytes = textBlobBytes;
+    }
+
+    /** Returns whether the history has every change of {@code name}, unlike those of an import or of other users. */
+    static boolean isRecorded(String name) {
+        return RECORDED_NAME.matcher(name).matches();
     }
 
     static boolean allowsForcePush(String name) {

@@ -26,7 +26,7 @@ public final class TokenCommand {
                             names = "--repository",
                             required = true,
                             paramLabel = "PATTERN",
-                            description = "OWNER/NAME, OWNER/* or *. Repeatable.")
+                            description = "OWNER/NAME, OWNER/*, * or id:ID. Repeatable.")
                     List<String> repositories,
             @Option(
                             names = "--permission",

@@ -60,12 +60,13 @@ public final class BackupCommand {
                             id,
                             snapshot.time().toString(),
                             Integer.toString(snapshot.getRepositoryCount()),
-                            Integer.toString(snapshot.pools().size())));
+                            Integer.toString(snapshot.pools().size()),
+                            snapshot.clusterId()));
                 } catch (DamagedBackupException e) {
                     System.err.println("packtable: " + e.getMessage());
                 }
             }
-            TextTable.print(List.of("snapshot", "time", "repositories", "pools"), rows);
+            TextTable.print(List.of("snapshot", "time", "repositories", "pools", "cluster"), rows);
             return rows.size() == ids.size() ? 0 : 1;
         }
     }
@@ -96,13 +97,20 @@ public final class BackupCommand {
             @Parameters(paramLabel = DIRECTORY) Path root,
             @Option(names = "--keep", required = true, paramLabel = "N", description = "Keep the newest N snapshots.")
                     int keepCount,
+            @Option(
+                            names = "--forget-cluster",
+                            paramLabel = "CLUSTER",
+                            description = "Allow the deletion of this cluster's last snapshot. Can be repeated.")
+                    @Nullable
+                    Set<String> forgottenClusterIds,
             @Mixin TransferOptions transferOptions)
             throws IOException, InterruptedException {
         if (keepCount < 1) {
             throw new CommandException("--keep must be at least 1, not " + keepCount);
         }
         try (BackupDirectory directory = BackupDirectory.open(root, Access.PRUNE)) {
-            System.out.println(new BackupPruner(directory, transferOptions.createJobs()).pruneSnapshots(keepCount));
+            System.out.println(new BackupPruner(directory, transferOptions.createJobs())
+                    .pruneSnapshots(keepCount, Objects.requireNonNullElse(forgottenClusterIds, Set.of())));
         }
     }
 
@@ -110,7 +118,7 @@ public final class BackupCommand {
             name = "restore",
             description = {
                 "Restore all repositories and SSH keys, or only the named repositories.",
-                "It skips a repository whose ID or name is live. Run it again to resume."
+                "It skips a repository whose ID is live. Run it again to resume."
             })
     void restoreSnapshot(
             @Parameters(index = "0", paramLabel = DIRECTORY) Path root,
@@ -121,23 +129,63 @@ public final class BackupCommand {
                             names = "--keep-public",
                             description = "Let a named repository be public if it was. Otherwise it is private.")
                     boolean keepsPublic,
+            @Option(
+                            names = "--as",
+                            paramLabel = "OWNER/OTHER",
+                            description =
+                                    "Restore the one named repository as a new private repository, with a new ID.")
+                    @Nullable
+                    RepositoryName newName,
+            @Option(
+                            names = "--allow-live-cluster",
+                            description =
+                                    "Restore everything into a cluster that is in use, with what it has deleted or revoked since.")
+                    boolean allowsLiveCluster,
             @Mixin ScratchOptions scratchOptions,
             @Mixin TransferOptions transferOptions,
             @Mixin EndpointOptions endpointOptions)
             throws IOException, InterruptedException {
+        if (newName != null && (names == null || names.size() != 1 || keepsPublic)) {
+            throw new CommandException("--as needs exactly one OWNER/NAME, and cannot be combined with --keep-public");
+        }
         try (BackupDirectory directory = BackupDirectory.open(root, Access.READ)) {
+            Snapshot snapshot = directory.readSnapshot(
+                    id == null ? directory.listSnapshotIdsOrThrow().getLast() : id);
+            if (id == null && names == null) {
+                requireUnambiguous(directory, snapshot);
+            }
             SnapshotRestorer restorer = new SnapshotRestorer(
-                    directory.readSnapshot(
-                            id == null ? directory.listSnapshotIdsOrThrow().getLast() : id),
+                    snapshot,
                     directory.getDataFiles(),
                     new ApiClient(endpointOptions.resolveEndpoint()),
                     transferOptions.createJobs(),
                     scratchOptions.createScratchDirectory(),
                     names == null || keepsPublic);
             if (names == null) {
-                restorer.restoreCluster();
+                restorer.restoreCluster(allowsLiveCluster);
+            } else if (newName != null) {
+                restorer.restoreCopy(names.iterator().next(), RepositoryName.parseNew(newName.value()));
             } else {
                 restorer.restoreRepositories(names);
+            }
+        }
+    }
+
+    /** A schedule can have made a snapshot of the replacement cluster the {@code newest}. */
+    private static void requireUnambiguous(BackupDirectory directory, Snapshot newest) throws IOException {
+        for (String id : directory.listSnapshotIds().reversed()) {
+            try {
+                Snapshot other = directory.readSnapshot(id);
+                if (other.getRepositoryCount() > newest.getRepositoryCount()
+                        && (newest.getRepositoryCount() == 0
+                                || !other.clusterId().equals(newest.clusterId()))) {
+                    throw new CommandException(
+                            "nothing was restored: the newest snapshot has " + newest.getRepositoryCount()
+                                    + " repositories, but " + id + " of cluster " + other.clusterId() + " has "
+                                    + other.getRepositoryCount() + "; choose one with --snapshot");
+                }
+            } catch (DamagedBackupException e) {
+                System.err.println("warning: " + e.getMessage());
             }
         }
     }

@@ -1,10 +1,13 @@
 package dev.packtable.cli.backup;
 
+import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.transfer.Jobs;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 
 /**
@@ -13,9 +16,9 @@ import java.util.Set;
  */
 record BackupPruner(BackupDirectory directory, Jobs jobs) {
     /** Returns a summary. */
-    String pruneSnapshots(int keepCount) throws IOException, InterruptedException {
+    String pruneSnapshots(int keepCount, Set<String> forgottenClusterIds) throws IOException, InterruptedException {
         List<String> ids = directory.listSnapshotIdsOrThrow();
-        List<String> keptIds = selectKeptSnapshots(ids, keepCount);
+        List<String> keptIds = selectKeptSnapshots(ids, keepCount, forgottenClusterIds);
         List<String> deletedIds =
                 ids.stream().filter(id -> !keptIds.contains(id)).toList();
         Set<DataFile> neededFiles = listCheckpointFiles();
@@ -31,24 +34,57 @@ record BackupPruner(BackupDirectory directory, Jobs jobs) {
         return "deleted " + deletedIds.size() + " snapshots and " + deletedBytes + " bytes";
     }
 
-    /** Returns the newest {@code keepCount} of {@code ids}, and those with the last copy of a pool that the newest skipped. */
-    private List<String> selectKeptSnapshots(List<String> ids, int keepCount) throws IOException {
-        Set<String> missingPoolIds =
-                new HashSet<>(directory.readSnapshot(ids.getLast()).skippedPoolIds());
-        List<String> keptIds = new ArrayList<>();
+    /** Returns the newest {@code keepCount} of {@code ids}, and those with the last copy of a cluster or a skipped pool. */
+    private List<String> selectKeptSnapshots(List<String> ids, int keepCount, Set<String> forgottenClusterIds)
+            throws IOException {
+        Set<String> keptIds =
+                new HashSet<>(ids.reversed().stream().limit(keepCount).toList());
+        Map<String, SequencedMap<String, Snapshot>> snapshotsByClusterId = new LinkedHashMap<>();
         for (String id : ids.reversed()) {
-            boolean hasLastCopy = !missingPoolIds.isEmpty()
-                    && missingPoolIds.removeAll(directory.readSnapshot(id).pools().stream()
-                            .map(Snapshot.Pool::id)
-                            .toList());
-            if (hasLastCopy) {
-                System.out.println("snapshot " + id + " is kept: it has the last copy of a skipped pool");
-            }
-            if (hasLastCopy || keptIds.size() < keepCount) {
-                keptIds.addFirst(id);
+            try {
+                Snapshot snapshot = directory.readSnapshot(id);
+                snapshotsByClusterId
+                        .computeIfAbsent(snapshot.clusterId(), _ -> new LinkedHashMap<>())
+                        .put(id, snapshot);
+            } catch (DamagedBackupException e) {
+                System.err.println("warning: " + e.getMessage());
             }
         }
-        return keptIds;
+        for (String clusterId : forgottenClusterIds) {
+            if (snapshotsByClusterId.remove(clusterId) == null) {
+                throw new CommandException("--forget-cluster " + clusterId
+                        + ": no snapshot is of this cluster; see 'packtable backup list'");
+            }
+        }
+        snapshotsByClusterId
+                .values()
+                .forEach(snapshots -> findLastCopies(snapshots).forEach((id, content) -> {
+                    if (keptIds.add(id)) {
+                        System.out.println("snapshot " + id + " is kept: it has the last copy of " + content);
+                    }
+                }));
+        return ids.stream().filter(keptIds::contains).toList();
+    }
+
+    /** Returns, by snapshot ID, what it has the last copy of. {@code snapshotById} is of one cluster, newest first. */
+    private static Map<String, String> findLastCopies(SequencedMap<String, Snapshot> snapshotById) {
+        Snapshot newest = snapshotById.firstEntry().getValue();
+        Map<String, String> contentById = new LinkedHashMap<>();
+        contentById.put(snapshotById.firstEntry().getKey(), "cluster " + newest.clusterId());
+        // Version 1 snapshots of an empty replacement cannot be told from those of the cluster that it replaces.
+        snapshotById.entrySet().stream()
+                .filter(entry -> entry.getValue().getRepositoryCount() > 0)
+                .findFirst()
+                .ifPresent(entry ->
+                        contentById.putIfAbsent(entry.getKey(), "the repositories of cluster " + newest.clusterId()));
+        Set<String> missingPoolIds = new HashSet<>(newest.skippedPoolIds());
+        snapshotById.forEach((id, snapshot) -> {
+            if (missingPoolIds.removeAll(
+                    snapshot.pools().stream().map(Snapshot.Pool::id).toList())) {
+                contentById.put(id, "a skipped pool");
+            }
+        });
+        return contentById;
     }
 
     private Set<DataFile> listCheckpointFiles() throws IOException {

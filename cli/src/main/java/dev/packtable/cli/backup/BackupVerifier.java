@@ -44,7 +44,9 @@ final class BackupVerifier {
             try {
                 Snapshot snapshot = directory.readSnapshot(id);
                 snapshotById.put(id, snapshot);
-                verifyFile(snapshot.sshKeys());
+                for (DataFile file : snapshot.listClusterFiles()) {
+                    verifyFile(file);
+                }
             } catch (DamagedBackupException e) {
                 System.out.println(e.getMessage());
             }
@@ -54,7 +56,7 @@ final class BackupVerifier {
         for (String id : ids) {
             Snapshot snapshot = snapshotById.get(id);
             boolean isIntact = snapshot != null
-                    && intactFiles.contains(snapshot.sshKeys())
+                    && intactFiles.containsAll(snapshot.listClusterFiles())
                     && snapshot.pools().stream().map(Snapshot.Pool::manifest).allMatch(restorableManifests::contains);
             System.out.println("snapshot " + id + ": " + (isIntact ? "intact" : "damaged"));
             if (!isIntact) {

@@ -3,8 +3,11 @@ package dev.packtable.cli.backup;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.packtable.cli.support.Json;
 import dev.packtable.cli.support.PrivateFiles;
 import dev.packtable.cli.transfer.Jobs;
+import dev.packtable.frontend.request.Latin1Strings;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -67,7 +70,15 @@ record DataFiles(Path root, Path temporaryDirectory) {
         }
     }
 
-    void verifySize(DataFile file) throws IOException {
+    DataFile writeJson(Object value) throws IOException, InterruptedException {
+        return writeText(Latin1Strings.fromText(Json.format(value)));
+    }
+
+    JsonNode readJson(DataFile file) throws IOException {
+        return Json.MAPPER.readTree(Latin1Strings.toText(readText(file)));
+    }
+
+    private void verifySize(DataFile file) throws IOException {
         try {
             long sizeBytes = Files.size(getPath(file));
             if (sizeBytes != file.sizeBytes()) {

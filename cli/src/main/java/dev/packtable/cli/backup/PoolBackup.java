@@ -7,7 +7,6 @@ import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.PoolClient;
 import dev.packtable.cli.client.RequestException;
 import dev.packtable.cli.transfer.Jobs;
-import dev.packtable.cli.transfer.RepositoryImporter;
 import dev.packtable.frontend.request.Problem;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,7 +31,7 @@ record PoolBackup(PoolClient pool, DataFiles files, RefLayers refLayers, Jobs jo
 
     List<PoolClient.Member> listMembers() throws IOException, InterruptedException {
         return jobs.runJob(pool::listMembers).stream()
-                .filter(member -> !RepositoryImporter.isStagingName(ApiClient.getName(member.repository())))
+                .filter(member -> !ApiClient.getName(member.repository()).isStaging())
                 .toList();
     }
 
@@ -40,14 +39,14 @@ record PoolBackup(PoolClient pool, DataFiles files, RefLayers refLayers, Jobs jo
     PoolManifest copyChanges(PoolManifest previous, List<PoolClient.Member> members)
             throws IOException, InterruptedException {
         for (DataFile file : previous.listFiles()) {
-            files.verifySize(file);
+            files.verifyDigest(file);
         }
         PoolManifest manifest = copyRefs(previous, members);
         for (int attempt = 1; ; attempt++) {
             try {
                 return new PoolManifest(copyObjects(previous, manifest), manifest.baseRefFiles(), manifest.members());
             } catch (RequestException e) {
-                if (e.getStatus() != Problem.CONFLICT || attempt == MAX_ATTEMPT_COUNT) {
+                if (!e.isProblem(Problem.CONFLICT) || attempt == MAX_ATTEMPT_COUNT) {
                     throw e;
                 }
                 // GC has removed a tip since its ref was read, so that repository is copied as of a later instant.

@@ -3,12 +3,12 @@ package dev.packtable.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.PoolClient;
+import dev.packtable.cli.client.TransferRecord;
 import dev.packtable.cli.support.CommandException;
-import dev.packtable.cli.support.Json;
 import dev.packtable.cli.transfer.Jobs;
-import dev.packtable.cli.transfer.LiveRepositories;
+import dev.packtable.cli.transfer.PoolLink;
+import dev.packtable.cli.transfer.Provenance;
 import dev.packtable.cli.transfer.TransferBatch;
-import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,7 +27,7 @@ import org.apache.commons.io.file.PathUtils;
 /**
  * Adds one snapshot to a backup. Used once.
  *
- * <p>A listing by name can miss a repository that is being renamed, so it only serves to find pools, whose members are
+ * <p>A listed name can be outdated, so it only serves to find pools, whose members are
  * read by an immutable key. Each repository is read at an instant of its own. A detach can therefore leave one in no pool
  * or in two, and a rename can leave two with one name. Further rounds read the pools concerned again.
  */
@@ -48,7 +48,7 @@ final class SnapshotCreator {
     private final Map<String, DataFile> baseByPoolId = new ConcurrentHashMap<>();
 
     private final Map<String, CopiedPool> copyByPoolId = new ConcurrentSkipListMap<>();
-    private final Set<String> skippedRepositoryIds = ConcurrentHashMap.newKeySet();
+    private final Map<String, String> skippedPoolIdByRepositoryId = new ConcurrentHashMap<>();
 
     SnapshotCreator(BackupDirectory directory, ApiClient api, Jobs jobs, boolean isFull, Set<String> skippedPoolIds) {
         this.directory = directory;
@@ -65,7 +65,9 @@ final class SnapshotCreator {
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
         deletePartialFiles();
         // This fails at once for a token that could list only some of the repositories.
-        DataFile sshKeys = files.writeText(Latin1Strings.fromText(Json.format(api.listSshKeys())));
+        DataFile sshKeys = files.writeJson(api.listSshKeys());
+        String clusterId =
+                jobs.runJob(() -> ClusterIdentity.findOrCreateId(api)).orElse(Snapshot.NO_CLUSTER);
         Map<String, DataFile> previousManifests = readPreviousManifests();
         if (!checkpoints.isFull()) {
             baseByPoolId.putAll(previousManifests);
@@ -79,9 +81,23 @@ final class SnapshotCreator {
                         entry.getValue().file()))
                 .toList();
         String id = directory.addSnapshot(new Snapshot(
-                startTime, sshKeys, pools, skippedPoolIds.stream().sorted().toList()));
+                startTime,
+                clusterId,
+                sshKeys,
+                clusterId.equals(Snapshot.NO_CLUSTER) ? Optional.empty() : copyTransferRecords(),
+                pools,
+                skippedPoolIdByRepositoryId.values().stream()
+                        .distinct()
+                        .sorted()
+                        .toList()));
         PathUtils.cleanDirectory(files.temporaryDirectory());
         return id;
+    }
+
+    private Optional<DataFile> copyTransferRecords() throws IOException, InterruptedException {
+        Map<String, JsonNode> records = jobs.runJob(
+                () -> TransferRecord.readAll(api, JsonNode.class, Provenance.KEY_PREFIX, PoolLink.KEY_PREFIX));
+        return records.isEmpty() ? Optional.empty() : Optional.of(files.writeJson(records));
     }
 
     private void deletePartialFiles() throws IOException {
@@ -106,20 +122,21 @@ final class SnapshotCreator {
     }
 
     private void copyAllPools(Set<String> knownPoolIds) throws IOException, InterruptedException {
-        Map<String, RepositoryName> pending = listNamesById();
+        RepositoryLister lister = jobs.runJob(() -> RepositoryLister.open(api));
+        Map<String, RepositoryName> pending = jobs.runJob(lister::listNamesById);
         Set<String> requiredIds = new HashSet<>(pending.keySet());
         Set<String> poolIds = knownPoolIds;
         try (TransferBatch batch = new TransferBatch(pending.size())) {
             for (int round = 1; round <= MAX_ROUND_COUNT; round++) {
                 new Round(batch).copyPools(poolIds, pending);
                 batch.throwIfAnyFailed("no snapshot was added. Run the command again to resume, or see --skip-pool");
-                pending = listNamesById();
+                pending = jobs.runJob(lister::listNamesById);
                 if (round == 1) {
                     // What first appears in a later listing is new, and waiting for all of that would never end.
                     requiredIds.addAll(pending.keySet());
                 }
                 pending.keySet().retainAll(requiredIds);
-                pending.keySet().removeAll(skippedRepositoryIds);
+                pending.keySet().removeAll(skippedPoolIdByRepositoryId.keySet());
                 for (CopiedPool copy : copyByPoolId.values()) {
                     copy.manifest().members().stream()
                             .map(PoolManifest.Member::getId)
@@ -134,10 +151,6 @@ final class SnapshotCreator {
         throw new CommandException(
                 "no snapshot was added: after " + MAX_ROUND_COUNT + " rounds, repositories " + pending.values()
                         + " are in no copied pool, and pools " + poolIds + " repeat a repository ID or name");
-    }
-
-    private Map<String, RepositoryName> listNamesById() throws IOException, InterruptedException {
-        return jobs.runJob(() -> LiveRepositories.read(api, "")).nameById();
     }
 
     /** Returns the pools that have a repository ID or name in common with another member of the snapshot. */
@@ -228,7 +241,7 @@ final class SnapshotCreator {
                     + ApiClient.getName(members.getFirst().repository());
             batch.runTransfer(label, members.size(), () -> {
                 if (skippedPoolIds.contains(poolId)) {
-                    skippedRepositoryIds.addAll(ids);
+                    ids.forEach(id -> skippedPoolIdByRepositoryId.put(id, poolId));
                     return "skipped: its " + members.size() + " repositories are not in this snapshot";
                 }
                 return copyPool(backup, members);

@@ -3,15 +3,15 @@ package dev.packtable.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.packtable.cli.client.ApiClient;
+import dev.packtable.cli.client.TransferRecord;
 import dev.packtable.cli.support.CommandException;
-import dev.packtable.cli.support.Json;
 import dev.packtable.cli.transfer.ConflictPolicy;
 import dev.packtable.cli.transfer.Jobs;
 import dev.packtable.cli.transfer.PoolImporter;
+import dev.packtable.cli.transfer.Provenance;
 import dev.packtable.cli.transfer.SourcePool;
 import dev.packtable.cli.transfer.SourceRepository;
 import dev.packtable.cli.transfer.TransferBatch;
-import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,10 +19,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Restores from one snapshot, by importing from a scratch copy of each pool.
@@ -31,14 +35,46 @@ import java.util.stream.Collectors;
  */
 record SnapshotRestorer(
         Snapshot snapshot, DataFiles files, ApiClient api, Jobs jobs, Path scratchDirectory, boolean keepsPublic) {
-    void restoreCluster() throws IOException, InterruptedException {
-        TransferBatch batch = restorePools(snapshot.pools(), snapshot.getRepositoryCount(), _ -> true);
+    void restoreCluster(boolean allowsLiveCluster) throws IOException, InterruptedException {
+        RestoreGuard guard = new RestoreGuard(api);
+        boolean isLive = jobs.runJob(() -> guard.isClusterLive(snapshot));
+        if (!isLive) {
+            jobs.runJob(guard, RestoreGuard::recordStart);
+        } else if (!allowsLiveCluster) {
+            throw new CommandException(
+                    "nothing was restored: the cluster is in use, or is the one that this snapshot was"
+                            + " taken from, so deleted repositories and revoked SSH keys would return; name the repositories to"
+                            + " restore, choose another --snapshot, or pass --allow-live-cluster");
+        }
+        restoreTransferRecords(_ -> true);
+        TransferBatch batch = restorePools(snapshot.pools(), snapshot.getRepositoryCount(), Stream::of);
         restoreSshKeys();
+        if (!isLive) {
+            jobs.runJob(guard, RestoreGuard::recordEnd);
+        }
         throwIfAnyFailed(batch);
+        if (!snapshot.skippedPoolIds().isEmpty()) {
+            throw new CommandException("the repositories of pools " + snapshot.skippedPoolIds()
+                    + " are missing, because this snapshot skipped them; restore them from an earlier --snapshot");
+        }
     }
 
     void restoreRepositories(Set<RepositoryName> names) throws IOException, InterruptedException {
-        throwIfAnyFailed(restorePools(findPools(names), names.size(), names::contains));
+        List<Snapshot.Pool> pools = findPools(names);
+        restoreTransferRecords(names.stream().map(Provenance::getKey).collect(Collectors.toSet())::contains);
+        throwIfAnyFailed(restorePools(
+                pools, names.size(), member -> names.contains(member.name()) ? Stream.of(member) : Stream.empty()));
+    }
+
+    /** Restores {@code name} as a new repository, with a new ID. */
+    void restoreCopy(RepositoryName name, RepositoryName newName) throws IOException, InterruptedException {
+        String newId = UUID.randomUUID().toString().replace("-", "");
+        throwIfAnyFailed(restorePools(
+                findPools(Set.of(name)),
+                1,
+                member -> member.name().equals(name)
+                        ? Stream.of(new SourceRepository(newName, member.origin(), newId, member.reader()))
+                        : Stream.empty()));
     }
 
     private static void throwIfAnyFailed(TransferBatch batch) {
@@ -68,7 +104,9 @@ record SnapshotRestorer(
     }
 
     private TransferBatch restorePools(
-            List<Snapshot.Pool> pools, int repositoryCount, Predicate<RepositoryName> isSelected)
+            List<Snapshot.Pool> pools,
+            int repositoryCount,
+            Function<SourceRepository, Stream<SourceRepository>> selectTarget)
             throws IOException, InterruptedException {
         RefLayers refLayers = new RefLayers(files);
         // A large pool starts with one long push, beside which the small pools can run.
@@ -83,13 +121,15 @@ record SnapshotRestorer(
                     List<SourceRepository> members = manifest.members().stream()
                             .map(member -> new SourceRepository(
                                     member.getName(),
+                                    "a backup of " + member.getId(),
                                     member.getId(),
                                     () -> new SourceRepository.Content(
                                             scratch.loadPacks(manifest.packs()),
                                             refLayers.readRefs(member.refs()),
                                             selectSettings(member))))
+                            .flatMap(selectTarget)
                             .toList();
-                    importer.importPool(new SourcePool(pool.id(), members), isSelected);
+                    importer.importPool(new SourcePool(pool.id(), pool.id(), members), _ -> true);
                 } catch (DamagedBackupException e) {
                     batch.reportFailure("pool " + pool.id(), pool.repositoryCount(), e);
                 }
@@ -104,8 +144,28 @@ record SnapshotRestorer(
                 : member.repository().<ObjectNode>deepCopy().put("public", false);
     }
 
+    /** A record that the cluster has is newer than the snapshot's, and stays. */
+    private void restoreTransferRecords(Predicate<String> isKeySelected) throws IOException, InterruptedException {
+        if (snapshot.transferRecords().isEmpty()) {
+            return;
+        }
+        List<Map.Entry<String, JsonNode>> entries = files.readJson(
+                        snapshot.transferRecords().get())
+                .propertyStream()
+                .filter(entry -> isKeySelected.test(entry.getKey()))
+                .toList();
+        jobs.forEach(entries, entry -> jobs.runJob(entry, this::addTransferRecord));
+    }
+
+    private void addTransferRecord(Map.Entry<String, JsonNode> entry) throws IOException, InterruptedException {
+        TransferRecord<JsonNode> record = TransferRecord.read(api, entry.getKey(), JsonNode.class);
+        if (record.findValue().isEmpty()) {
+            record.writeValue(entry.getValue());
+        }
+    }
+
     private void restoreSshKeys() throws IOException, InterruptedException {
-        JsonNode keys = Json.MAPPER.readTree(Latin1Strings.toText(files.readText(snapshot.sshKeys())));
+        JsonNode keys = files.readJson(snapshot.sshKeys());
         AtomicInteger restoredCount = new AtomicInteger();
         jobs.forEach(keys.valueStream().toList(), key -> {
             if (jobs.runJob(() -> api.addSshKey(key))) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.support.HttpClients;
 import dev.packtable.cli.support.Json;
+import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
@@ -29,7 +30,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +43,21 @@ public final class ApiClient {
 
     private final Endpoint endpoint;
     private final HttpClient client;
+    private final @Nullable String repositoryId;
 
     public ApiClient(Endpoint endpoint) throws IOException {
+        this(endpoint, HttpClients.create(endpoint.caFile()), null);
+    }
+
+    private ApiClient(Endpoint endpoint, HttpClient client, @Nullable String repositoryId) {
         this.endpoint = endpoint;
-        this.client = HttpClients.create(endpoint.caFile());
+        this.client = client;
+        this.repositoryId = repositoryId;
+    }
+
+    /** Returns a client that can change only the repository with {@code id}, even if another one takes its name. */
+    public ApiClient restrictToRepository(String id) {
+        return new ApiClient(endpoint, client, id);
     }
 
     /** Creates an empty repository, or a fork if {@code parent} is not null. */
@@ -98,27 +110,6 @@ public final class ApiClient {
         return call("GET", REPOSITORIES + "/" + name + "/-/ref-log" + query, null);
     }
 
-    /** Returns whether the subject of any entry of the ref log matches {@code condition}. */
-    public boolean hasRefLogSubject(RepositoryName name, Predicate<String> condition)
-            throws IOException, InterruptedException {
-        String query = "";
-        while (true) {
-            JsonNode page = readRefLog(name, query);
-            if (page.required("entries")
-                    .valueStream()
-                    .map(entry -> entry.required("subject").asText())
-                    .anyMatch(condition)) {
-                return true;
-            }
-            String nextQuery =
-                    "?cursor=" + URLEncoder.encode(page.required("next_cursor").asText(), UTF_8);
-            if (nextQuery.equals(query)) {
-                return false;
-            }
-            query = nextQuery;
-        }
-    }
-
     /** Returns the names that start with {@code prefix}, from all pages. */
     public List<RepositoryName> listRepositories(String prefix) throws IOException, InterruptedException {
         return describeRepositories(prefix).stream().map(ApiClient::getName).toList();
@@ -166,6 +157,19 @@ public final class ApiClient {
         throw new CommandException(endpoint + " closed the connection before the maintenance of " + name + " finished");
     }
 
+    /** Passes all events after {@code cursor} to {@code consumer}, without waiting, and returns the next cursor. */
+    public String readEvents(String cursor, Consumer<JsonNode> consumer) throws IOException, InterruptedException {
+        String nextCursor = cursor;
+        JsonNode page;
+        do {
+            page = call(
+                    "GET", "/events?page_size=" + PAGE_SIZE + "&cursor=" + URLEncoder.encode(nextCursor, UTF_8), null);
+            page.required("events").forEach(consumer);
+            nextCursor = page.required("next_cursor").asText();
+        } while (!page.required("events").isEmpty());
+        return nextCursor;
+    }
+
     public List<JsonNode> listSshKeys() throws IOException, InterruptedException {
         return listItems("/ssh-keys", "ssh_keys");
     }
@@ -211,7 +215,7 @@ public final class ApiClient {
         return items;
     }
 
-    /** Returns nothing for a 404. */
+    /** Returns nothing for a front end's 404. */
     Optional<JsonNode> callUnlessAbsent(String method, String path) throws IOException, InterruptedException {
         return callUnless(Problem.NOT_FOUND, method, path, null);
     }
@@ -221,14 +225,14 @@ public final class ApiClient {
         try {
             return Optional.of(call(method, path, body));
         } catch (RequestException e) {
-            if (e.getStatus() == status) {
+            if (e.isProblem(status)) {
                 return Optional.empty();
             }
             throw e;
         }
     }
 
-    private JsonNode call(String method, String path, @Nullable Object body) throws IOException, InterruptedException {
+    JsonNode call(String method, String path, @Nullable Object body) throws IOException, InterruptedException {
         return Json.MAPPER.readTree(
                 getBodyOrThrow(send(createApiRequest(method, path, body).timeout(REQUEST_TIMEOUT)))
                         .readAllBytes());
@@ -240,9 +244,10 @@ public final class ApiClient {
     }
 
     private HttpRequest.Builder createRequest(String path, String contentType) {
-        return HttpRequest.newBuilder(endpoint.resolvePath(path))
+        HttpRequest.Builder request = HttpRequest.newBuilder(endpoint.resolvePath(path))
                 .header("Authorization", "Bearer " + endpoint.token())
                 .header("Content-Type", contentType);
+        return repositoryId == null ? request : request.header(Grant.REPOSITORY_ID_HEADER, repositoryId);
     }
 
     private HttpResponse<InputStream> send(HttpRequest.Builder request) throws InterruptedException {
@@ -270,7 +275,8 @@ public final class ApiClient {
                     isProblem
                             ? describeProblem(Json.MAPPER.readTree(body))
                             : endpoint + " answered with HTTP " + response.statusCode(),
-                    response.statusCode());
+                    response.statusCode(),
+                    isProblem);
         }
     }
 

@@ -11,15 +11,22 @@ public final class RequestException extends CommandException {
             Pattern.compile("retry later|outcome unknown|returned error: 50[234]");
 
     private final int status;
+    private final boolean isFromFrontend;
 
     public RequestException(String message, int status) {
+        this(message, status, /* isFromFrontend= */ true);
+    }
+
+    RequestException(String message, int status, boolean isFromFrontend) {
         super(message);
         this.status = status;
+        this.isFromFrontend = isFromFrontend;
     }
 
     RequestException(String message, Throwable cause) {
         super(message, cause);
         this.status = NO_RESPONSE;
+        this.isFromFrontend = false;
     }
 
     /** Within Git's protocol, only the text of an error tells its kind. */
@@ -32,6 +39,11 @@ public final class RequestException extends CommandException {
     /** Returns the HTTP status, or 0 if no complete response arrived. */
     public int getStatus() {
         return status;
+    }
+
+    /** Returns whether a front end answered with {@code expectedStatus}. A proxy's status says nothing about the data. */
+    public boolean isProblem(int expectedStatus) {
+        return isFromFrontend && status == expectedStatus;
     }
 
     /** Returns whether the cause is overload or a failed node, which a later attempt may not meet. */

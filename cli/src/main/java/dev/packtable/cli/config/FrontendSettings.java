@@ -1,16 +1,19 @@
 package dev.packtable.cli.config;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.packtable.cli.support.CommandException;
 import dev.packtable.cluster.Address;
 import dev.packtable.cluster.TableClientConfig;
 import dev.packtable.frontend.FrontendConfig;
 import dev.packtable.frontend.FrontendLimits;
 import dev.packtable.frontend.access.ForgeUrls;
+import dev.packtable.store.MemoryLayout;
 import dev.packtable.store.StoreOptions;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** The configuration file of a front end. docs/configuration.md describes each key. */
@@ -75,16 +78,43 @@ public record FrontendSettings(
         return warmUpTime.orElse(DEFAULT_WARM_UP_TIME);
     }
 
+    /** Returns the options of the JVM that is to run this front end. */
+    public List<String> listJvmOptions() {
+        long limitBytes = getMemoryLimitBytes();
+        if (limitBytes < MemoryLayout.MIN_LIMIT_BYTES) {
+            throw new CommandException(
+                    "a front end needs at least %s of memory, and memory_limit or the machine allows %s"
+                            .formatted(new ByteSize(MemoryLayout.MIN_LIMIT_BYTES), new ByteSize(limitBytes)));
+        }
+        // Unlike -Xms, these yield to an operator's smaller -Xmx.
+        return List.of(
+                "-XX:MaxRAM=" + MemoryLayout.forLimit(limitBytes).heapBytes(),
+                "-XX:InitialRAMPercentage=100",
+                "-XX:MinRAMPercentage=100",
+                "-XX:MaxRAMPercentage=100");
+    }
+
+    /** Returns the layout of this process, whose heap an operator may have sized. */
+    public MemoryLayout computeMemoryLayout() {
+        return getDefaultLayout().withHeapCacheBytes(computeCacheSizes().heapBytes());
+    }
+
     public CacheSizes computeCacheSizes() {
+        MemoryLayout layout = getDefaultLayout();
+        return cacheSize.map(size -> CacheSizes.divide(size, layout)).orElse(CacheSizes.computeDefault(layout));
+    }
+
+    private MemoryLayout getDefaultLayout() {
+        return new MemoryLayout(
+                getMemoryLimitBytes(), MemoryLayout.forCurrentHeap().heapBytes());
+    }
+
+    private long getMemoryLimitBytes() {
         long machineBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        long memoryBytes = Math.min(
+        return Math.min(
                 machineBytes,
                 memoryLimit.map(ByteSize::bytes).orElse(Long.getLong(MEMORY_SHARE_PROPERTY, machineBytes)));
-        long maxHeapBytes = Runtime.getRuntime().maxMemory();
-        return cacheSize
-                .map(size -> CacheSizes.divide(size, memoryBytes, maxHeapBytes))
-                .orElse(CacheSizes.computeDefault(memoryBytes, maxHeapBytes));
     }
 
     public StoreOptions toStoreOptions() {

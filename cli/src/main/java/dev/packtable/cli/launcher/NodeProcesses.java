@@ -81,7 +81,15 @@ final class NodeProcesses {
     }
 
     private boolean waitForExit(List<LocalNode> nodes, Duration timeout) throws InterruptedException {
-        return waitUntil(() -> nodes.stream().allMatch(node -> findProcess(node).isEmpty()), timeout);
+        if (!waitUntil(() -> nodes.stream().allMatch(node -> findProcess(node).isEmpty()), timeout)) {
+            return false;
+        }
+        // An exiting process loses its command line before the kernel closes its sockets.
+        waitUntil(
+                () -> nodes.stream()
+                        .allMatch(node -> Ports.areNodePortsFree(node.url().getPort())),
+                KILL_TIMEOUT);
+        return true;
     }
 
     /** Sends SIGTERM, then SIGKILL to each node that is still running after {@link #STOP_TIMEOUT}. */

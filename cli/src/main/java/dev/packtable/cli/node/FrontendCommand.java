@@ -42,9 +42,17 @@ public final class FrontendCommand implements Callable<Integer> {
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's YAML file.")
     private Path configFile;
 
+    /** For bin/packtable, which sizes the JVM before it starts it. */
+    @Option(names = "--print-jvm-options", hidden = true)
+    private boolean shouldPrintJvmOptions;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         FrontendSettings settings = ConfigReader.read(configFile, FrontendSettings.class);
+        if (shouldPrintJvmOptions) {
+            settings.listJvmOptions().forEach(System.out::println);
+            return 0;
+        }
         FrontendConfig serverConfig = settings.toServerConfig();
         StoreOptions storeOptions = settings.toStoreOptions();
         Files.createDirectories(storeOptions.scratchDirectory());
@@ -52,13 +60,14 @@ public final class FrontendCommand implements Callable<Integer> {
         PrometheusMeterRegistry registry = NodeProcess.createRegistry();
         TableClient client = TableClient.connect(settings.toClientConfig(), registry);
         Tables tables = ClusterTables.getTables(client);
-        StoreRuntime runtime = new SystemRuntime(registry);
+        StoreRuntime runtime = new SystemRuntime(registry, settings.computeMemoryLayout());
         CacheSizes cacheSizes = settings.computeCacheSizes();
         StoreCaches caches = StoreCaches.create(runtime, cacheSizes.heapBytes(), cacheSizes.offHeapBytes());
         registry.gauge("packtable.cache.off.heap.used.bytes", caches.offHeap(), OffHeapChunkCache::getUsedBytes);
         registry.gauge("packtable.cache.off.heap.max.bytes", caches, StoreCaches::offHeapBytes);
         TableRepositoryStore store =
                 new TableRepositoryStore(tables, storeOptions, runtime, caches, ObjectHasher.SHA_1);
+        store.startNamePreload();
         CacheRefill cacheRefill = store.createCacheRefill(storeOptions.scratchDirectory());
         Future<?> refill = CompletableFuture.runAsync(cacheRefill::refillCache, runtime::startCpuTask)
                 .orTimeout(MAX_REFILL_WAIT.toSeconds(), TimeUnit.SECONDS);
@@ -67,7 +76,7 @@ public final class FrontendCommand implements Callable<Integer> {
                 serverConfig,
                 new FrontendServices(
                         store,
-                        caches::clear,
+                        store::clearCaches,
                         tables.metadata(),
                         registry,
                         () -> client.isReady() && refill.isDone() && warmUp.isDone(),

@@ -49,6 +49,12 @@ public final class ImportCommand implements Callable<Integer> {
             description = "Like --update, but also discard pushes that the cluster has taken from others.")
     private boolean isOverwrite;
 
+    @Option(
+            names = "--adopt",
+            description =
+                    "Like --update, but also replace the refs of a repository that has no record of an import from its source.")
+    private boolean isAdopt;
+
     @Mixin
     private TransferOptions transferOptions;
 
@@ -89,7 +95,11 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     private ConflictPolicy getPolicy() {
-        if (isOverwrite) {
+        if (isAdopt && isOverwrite) {
+            throw new CommandException("--adopt and --overwrite cannot be combined; run one after the other");
+        } else if (isAdopt) {
+            return ConflictPolicy.ADOPT;
+        } else if (isOverwrite) {
             return ConflictPolicy.OVERWRITE;
         }
         return isUpdate ? ConflictPolicy.UPDATE : ConflictPolicy.FAIL;

@@ -72,12 +72,16 @@ final class ImportPlan {
         String poolId = metadata.map(ExportMetadata::getPoolId).orElse(null);
         String poolKey = poolId != null ? poolId : followAlternates(objects).toString();
         List<SourceRepository> members = poolByKey
-                .computeIfAbsent(poolKey, _ -> new SourcePool(poolId, new ArrayList<>()))
+                .computeIfAbsent(poolKey, _ -> new SourcePool(poolKey, poolId, new ArrayList<>()))
                 .members();
         // The repository that owns the shared objects is the upstream, so it goes first.
         members.add(
                 poolKey.equals(objects.toString()) ? 0 : members.size(),
-                new SourceRepository(name, id, new BareRepositoryReader(directory, id)));
+                new SourceRepository(
+                        name,
+                        id != null ? "an export of " + id : directory.toFile().getCanonicalPath(),
+                        id,
+                        new BareRepositoryReader(directory, id)));
     }
 
     /** Returns the object directory at the end of the chain of first alternates. */

@@ -68,6 +68,14 @@ public final class Jobs {
         }
     }
 
+    /** Runs {@code action} on {@code item} as a job. */
+    public <T> void runJob(T item, Action<T> action) throws IOException, InterruptedException {
+        runJob(() -> {
+            action.accept(item);
+            return item;
+        });
+    }
+
     /** Applies {@code action} to the items concurrently, until one fails. Calls can be nested, since they take no permit. */
     public <T> void forEach(Collection<T> items, Action<T> action) throws IOException, InterruptedException {
         Queue<T> queue = new ConcurrentLinkedQueue<>(items);

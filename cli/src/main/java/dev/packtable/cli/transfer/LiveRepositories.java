@@ -14,7 +14,7 @@ public record LiveRepositories(Map<RepositoryName, String> idByName, Map<String,
         LiveRepositories live = new LiveRepositories(new LinkedHashMap<>(), new HashMap<>());
         for (JsonNode repository : api.describeRepositories(prefix)) {
             RepositoryName name = ApiClient.getName(repository);
-            if (!RepositoryImporter.isStagingName(name)) {
+            if (!name.isStaging()) {
                 live.idByName.put(name, ApiClient.getId(repository));
                 live.nameById.put(ApiClient.getId(repository), name);
             }

@@ -4,6 +4,7 @@ import dev.packtable.cli.client.Git;
 import dev.packtable.cli.client.GitTransport;
 import dev.packtable.cli.client.PackVerifier;
 import dev.packtable.cli.support.CommandException;
+import dev.packtable.store.PushTooLargeException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,9 +12,7 @@ import java.io.SequenceInputStream;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -21,31 +20,53 @@ import org.eclipse.jgit.lib.ObjectId;
 /**
  * Does what {@code git push --mirror} does, and then reads back what it sent. Over HTTP, git compares each refspec with
  * each ref, which takes it 10 s for 4,000 refs. Here it only builds the pack.
+ *
+ * @param beforePush gets each atomic change before it is sent
  */
-record MirrorPush(Git source, GitTransport target) {
+record MirrorPush(Git source, GitTransport target, Jobs.Action<RefChange> beforePush) {
     private static final String ZERO_ID = ObjectId.zeroId().name();
+
+    /** A front end holds all commands of a push in memory. */
+    private static final int MAX_COMMAND_COUNT = 100_000;
 
     /**
      * Changes the target's refs from {@code oldRefs} to {@code newRefs}, which must differ. Both map names to object IDs.
-     * Returns the server's warnings.
+     * The change is atomic unless it exceeds the limits of one push. Returns the server's warnings.
      */
     List<String> pushRefs(Map<String, String> oldRefs, Map<String, String> newRefs)
             throws IOException, InterruptedException {
-        List<String> changedNames = Stream.concat(oldRefs.keySet().stream(), newRefs.keySet().stream())
-                .filter(name -> !Objects.equals(oldRefs.get(name), newRefs.get(name)))
-                .distinct()
-                .sorted()
-                .toList();
-        List<String> commands = changedNames.stream()
+        RefChange change = new RefChange(source, oldRefs, newRefs);
+        List<String> commands = change.listChangedNames().stream()
                 .map(name ->
                         oldRefs.getOrDefault(name, ZERO_ID) + " " + newRefs.getOrDefault(name, ZERO_ID) + " " + name)
                 .toList();
-        Set<String> wants =
-                changedNames.stream().map(newRefs::get).filter(Objects::nonNull).collect(Collectors.toSet());
+        if (commands.size() > MAX_COMMAND_COUNT) {
+            return pushInTwoSteps(change, change.splitByNames().orElseThrow());
+        }
+        beforePush.accept(change);
+        try {
+            return sendPush(commands, change);
+        } catch (CommandException e) {
+            if (!String.valueOf(e.getMessage()).contains(PushTooLargeException.ADVICE)) {
+                throw e;
+            }
+            return pushInTwoSteps(change, change.splitByObjects().orElseThrow(() -> e));
+        }
+    }
+
+    private List<String> pushInTwoSteps(RefChange change, Map<String, String> intermediateRefs)
+            throws IOException, InterruptedException {
+        List<String> warnings = pushRefs(change.oldRefs(), intermediateRefs);
+        return Stream.concat(warnings.stream(), pushRefs(intermediateRefs, change.newRefs()).stream())
+                .toList();
+    }
+
+    private List<String> sendPush(List<String> commands, RefChange change) throws IOException, InterruptedException {
+        Set<String> wants = change.listWants();
         if (wants.isEmpty()) {
             return target.pushImport(commands, InputStream.nullInputStream());
         }
-        Set<String> haves = source.findObjectTypes(oldRefs.values()).keySet();
+        Set<String> haves = change.findHaves();
         try (InputStream pack = source.openPack(wants, haves)) {
             // The header follows git's object enumeration, during which the push should not hold a slot of the front
             // end.

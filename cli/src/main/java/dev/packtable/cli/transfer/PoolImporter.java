@@ -2,7 +2,7 @@ package dev.packtable.cli.transfer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.cli.client.ApiClient;
-import dev.packtable.cli.client.PoolClient;
+import dev.packtable.cli.support.CommandException;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class PoolImporter {
     private final ApiClient api;
     private final RepositoryImporter importer;
+    private final RepositoryUpdater updater;
     private final ConflictPolicy policy;
     private final Jobs jobs;
     private final TransferBatch batch;
@@ -25,6 +26,7 @@ public final class PoolImporter {
             ApiClient api, RepositoryImporter importer, ConflictPolicy policy, Jobs jobs, TransferBatch batch) {
         this.api = api;
         this.importer = importer;
+        this.updater = new RepositoryUpdater(api, policy);
         this.policy = policy;
         this.jobs = jobs;
         this.batch = batch;
@@ -32,7 +34,12 @@ public final class PoolImporter {
 
     public static PoolImporter open(ApiClient api, ConflictPolicy policy, Jobs jobs, TransferBatch batch)
             throws IOException, InterruptedException {
-        return new PoolImporter(api, RepositoryImporter.open(api), policy, jobs, batch);
+        return new PoolImporter(
+                api,
+                RepositoryImporter.open(api, /* recordsProvenance= */ policy != ConflictPolicy.SKIP),
+                policy,
+                jobs,
+                batch);
     }
 
     /** Imports the selected members of {@code pool}, and reports each to the batch. */
@@ -50,64 +57,63 @@ public final class PoolImporter {
 
     private void runImport(SourcePool pool, SourceRepository member, AtomicReference<@Nullable RepositoryName> parent)
             throws InterruptedException {
-        batch.runTransfer(
-                member.name().value(),
-                () -> jobs.runJob(() -> {
-                    if (parent.get() == null) {
-                        findLiveMember(pool).ifPresent(parent::set);
-                    }
-                    return importMember(member, parent);
-                }));
+        batch.runTransfer(member.name().value(), () -> jobs.runJob(() -> importMember(pool, member, parent)));
     }
 
-    private String importMember(SourceRepository member, AtomicReference<@Nullable RepositoryName> parent)
+    private String importMember(
+            SourcePool pool, SourceRepository member, AtomicReference<@Nullable RepositoryName> parent)
             throws IOException, InterruptedException {
+        if (parent.get() == null) {
+            PoolLink.findLiveMember(api, pool).ifPresent(parent::set);
+        }
+        JsonNode existing = api.findRepository(member.name()).orElse(null);
+        boolean hasSourceId = existing != null && ApiClient.getId(existing).equals(member.id());
+        if (hasSourceId && policy == ConflictPolicy.SKIP) {
+            return "skipped: its ID is live as " + member.name();
+        }
         RepositoryName liveName =
-                member.id() == null ? null : getLive().nameById().get(member.id());
-        if (liveName != null && (policy == ConflictPolicy.SKIP || !liveName.equals(member.name()))) {
+                hasSourceId || member.id() == null ? null : getLive().nameById().get(member.id());
+        if (member.name().equals(liveName)) {
+            throw new CommandException("it was renamed or deleted during the import");
+        } else if (liveName != null && !policy.isUpdate()) {
             return "skipped: its ID is live as " + liveName;
-        }
-        Optional<JsonNode> existing = api.findRepository(member.name());
-        if (existing.isPresent()) {
-            if (ApiClient.getId(existing.get()).equals(member.id())) {
-                // An earlier attempt can have succeeded without an answer, after the live repositories were listed.
-                parent.compareAndSet(null, member.name());
-            }
-            return policy == ConflictPolicy.SKIP
-                    ? "skipped: its name is in use"
-                    : importer.updateRepository(member, existing.get(), policy);
         } else if (liveName != null) {
-            return "skipped: it was renamed or deleted during the import";
+            throw createRenameError(liveName);
+        } else if (existing != null && policy == ConflictPolicy.SKIP) {
+            throw new CommandException("another repository has its name; rename or delete that one, or see --as");
+        } else if (existing != null) {
+            String summary = updater.updateRepository(member, existing);
+            if (policy == ConflictPolicy.ADOPT && parent.get() == null) {
+                PoolLink.linkToPoolOf(api, pool, member.name());
+                parent.set(member.name());
+            }
+            return summary;
+        } else if (policy.isUpdate()) {
+            refuseRevival(member);
         }
-        String summary = importer.createRepository(member, parent.get());
+        String summary = importer.createRepository(pool, member, parent.get());
         parent.compareAndSet(null, member.name());
         return summary;
     }
 
-    private Optional<RepositoryName> findLiveMember(SourcePool pool) throws IOException, InterruptedException {
-        if (pool.id() != null) {
-            // In the cluster that the pool came from, it may by now have only members that the source lacks.
-            for (PoolClient.Member member : new PoolClient(api, pool.id()).listMembers()) {
-                RepositoryName name = ApiClient.getName(member.repository());
-                if (!RepositoryImporter.isStagingName(name)) {
-                    return Optional.of(name);
-                }
-            }
+    /** Throws if {@code member}, whose name is unused, has been imported under that name before. */
+    private void refuseRevival(SourceRepository member) throws IOException, InterruptedException {
+        Optional<Provenance> previous = Provenance.read(api, member.name()).findValue();
+        if (previous.isEmpty()) {
+            return;
         }
-        // Upstream is tried by name, so that the cut-over of one repository needs no listing of all.
-        SourceRepository upstream = pool.members().getFirst();
-        if (upstream.id() == null && pool.members().size() == 1) {
-            return Optional.empty();
-        } else if (upstream.id() == null && api.hasRepository(upstream.name())) {
-            return Optional.of(upstream.name());
+        RepositoryName liveName = getLive().nameById().get(previous.get().repositoryId());
+        if (liveName != null) {
+            throw createRenameError(liveName);
+        } else if (previous.get().published()) {
+            throw new CommandException("it was deleted after its import; remove it from the source, or import it again"
+                    + " with --only and without --update");
         }
-        LiveRepositories repositories = getLive();
-        return pool.members().stream()
-                .map(member -> member.id() == null
-                        ? member.name()
-                        : repositories.nameById().get(member.id()))
-                .filter(repositories.idByName()::containsKey)
-                .findFirst();
+    }
+
+    private static CommandException createRenameError(RepositoryName liveName) {
+        return new CommandException(
+                "it was renamed to " + liveName + ", and was left unchanged; give it that name with --manifest");
     }
 
     private synchronized LiveRepositories getLive() throws IOException, InterruptedException {

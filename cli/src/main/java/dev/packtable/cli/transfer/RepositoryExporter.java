@@ -49,11 +49,7 @@ record RepositoryExporter(ExportDirectory output, Endpoint endpoint, ApiClient a
         for (int attempt = 1; ; attempt++) {
             Optional<JsonNode> repository = findRepository(name, id);
             if (repository.isEmpty()) {
-                Optional<ExportMetadata> copy = ExportMetadata.read(output.getPath(name));
-                if (copy.isPresent()) {
-                    output.retireCopy(name, copy.get());
-                }
-                return "skipped: it was deleted or renamed during the export";
+                return retireAbsentRepository(name, id);
             }
             try {
                 return updateCopy(name, repository.get());
@@ -65,16 +61,32 @@ record RepositoryExporter(ExportDirectory output, Endpoint endpoint, ApiClient a
         }
     }
 
+    /** A gateway can send a problem document of its own, so only a successful listing proves the absence. */
+    private String retireAbsentRepository(RepositoryName name, String id) throws IOException, InterruptedException {
+        RepositoryName liveName = LiveRepositories.read(api, "").nameById().get(id);
+        if (name.equals(liveName)) {
+            throw new CommandException("it is listed, but " + endpoint + " does not find it; its copy is unchanged");
+        }
+        Optional<ExportMetadata> copy = ExportMetadata.read(output.getPath(name));
+        if (copy.isPresent()) {
+            output.retireCopy(name, copy.get());
+        }
+        if (liveName != null) {
+            throw new CommandException("it was renamed to " + liveName + " during the export");
+        }
+        return "skipped: it was deleted during the export";
+    }
+
     /** A name outside the token's scope is not listed either, but its ref log gets 403 instead of 404. */
     private boolean isUnused(RepositoryName name) throws IOException, InterruptedException {
         try {
             api.readRefLog(name, "?page_size=1");
             return false;
         } catch (RequestException e) {
-            if (e.getStatus() != Problem.NOT_FOUND && e.getStatus() != Problem.FORBIDDEN) {
+            if (!e.isProblem(Problem.NOT_FOUND) && !e.isProblem(Problem.FORBIDDEN)) {
                 throw e;
             }
-            return e.getStatus() == Problem.NOT_FOUND;
+            return e.isProblem(Problem.NOT_FOUND);
         }
     }
 

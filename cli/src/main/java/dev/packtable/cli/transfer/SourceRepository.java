@@ -1,20 +1,38 @@
 package dev.packtable.cli.transfer;
 
+import static org.eclipse.jgit.lib.Constants.R_STASH;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.packtable.cli.client.Git;
 import dev.packtable.store.RepositoryName;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A repository to import or restore.
  *
+ * @param origin identifies the source across runs: its canonical path, unless it has an ID
  * @param id its immutable ID, if it comes from packtable
  * @param reader reads it when its transfer starts, and throws if it cannot be imported
  */
 public record SourceRepository(
-        RepositoryName name, @Nullable String id, Jobs.Job<Content> reader) {
+        RepositoryName name, String origin, @Nullable String id, Jobs.Job<Content> reader) {
+    Provenance createProvenance(String repositoryId, Content content) {
+        return new Provenance(
+                origin,
+                repositoryId,
+                /* published= */ false,
+                List.of(Provenance.computeDigest(content.selectRefs())),
+                content.copySettings());
+    }
+
+    void printWarnings(List<String> warnings) {
+        warnings.forEach(warning -> System.out.println(name + ": " + warning));
+    }
+
     /**
      * What a repository holds.
      *
@@ -23,6 +41,13 @@ public record SourceRepository(
      * @param description has the settings, under the names that the REST API gives them
      */
     public record Content(Git git, Map<String, String> refs, JsonNode description) {
+        /** Like stock git, the server accepts no ref directly under refs/. */
+        Map<String, String> selectRefs() {
+            Map<String, String> selectedRefs = new HashMap<>(refs);
+            selectedRefs.remove(R_STASH);
+            return selectedRefs;
+        }
+
         ObjectNode copySettings() {
             return description
                     .<ObjectNode>deepCopy()

@@ -3,8 +3,9 @@ package dev.packtable.frontend.access;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
-import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.RepositoryNotFoundException;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * What a caller may do.
  *
  * @param subject who the caller is, in the forge's own terms
- * @param repositories the scope, as patterns: {@code owner/name}, {@code owner/*} (at every depth) or {@code *}
+ * @param repositories the scope, as patterns: {@code owner/name}, {@code owner/*} (at every depth), {@code *}, or
+ *     {@code id:ID} for one repository under any name
  * @param quarantineId names the pending push whose objects the pre-receive callback may read
  */
 public record Grant(
@@ -21,8 +23,12 @@ public record Grant(
         Permission permission,
         List<String> repositories,
         @Nullable String quarantineId) {
+    /** The HTTP request header with the argument of {@link #restrictToRepository}. */
+    public static final String REPOSITORY_ID_HEADER = "Packtable-Repository-Id";
+
     private static final int MAX_SUBJECT_LENGTH = 255;
     private static final int MAX_PATTERN_COUNT = 1_000;
+    private static final String ID_PREFIX = "id:";
 
     public static final Grant ANONYMOUS = new Grant("anonymous", Permission.READ, List.of());
     static final Grant CLUSTER_ADMIN = new Grant("admin", Permission.ADMIN, List.of("*"));
@@ -42,19 +48,65 @@ public record Grant(
         this(subject, permission, repositories, null);
     }
 
+    /** Returns whether a name pattern gives {@code required} on whichever repository has {@code name}. */
     public boolean allows(Permission required, RepositoryName name) {
         return permission.compareTo(required) >= 0
                 && repositories.stream().anyMatch(pattern -> matchesPattern(pattern, name.value()));
     }
 
-    public boolean canRead(RepositorySettings repository) {
-        return repository.isPublic() || allows(Permission.READ, repository.name());
+    public boolean allows(Permission required, Repository repository) {
+        return allows(required, repository.getSettings().name())
+                || (permission.compareTo(required) >= 0 && repositories.contains(ID_PREFIX + repository.getId()));
     }
 
-    /** Throws unless {@link #allows}. The error does not depend on whether the repository exists. */
+    public boolean canRead(Repository repository) {
+        return repository.getSettings().isPublic() || allows(Permission.READ, repository);
+    }
+
+    /** Returns this grant for only the repository with {@code repositoryId}, or unchanged if that is null. */
+    public Grant restrictToRepository(@Nullable String repositoryId) {
+        if (repositoryId == null) {
+            return this;
+        }
+        if (!Repository.isValidId(repositoryId)) {
+            throw new InvalidRequestException(REPOSITORY_ID_HEADER + " must be 32 lower-case hexadecimal digits");
+        }
+        requireClusterAdmin();
+        return new Grant(subject, permission, List.of(ID_PREFIX + repositoryId), quarantineId);
+    }
+
+    public List<String> listNamePatterns() {
+        return repositories.stream()
+                .filter(pattern -> !pattern.startsWith(ID_PREFIX))
+                .toList();
+    }
+
+    /**
+     * Throws if no repository of that name could be allowed, which needs no storage read. The caller must then pass the
+     * repository that it acts on to {@link #requirePermission(Permission, Repository)}.
+     */
+    public void precheckPermission(Permission required, RepositoryName name) {
+        if (permission.compareTo(required) < 0
+                || repositories.stream().noneMatch(pattern -> pattern.startsWith(ID_PREFIX))) {
+            requirePermission(required, name);
+        }
+    }
+
+    /** Throws unless the grant allows {@code required}. A repository that it cannot read looks like a missing one. */
+    public void requirePermission(Permission required, Repository repository) {
+        RepositoryName name = repository.getSettings().name();
+        if (!canRead(repository)) {
+            throw new RepositoryNotFoundException(name);
+        }
+        if (!allows(required, repository)) {
+            throw createDenial(required, name);
+        }
+    }
+
+    /** Throws unless a name pattern allows {@code required}. The error does not depend on whether the repository exists. */
     public void requirePermission(Permission required, RepositoryName name) {
         if (!allows(required, name)) {
-            throw createDenial(required.name().toLowerCase(Locale.ROOT) + " permission on " + name);
+            throw createDenial(required, name);
         }
     }
 
@@ -74,6 +126,10 @@ public record Grant(
         }
     }
 
+    private ProblemException createDenial(Permission required, RepositoryName name) {
+        return createDenial(required.name().toLowerCase(Locale.ROOT) + " permission on " + name);
+    }
+
     private ProblemException createDenial(String requirement) {
         requireAuthenticated();
         return new ProblemException(Problem.FORBIDDEN, "this request needs " + requirement);
@@ -84,11 +140,14 @@ public record Grant(
     }
 
     private static void checkPattern(String pattern) {
+        if (pattern.startsWith(ID_PREFIX) && Repository.isValidId(pattern.substring(ID_PREFIX.length()))) {
+            return;
+        }
         try {
             var _ = new RepositoryName(pattern.equals("*") ? "owner/name" : pattern.replaceFirst("/\\*\\z", "/x"));
         } catch (InvalidRequestException e) {
             throw new InvalidRequestException(
-                    "repository pattern '" + pattern + "' is not OWNER/NAME, OWNER/* or *", e);
+                    "repository pattern '" + pattern + "' is not OWNER/NAME, OWNER/*, * or id:ID", e);
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.packtable.frontend.access;
 
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
@@ -29,13 +30,13 @@ public record LfsServer(@Nullable URI url, RepositoryAccess access, ForgeClient 
         if (url == null) {
             throw new ProblemException(Problem.NOT_FOUND, "Git LFS is not configured on this server");
         }
-        if (permission != Permission.READ) {
-            grant.requirePermission(permission, name);
-        }
+        Repository repository = permission == Permission.READ
+                ? access.openReadable(grant, name)
+                : access.openAuthorized(grant, name, permission);
         String token = forge.getSigner()
                 .createLfsToken(
                         new Grant(grant.subject(), permission, List.of(name.value())),
-                        access.openReadable(grant, name).getId(),
+                        repository.getId(),
                         TOKEN_LIFETIME);
         return new Endpoint(
                 url.toString().replaceFirst("/?$", "/") + name + ".git/info/lfs",

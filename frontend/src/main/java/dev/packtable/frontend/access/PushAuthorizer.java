@@ -3,7 +3,7 @@ package dev.packtable.frontend.access;
 import dev.packtable.store.PushPolicy;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
-import dev.packtable.store.RepositoryName;
+import dev.packtable.store.Repository;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -27,10 +27,10 @@ public final class PushAuthorizer {
         callback = preReceiveUrl == null ? null : new PreReceiveCallback(preReceiveUrl, forge);
     }
 
-    /** {@code grant} must have write permission on {@code name}. */
-    public PushRequest createRequest(RepositoryName name, Grant grant, Proposal proposal) {
+    /** {@code grant} must have write permission on {@code repository}. */
+    public PushRequest createRequest(Repository repository, Grant grant, Proposal proposal) {
         return createRequest(
-                name,
+                repository,
                 grant,
                 proposal,
                 proposal.isImport()
@@ -39,16 +39,18 @@ public final class PushAuthorizer {
     }
 
     /** Throws if there are {@code forcedRefNames} and {@code grant} lacks admin permission. */
-    public PushRequest createRequest(RepositoryName name, Grant grant, Proposal proposal, Set<String> forcedRefNames) {
+    public PushRequest createRequest(
+            Repository repository, Grant grant, Proposal proposal, Set<String> forcedRefNames) {
         if (!forcedRefNames.isEmpty()) {
-            grant.requirePermission(Permission.ADMIN, name);
+            grant.requirePermission(Permission.ADMIN, repository);
         }
-        PushPolicy policy =
-                push -> callback == null ? Map.of() : callback.findRejections(name, grant, push, proposal.options());
+        PushPolicy policy = push -> callback == null
+                ? Map.of()
+                : callback.findRejections(repository.getSettings().name(), grant, push, proposal.options());
         return new PushRequest(
                 proposal.commands(),
                 proposal.isAtomic(),
-                grant.allows(Permission.ADMIN, name),
+                grant.allows(Permission.ADMIN, repository),
                 policy,
                 (proposal.isImport() ? "import:" : "") + grant.subject(),
                 forcedRefNames,

@@ -4,6 +4,8 @@ import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.RepositoryStore;
+import java.util.Collection;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** Opens repositories on behalf of callers. Thread-safe. */
 public final class RepositoryAccess {
@@ -17,7 +19,7 @@ public final class RepositoryAccess {
     public Repository openReadable(Grant grant, RepositoryName name) {
         try {
             Repository repository = store.open(name);
-            if (grant.canRead(repository.getSettings())) {
+            if (grant.canRead(repository)) {
                 return repository;
             }
         } catch (RepositoryNotFoundException _) {
@@ -25,6 +27,19 @@ public final class RepositoryAccess {
         }
         grant.requireAuthenticated();
         throw new RepositoryNotFoundException(name);
+    }
+
+    /** Like {@link #openReadable}, and prefetches for a fetch with {@code haves}. */
+    public Repository openForFetch(Grant grant, RepositoryName name, Collection<ObjectId> haves) {
+        return store.prefetchDuring(name, haves, grant.allows(Permission.READ, name), () -> openReadable(grant, name));
+    }
+
+    /** Opens a repository on which {@code grant} has {@code permission}. Being public does not count as one. */
+    public Repository openAuthorized(Grant grant, RepositoryName name, Permission permission) {
+        grant.precheckPermission(permission, name);
+        Repository repository = openReadable(grant, name);
+        grant.requirePermission(permission, repository);
+        return repository;
     }
 
     /** Like {@link #openReadable}, and also serves the pre-receive callback's token while its push is pending. */

@@ -23,7 +23,7 @@ public final class VisibleRefs {
     public VisibleRefs(Repository repository, Grant grant) {
         this.repository = repository;
         settings = repository.getSettings();
-        isFiltered = !settings.hiddenRefPrefixes().isEmpty() && !grant.allows(Permission.ADMIN, settings.name());
+        isFiltered = !settings.hiddenRefPrefixes().isEmpty() && !grant.allows(Permission.ADMIN, repository);
     }
 
     /** Two instances have the same refs if their versions and {@link #isFiltered} are equal. */

@@ -5,8 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.packtable.frontend.request.ActiveRequest;
-import dev.packtable.frontend.request.Problem;
-import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.frontend.request.CpuLimiter;
+import dev.packtable.store.MemoryPool;
+import dev.packtable.store.MemoryUse;
 import dev.packtable.table.UnavailableException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -15,6 +16,9 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 
 /** The slots, queues and request memory of one front end. Thread-safe. */
 public final class AdmissionController {
@@ -27,11 +31,17 @@ public final class AdmissionController {
     private static final Duration MAX_BURST = Duration.ofSeconds(10);
 
     /** An upload goes to the scratch disk, and holds far less heap than a response with its prefetched chunks. */
-    private static final int UPLOADS_PER_SLOW_CLIENT_SLOT = 32;
+    private static final int UPLOADS_PER_SLOW_CLIENT_SLOT = 2;
+
+    /** A pack that cannot be set aside is also disconnected if its client would need longer than this for the rest. */
+    private static final Duration MAX_REMAINING_TIME = Duration.ofMinutes(5);
+
+    /** The socket buffers and the stack of a request that is set aside. */
+    private static final int MIN_SET_ASIDE_BYTES = 512 << 10;
 
     private static final Duration OVERLOAD_QUEUE_TIMEOUT = Duration.ofMillis(250);
     private static final int MAX_REMEMBERED_POOL_COUNT = 4096;
-    private static final String MEMORY_RESOURCE = "memory";
+    private static final String REFUSAL_METRIC = "packtable.admission.refusals";
 
     /** The pool in which each repository was last found. A request is admitted before it reads its repository. */
     private final Cache<String, Long> poolIds = Caffeine.newBuilder()
@@ -40,23 +50,28 @@ public final class AdmissionController {
             .build();
 
     private final Map<Workload, FairQueue<AdmissionPermit>> queues = new EnumMap<>(Workload.class);
-    private final MeterRegistry registry;
+    private final Map<Workload, LongAdder> refusalCounts = new EnumMap<>(Workload.class);
+    private final CpuLimiter cpuLimiter = new CpuLimiter(Runtime.getRuntime().availableProcessors());
     private final Counter evictions;
-    private final int requestMemoryBytes;
-    private final Semaphore requestMemory;
+    private final MemoryPool memory;
+    private final AtomicLong setAsideBytes = new AtomicLong();
+    private final AtomicInteger memoryWaiterCount = new AtomicInteger();
+
     private final Semaphore slowClientSlots;
     private final Semaphore slowUploadSlots;
 
-    public AdmissionController(AdmissionLimits limits, MeterRegistry registry) {
-        this.registry = registry;
+    public AdmissionController(AdmissionLimits limits, MemoryPool memory, MeterRegistry registry) {
+        this.memory = memory;
         evictions = registry.counter("packtable.admission.evictions");
-        requestMemoryBytes = limits.requestMemoryBytes();
-        requestMemory = new Semaphore(requestMemoryBytes);
+        registry.gauge("packtable.admission.cpu.permits", cpuLimiter, CpuLimiter::getLimit);
+        registry.gauge("packtable.admission.cpu.waiting", cpuLimiter, CpuLimiter::getWaitingCount);
         slowClientSlots = new Semaphore(limits.slowClientSlots());
         slowUploadSlots = new Semaphore(UPLOADS_PER_SLOW_CLIENT_SLOT * limits.slowClientSlots());
-        registerRefusalCounter(MEMORY_RESOURCE);
+        registry.more().counter(REFUSAL_METRIC, Tags.of("resource", "memory"), memory, MemoryPool::getRefusalCount);
         for (Workload workload : Workload.values()) {
-            registerRefusalCounter(workload.getLabel());
+            LongAdder refusalCount = new LongAdder();
+            refusalCounts.put(workload, refusalCount);
+            registry.more().counter(REFUSAL_METRIC, Tags.of("resource", workload.getLabel()), refusalCount);
             FairQueue<AdmissionPermit> queue = limits.createQueue(workload);
             queues.put(workload, queue);
             Tags tags = Tags.of("workload", workload.getLabel());
@@ -72,42 +87,77 @@ public final class AdmissionController {
 
     /** Takes capacity back from slow and disconnected clients where requests are queued. Call it a few times a second. */
     public void reclaimSlots() {
-        for (FairQueue<AdmissionPermit> queue : queues.values()) {
-            if (queue.getQueuedCount() > 0) {
-                queue.listQueued().stream()
-                        .filter(claim ->
-                                !claim.getOwner().getRequest().getConnection().isOpen())
-                        .forEach(queue::release);
-                reclaimFromSlowClients(queue);
-            }
-        }
+        queues.forEach((workload, queue) -> {
+            queue.listQueued().stream()
+                    .filter(claim ->
+                            !claim.getOwner().getRequest().getConnection().isOpen())
+                    .forEach(queue::release);
+            reclaimFromSlowClients(workload, queue);
+        });
     }
 
-    /** Shortens the queues of small requests and pushes under overload. Call it a few times a second. */
+    /** Shortens the queues of the requests that a client repeats, under overload. Call it a few times a second. */
     public void shedLoad() {
-        getQueue(Workload.SMALL).shedStandingQueues(MAX_BURST, OVERLOAD_QUEUE_TIMEOUT);
-        getQueue(Workload.PUSH).shedStandingQueues(MAX_BURST, OVERLOAD_QUEUE_TIMEOUT);
+        Duration maxBurst = cpuLimiter.isSaturated() ? OVERLOAD_QUEUE_TIMEOUT.multipliedBy(2) : MAX_BURST;
+        getQueue(Workload.SMALL).shedStandingQueues(maxBurst, OVERLOAD_QUEUE_TIMEOUT);
+        getQueue(Workload.PUSH).shedStandingQueues(maxBurst, OVERLOAD_QUEUE_TIMEOUT);
+        getQueue(Workload.BROWSE).shedStandingQueues(MAX_BURST, OVERLOAD_QUEUE_TIMEOUT);
     }
 
-    private void reclaimFromSlowClients(FairQueue<AdmissionPermit> queue) {
-        boolean isUpload = queue.equals(getQueue(Workload.PUSH));
-        Semaphore spareSlots = isUpload ? slowUploadSlots : slowClientSlots;
+    private void reclaimFromSlowClients(Workload workload, FairQueue<AdmissionPermit> queue) {
         int evictedCount = 0;
         for (FairQueue.Claim<AdmissionPermit> claim : queue.listRunning()) {
-            ActiveRequest request = claim.getOwner().getRequest();
+            AdmissionPermit permit = claim.getOwner();
+            ActiveRequest request = permit.getRequest();
+            int waiterCount = queue.getQueuedCount()
+                    + (permit.getResponseMemory().getSizeBytes() > 0 ? memoryWaiterCount.get() : 0);
             Duration stall = request.getStallDuration();
-            // A steady but slow upload blocks often, and never for long.
-            Duration countedStall = isUpload && !stall.isZero() ? request.getTotalStallDuration() : stall;
-            if (queue.getQueuedCount() <= evictedCount || countedStall.compareTo(SLOW_CLIENT_STALL) < 0) {
+            // A steady but slow client blocks often, and never for long.
+            Duration totalStall = request.getTotalStallDuration();
+            if (waiterCount <= evictedCount
+                    || stall.isZero()
+                    || totalStall.compareTo(SLOW_CLIENT_STALL) < 0
+                    || trySetAside(workload, claim)) {
                 continue;
             }
-            if (spareSlots.tryAcquire()) {
-                claim.getOwner().replaceSlot(claim, spareSlots::release);
-            } else if (stall.compareTo(EVICTION_STALL) >= 0) {
+            if (stall.compareTo(EVICTION_STALL) >= 0
+                    || (totalStall.compareTo(EVICTION_STALL) >= 0
+                            && permit.estimateRemainingStall().compareTo(MAX_REMAINING_TIME) > 0)) {
                 request.getConnection().disconnect();
                 evictions.increment();
                 evictedCount++;
             }
+        }
+    }
+
+    /** Requests that are set aside get five eighths of the responses' memory, which leaves the rest to new ones. */
+    private boolean trySetAside(Workload workload, FairQueue.Claim<AdmissionPermit> claim) {
+        boolean isUpload = workload == Workload.PUSH;
+        Semaphore spareSlots = isUpload ? slowUploadSlots : slowClientSlots;
+        MemoryPool.Reservation responseMemory = claim.getOwner().getResponseMemory();
+        long byteCount = isUpload ? 0 : Math.max(MIN_SET_ASIDE_BYTES, responseMemory.getSizeBytes());
+        if (setAsideBytes.get() + byteCount > responseMemory.getLimitBytes() / 8 * 5 || !spareSlots.tryAcquire()) {
+            return false;
+        }
+        setAsideBytes.addAndGet(byteCount);
+        claim.getOwner().replaceSlot(claim, () -> {
+            setAsideBytes.addAndGet(-byteCount);
+            spareSlots.release();
+        });
+        return true;
+    }
+
+    MemoryPool.Reservation createResponseReservation() {
+        return memory.createReservation(MemoryUse.RESPONSES);
+    }
+
+    /** Slow clients give way to a request that waits here, as they do to a queued one. */
+    void awaitMemory(MemoryPool.Reservation reservation, long byteCount, long headroomBytes, Duration timeout) {
+        memoryWaiterCount.incrementAndGet();
+        try {
+            reservation.awaitSize(byteCount, headroomBytes, timeout);
+        } finally {
+            memoryWaiterCount.decrementAndGet();
         }
     }
 
@@ -125,28 +175,12 @@ public final class AdmissionController {
         return requireNonNull(queues.get(workload));
     }
 
-    void reserveMemory(int reservedBytes, int additionalBytes) {
-        if (additionalBytes > requestMemoryBytes - reservedBytes) {
-            throw new ProblemException(
-                    Problem.CONTENT_TOO_LARGE,
-                    "the request exceeds this front end's limit of " + requestMemoryBytes + " bytes of request memory");
-        }
-        if (!requestMemory.tryAcquire(additionalBytes)) {
-            throw createRefusal(MEMORY_RESOURCE, "request memory is exhausted");
-        }
+    CpuLimiter getCpuLimiter() {
+        return cpuLimiter;
     }
 
-    void releaseMemory(int byteCount) {
-        requestMemory.release(byteCount);
-    }
-
-    UnavailableException createRefusal(String resource, String reason) {
-        registerRefusalCounter(resource).increment();
-        return new UnavailableException("the server is overloaded (" + reason + ")");
-    }
-
-    /** Idempotent. A counter that is exported from the start lets a rate query see its first increment. */
-    private Counter registerRefusalCounter(String resource) {
-        return registry.counter("packtable.admission.refusals", "resource", resource);
+    UnavailableException createRefusal(Workload workload) {
+        requireNonNull(refusalCounts.get(workload)).increment();
+        return new UnavailableException("the server is overloaded (too many " + workload.getLabel() + " requests)");
     }
 }

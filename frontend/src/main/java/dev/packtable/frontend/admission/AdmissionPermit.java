@@ -1,22 +1,32 @@
 package dev.packtable.frontend.admission;
 
 import dev.packtable.frontend.request.ActiveRequest;
+import dev.packtable.frontend.request.IoTask;
+import dev.packtable.store.MemoryPool;
+import dev.packtable.store.RequestContext;
 import dev.packtable.table.UnavailableException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.function.DoubleSupplier;
+import org.apache.commons.io.output.CountingOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** What one request holds: at most one slot, and request memory. Only the request's thread calls the public methods. */
+/** What one request holds: at most one slot, and the memory of a large pack. Only the request's thread calls the public methods. */
 public final class AdmissionPermit implements AutoCloseable {
     private final AdmissionController controller;
     private final ActiveRequest request;
     private final String fairnessKey;
+    private final MemoryPool.Reservation responseMemory;
+    private volatile DoubleSupplier sentFraction = () -> 1;
     private FairQueue.@Nullable Claim<AdmissionPermit> currentClaim;
     private @Nullable Runnable slotReleaser;
-    private int reservedBytes;
 
     AdmissionPermit(AdmissionController controller, ActiveRequest request, String fairnessKey) {
         this.controller = controller;
         this.request = request;
         this.fairnessKey = fairnessKey;
+        responseMemory = controller.createResponseReservation();
     }
 
     /**
@@ -44,7 +54,19 @@ public final class AdmissionPermit implements AutoCloseable {
         if (!request.getConnection().isOpen()) {
             throw new UnavailableException("the client disconnected while queued");
         }
-        throw controller.createRefusal(workload.getLabel(), "too many " + workload.getLabel() + " requests");
+        throw controller.createRefusal(workload);
+    }
+
+    /** Exchanges the current slot for one of {@code workload}, if that needs no wait. */
+    public synchronized boolean tryAcquireSlot(Workload workload) {
+        FairQueue<AdmissionPermit> queue = controller.getQueue(workload);
+        FairQueue.Claim<AdmissionPermit> claim = queue.tryClaimSlot(controller.resolveKey(fairnessKey), this);
+        if (claim != null) {
+            releaseSlot();
+            currentClaim = claim;
+            slotReleaser = () -> queue.release(claim);
+        }
+        return claim != null;
     }
 
     /** Waits for a slot of {@code workload} if this request gave up its own while it waited for its client. */
@@ -71,18 +93,56 @@ public final class AdmissionPermit implements AutoCloseable {
         currentClaim = null;
     }
 
-    /** Accounts for {@code byteCount} more bytes on the heap, or throws if there is no room for them. */
-    public void reserveMemory(int byteCount) {
-        controller.reserveMemory(reservedBytes, byteCount);
-        reservedBytes += byteCount;
-    }
-
     /** Releases the slot and the memory. The permit can be used again. */
     @Override
     public void close() {
         releaseSlot();
-        controller.releaseMemory(reservedBytes);
-        reservedBytes = 0;
+        responseMemory.close();
+        sentFraction = () -> 1;
+        RequestContext.releaseInputMemory();
+    }
+
+    /** Reserves the heap of a pack of {@code workload}, if that needs no wait. */
+    public boolean tryReservePackMemory(Workload workload, long byteCount) {
+        return responseMemory.tryGrowTo(limitPackBytes(byteCount), getHeadroomBytes(workload));
+    }
+
+    /** Waits for the heap of a pack of {@code workload}, and throws like {@link #acquireSlot}. */
+    public void reservePackMemory(Workload workload, long byteCount) {
+        controller.awaitMemory(
+                responseMemory, limitPackBytes(byteCount), getHeadroomBytes(workload), workload.getQueueTimeout());
+    }
+
+    /** Lets a tiny heap serve one pack at a time. */
+    private long limitPackBytes(long byteCount) {
+        return Math.min(byteCount, responseMemory.getLimitBytes() / 2);
+    }
+
+    /** Clones leave an eighth to fetches. */
+    private long getHeadroomBytes(Workload workload) {
+        return workload == Workload.LARGE ? responseMemory.getLimitBytes() / 8 : 0;
+    }
+
+    /** Returns a stream to {@code output}, whose progress toward {@code expectedBytes} tells how slow the client is. */
+    public OutputStream trackProgress(OutputStream output, long expectedBytes) {
+        CountingOutputStream counter = new CountingOutputStream(output);
+        sentFraction = () -> (counter.getByteCount() + 1.0) / expectedBytes;
+        return counter;
+    }
+
+    /** Returns for how much longer the response would wait for its client, at the rate so far. */
+    Duration estimateRemainingStall() {
+        double remainingPerSentByte = Math.max(0, 1 / sentFraction.getAsDouble() - 1);
+        return Duration.ofMillis((long) (request.getTotalStallDuration().toMillis() * remainingPerSentByte));
+    }
+
+    /** Runs a long {@code task} in a way that leaves CPU time to small requests. */
+    public void runWithCpuPermit(IoTask task) throws IOException {
+        controller.getCpuLimiter().runTask(task);
+    }
+
+    MemoryPool.Reservation getResponseMemory() {
+        return responseMemory;
     }
 
     ActiveRequest getRequest() {

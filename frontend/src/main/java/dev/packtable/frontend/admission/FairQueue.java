@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,7 +69,7 @@ final class FairQueue<T> {
     private final int slotCount;
     private final int maxQueuedCount;
     private final LongSupplier nanoClock;
-    private final Set<Claim<T>> running = new HashSet<>();
+    private final Set<Claim<T>> running = new LinkedHashSet<>();
     private final Map<Key, Integer> runningByRepository = new HashMap<>();
     private final Map<Long, Integer> runningByPool = new HashMap<>();
     private final LinkedHashMap<Long, PoolQueue<T>> queues = new LinkedHashMap<>();
@@ -93,6 +92,11 @@ final class FairQueue<T> {
             claim.decision.countDown();
         }
         return claim;
+    }
+
+    /** Returns a granted claim, or null instead of queueing. */
+    synchronized @Nullable Claim<T> tryClaimSlot(Key key, T owner) {
+        return canRun(key) ? claimSlot(key, owner) : null;
     }
 
     /** Frees the claim's slot, or removes it from the queue. Idempotent. */
@@ -118,6 +122,7 @@ final class FairQueue<T> {
                 .forEach(this::release);
     }
 
+    /** Returns the oldest grant first. */
     synchronized List<Claim<T>> listRunning() {
         return List.copyOf(running);
     }

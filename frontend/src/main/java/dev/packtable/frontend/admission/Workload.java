@@ -5,11 +5,18 @@ import java.util.Locale;
 
 /** A class of requests with its own slots and queue, so that an excess of one class does not delay the others. */
 public enum Workload {
-    /** Polls, negotiation, pack planning, small packs and API calls. The timeout outlasts a leader election. */
+    /** Polls, negotiation, small packs and cheap API calls. The timeout outlasts a leader election. */
     SMALL(Duration.ofSeconds(10)),
-    /** Clones, other large responses, and maintenance. The timeout is well below the store's grace period. */
+    /** Large packs of a whole history. The timeout is well below the store's grace period. */
     LARGE(Duration.ofMinutes(5)),
-    PUSH(Duration.ofSeconds(10));
+    /** Large shallow or incremental packs. */
+    FETCH(Duration.ofMinutes(5)),
+    PUSH(Duration.ofSeconds(10)),
+    /** API calls that read commits, trees and files. */
+    BROWSE(Duration.ofSeconds(10)),
+    /** Archives and large files. */
+    DOWNLOAD(Duration.ofMinutes(5)),
+    MAINTENANCE(Duration.ofMinutes(5));
 
     private final Duration queueTimeout;
 

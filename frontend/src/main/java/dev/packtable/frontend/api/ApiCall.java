@@ -7,11 +7,13 @@ import dev.packtable.frontend.admission.AdmissionPermit;
 import dev.packtable.frontend.http.Exchange;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.QueryBudget;
+import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RequestContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.Consumer;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.eclipse.jgit.lib.Constants;
 
@@ -25,11 +27,10 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
         return new RepositoryName(exchange.getPathParameter("repository"));
     }
 
-    /** Returns the repository name in the path, or throws if the caller lacks {@code permission} on it. */
-    RepositoryName authorize(Permission permission) {
-        RepositoryName name = getRepositoryName();
-        grant.requirePermission(permission, name);
-        return name;
+    /** Throws if the path's name rules out {@code permission}, and returns the check of the repository that has it. */
+    Consumer<Repository> createPermissionCheck(Permission permission) {
+        grant.precheckPermission(permission, getRepositoryName());
+        return repository -> grant.requirePermission(permission, repository);
     }
 
     int getPageSize() {
@@ -55,7 +56,7 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
         InputStream input = new ProxyInputStream(exchange.getRequestBody()) {
             @Override
             protected void afterRead(int byteCount) {
-                permit.reserveMemory(4 * Math.max(0, byteCount));
+                RequestContext.reserveInputMemory(4L * Math.max(0, byteCount));
             }
         };
         return readBody(input, type, MAX_LARGE_BODY_BYTES);
@@ -80,10 +81,6 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
             case "false" -> false;
             default -> throw new InvalidRequestException(name + " must be true or false");
         };
-    }
-
-    QueryBudget createBudget() {
-        return new PermitBudget(permit, exchange.getRequest().getConnection());
     }
 
     String getRevision() {

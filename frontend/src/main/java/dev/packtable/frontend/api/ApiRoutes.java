@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.PATCH;
 import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import dev.packtable.frontend.access.Authenticator;
 import dev.packtable.frontend.access.Grant;
@@ -15,21 +16,33 @@ import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.http.Exchange;
 import dev.packtable.frontend.http.Route;
 import dev.packtable.frontend.request.Heartbeats;
-import dev.packtable.frontend.request.PreemptibleThreads;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.frontend.ssh.SshKeyStore;
 import dev.packtable.store.RepositoryStore;
+import dev.packtable.table.MetadataTable;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /** The endpoints of the REST API. Each request is authenticated and admitted here, and authorized by its endpoint. */
 public final class ApiRoutes {
     private static final String REPOSITORY = "/repositories/{repository}";
     private static final String PAGING = "page_size&page_token";
+    private static final Set<String> BROWSE_KINDS = Set.of(
+            "get_commit",
+            "list_commits",
+            "list_tree",
+            "get_blob",
+            "get_object",
+            "get_diff",
+            "compare_commits",
+            "get_blame",
+            "get_archive",
+            "read_ref_log");
 
     @FunctionalInterface
     private interface Endpoint {
@@ -49,6 +62,7 @@ public final class ApiRoutes {
             RepositoryAccess access,
             PushAuthorizer pushAuthorizer,
             SshKeyStore keyStore,
+            MetadataTable metadata,
             Heartbeats heartbeats) {
         RepositoryEndpoints repositories = new RepositoryEndpoints(store, access);
         MaintenanceEndpoint maintenance = new MaintenanceEndpoint(store, heartbeats);
@@ -57,6 +71,7 @@ public final class ApiRoutes {
         BrowseEndpoints browse = new BrowseEndpoints(access);
         PoolEndpoints pools = new PoolEndpoints(store);
         SshKeyEndpoints keys = new SshKeyEndpoints(keyStore);
+        TransferRecordEndpoints records = new TransferRecordEndpoints(metadata);
         return List.of(
                 createRoute(POST, "/repositories", "create_repository", repositories::createRepository),
                 createRoute(GET, "/repositories?prefix&" + PAGING, "list_repositories", repositories::listRepositories),
@@ -109,6 +124,9 @@ public final class ApiRoutes {
                 createRoute(
                         GET, "/pools/{pool}/members/{member}", "get_pool_member", makePreemptible(pools::getMember)),
                 createRoute(POST, "/pools/{pool}/pack", "fetch_pool_pack", makePreemptible(pools::fetchPack)),
+                createRoute(GET, "/transfer-records?" + PAGING, "list_transfer_records", records::listRecords),
+                createRoute(GET, "/transfer-records/{key}", "get_transfer_record", records::getRecord),
+                createRoute(PUT, "/transfer-records/{key}", "replace_transfer_record", records::replaceRecord),
                 createRoute(POST, "/ssh-keys", "add_ssh_key", keys::addKey),
                 createRoute(GET, "/ssh-keys?" + PAGING, "list_ssh_keys", keys::listKeys),
                 createRoute(GET, "/ssh-keys/{id}", "get_ssh_key", keys::getKey),
@@ -122,7 +140,9 @@ public final class ApiRoutes {
         String path = parts.getFirst();
         List<String> parameterNames = parts.subList(1, parts.size());
         return new Route(method, "/api/v1" + path, kind, exchange -> {
-            Grant grant = authenticator.authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
+            Grant grant = authenticator
+                    .authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION))
+                    .restrictToRepository(exchange.getHeader(Grant.REPOSITORY_ID_HEADER));
             if (!method.equals(GET)) {
                 grant.requireAuthenticated();
                 refuseBrowserCredentials(exchange);
@@ -130,7 +150,7 @@ public final class ApiRoutes {
             exchange.checkQueryParameters(parameterNames);
             String fairnessKey = path.startsWith(REPOSITORY) ? exchange.getPathParameter("repository") : kind;
             try (AdmissionPermit permit = admission.createPermit(exchange.getRequest(), fairnessKey)) {
-                permit.acquireSlot(Workload.SMALL);
+                permit.acquireSlot(BROWSE_KINDS.contains(kind) ? Workload.BROWSE : Workload.SMALL);
                 endpoint.serve(new ApiCall(exchange, grant, permit, authenticator));
                 exchange.finish();
             }
@@ -138,7 +158,7 @@ public final class ApiRoutes {
     }
 
     private static Endpoint makePreemptible(Endpoint endpoint) {
-        return call -> PreemptibleThreads.runTask(() -> endpoint.serve(call));
+        return call -> call.permit().runWithCpuPermit(() -> endpoint.serve(call));
     }
 
     /** A browser that has shown the status page adds its Basic credentials to the requests of any site's forms. */

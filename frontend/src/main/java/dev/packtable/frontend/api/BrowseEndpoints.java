@@ -10,7 +10,6 @@ import dev.packtable.frontend.browse.Blame;
 import dev.packtable.frontend.browse.RepositoryBrowser;
 import dev.packtable.frontend.request.IoTask;
 import dev.packtable.frontend.request.Latin1Strings;
-import dev.packtable.frontend.request.PreemptibleThreads;
 import dev.packtable.store.History;
 import dev.packtable.store.TreeEntry;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -98,7 +97,7 @@ final class BrowseEndpoints {
         IoTask task = () -> CommitPage.sendPage(
                 call, browsers, "entries", (page, limit) -> readEntries(call, browsers.target(), page, limit));
         if (call.getFlag("last_commit")) {
-            PreemptibleThreads.runTask(task);
+            call.permit().runWithCpuPermit(task);
         } else {
             task.run();
         }
@@ -142,7 +141,7 @@ final class BrowseEndpoints {
         if (ConditionalResponses.trySendNotModified(call, commit)) {
             return;
         }
-        call.permit().acquireSlot(Workload.LARGE);
+        call.permit().acquireSlot(Workload.DOWNLOAD);
         String directoryName = call.getRepositoryName().getLastLevel() + "-"
                 + commit.abbreviate(12).name();
         call.exchange()

@@ -17,6 +17,6 @@ record BrowserPair(RepositoryBrowser target, RepositoryBrowser source, Repositor
     }
 
     private static RepositoryBrowser openBrowser(ApiCall call, RepositoryAccess access, RepositoryName name) {
-        return new RepositoryBrowser(access.openBrowsable(call.grant(), name), call.grant(), call.createBudget());
+        return new RepositoryBrowser(access.openBrowsable(call.grant(), name), call.grant());
     }
 }

@@ -22,10 +22,12 @@ import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.Ref;
 import dev.packtable.store.RefCommand;
+import dev.packtable.store.Repository;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevCommit;
@@ -68,7 +70,7 @@ final class CommitEndpoints {
     }
 
     void createCommit(ApiCall call) throws IOException {
-        call.authorize(Permission.WRITE);
+        Consumer<Repository> permissionCheck = call.createPermissionCheck(Permission.WRITE);
         CommitRequests.CommitBody body = call.readLargeBody(CommitRequests.CommitBody.class);
         List<CommitRequests.Change> changes = Json.requireField(body.changes(), "changes");
         if (changes.isEmpty() || changes.size() > MAX_CHANGE_COUNT) {
@@ -78,6 +80,7 @@ final class CommitEndpoints {
         List<CommitWriter.FileEdit> edits =
                 changes.stream().map(CommitRequests.Change::toEdit).toList();
         BrowserPair browsers = BrowserPair.open(call, access, "");
+        permissionCheck.accept(browsers.target().getRepository());
         CommitWriter writer = body.createWriter(browsers.target());
         RevCommit commit = writer.commitEdits(readOldTip(browsers.target(), body), edits, body.getMessage());
         pushCommit(call, browsers, body.createCommand(commit), writer);
@@ -86,11 +89,12 @@ final class CommitEndpoints {
     }
 
     void mergeRevision(ApiCall call) throws IOException {
-        call.authorize(Permission.WRITE);
+        Consumer<Repository> permissionCheck = call.createPermissionCheck(Permission.WRITE);
         CommitRequests.MergeBody body = call.readBody(CommitRequests.MergeBody.class);
         String revision = Latin1Strings.fromText(Json.requireField(body.revision(), "revision"));
         call.permit().acquireSlot(Workload.PUSH);
         BrowserPair browsers = BrowserPair.open(call, access, requireNonNullElse(body.source(), ""));
+        permissionCheck.accept(browsers.target().getRepository());
         CommitWriter writer = body.createWriter(browsers.combined());
         RevCommit topic = browsers.source().resolveCommit(revision);
         RevCommit target = readOldTip(browsers.target(), body);
@@ -136,7 +140,9 @@ final class CommitEndpoints {
     private void pushCommit(ApiCall call, BrowserPair browsers, RefCommand command, CommitWriter writer)
             throws IOException {
         PushRequest request = pushAuthorizer.createRequest(
-                call.getRepositoryName(), call.grant(), new PushAuthorizer.Proposal(List.of(command), true, List.of()));
+                browsers.target().getRepository(),
+                call.grant(),
+                new PushAuthorizer.Proposal(List.of(command), true, List.of()));
         RefEndpoints.requireUpdated(
                 request.commands(),
                 browsers.target()

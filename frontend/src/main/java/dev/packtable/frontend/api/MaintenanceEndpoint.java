@@ -14,6 +14,7 @@ import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryStore;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -73,14 +75,18 @@ final class MaintenanceEndpoint {
     }
 
     void runMaintenance(ApiCall call) throws IOException {
-        RepositoryName name = call.authorize(Permission.ADMIN);
+        Consumer<Repository> permissionCheck = call.createPermissionCheck(Permission.ADMIN);
         Set<MaintenanceTask> tasks = call.readBody(Body.class).tasks();
         if (tasks == null || tasks.isEmpty()) {
             throw new InvalidRequestException("tasks must have at least one of compact, gc, verify and detach");
         }
-        call.permit().acquireSlot(Workload.LARGE);
+        call.permit().acquireSlot(Workload.MAINTENANCE);
         Function<ProgressListener, ReportJson> maintenance = progress -> ReportJson.from(
-                store.runMaintenance(name, tasks, call.grant().isClusterAdmin() ? progress : ProgressListener.NONE),
+                store.runMaintenance(
+                        call.getRepositoryName(),
+                        permissionCheck,
+                        tasks,
+                        call.grant().isClusterAdmin() ? progress : ProgressListener.NONE),
                 call.grant());
         if (String.valueOf(call.exchange().getHeader(HttpHeaderNames.ACCEPT)).contains(STREAM_TYPE)) {
             streamProgress(call.exchange(), maintenance);

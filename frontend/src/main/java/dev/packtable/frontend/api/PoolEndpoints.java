@@ -16,6 +16,7 @@ import dev.packtable.store.PackResponse;
 import dev.packtable.store.PoolReader;
 import dev.packtable.store.Ref;
 import dev.packtable.store.RepositoryStore;
+import dev.packtable.store.RequestContext;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.PushbackInputStream;
@@ -94,7 +95,7 @@ final class PoolEndpoints {
                 throw new InvalidRequestException(
                         "line " + (wants.size() + haves.size() + 1) + " must be an object ID, with ^ before a have");
             }
-            call.permit().reserveMemory(MEMORY_BYTES_PER_ID);
+            RequestContext.reserveInputMemory(MEMORY_BYTES_PER_ID);
             (firstByte == '^' ? haves : wants).add(ObjectId.fromString(id));
         }
         // Planning alone can take seconds, so it does not take a slot from polls and small fetches.
@@ -102,6 +103,7 @@ final class PoolEndpoints {
         PackResponse pack = pool.planPoolPack(wants, haves)
                 .orElseThrow(() -> new ProblemException(
                         Problem.CONFLICT, "the pool no longer has the whole history of every want"));
+        call.permit().reservePackMemory(Workload.LARGE, pack.estimateHeapBytes());
         pack.writeTo(call.exchange().openResponse("application/x-git-packed-objects"));
     }
 

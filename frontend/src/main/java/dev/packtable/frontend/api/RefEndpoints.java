@@ -19,6 +19,7 @@ import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RequestContext;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +91,7 @@ final class RefEndpoints {
     }
 
     void updateRefs(ApiCall call) throws IOException {
-        RepositoryName name = call.authorize(Permission.WRITE);
+        Consumer<Repository> permissionCheck = call.createPermissionCheck(Permission.WRITE);
         UpdateBody body = call.readBody(UpdateBody.class);
         List<Update> updates = Json.requireField(body.updates(), "updates");
         List<RefCommand> commands = updates.stream().map(Update::toCommand).toList();
@@ -102,9 +104,10 @@ final class RefEndpoints {
         }
         Repository source =
                 body.source() == null ? null : access.openReadable(call.grant(), new RepositoryName(body.source()));
-        Repository repository = access.openReadable(call.grant(), name);
+        Repository repository = access.openReadable(call.grant(), call.getRepositoryName());
+        permissionCheck.accept(repository);
         PushRequest request = pushAuthorizer.createRequest(
-                name, call.grant(), new PushAuthorizer.Proposal(commands, true, List.of()), forcedNames);
+                repository, call.grant(), new PushAuthorizer.Proposal(commands, true, List.of()), forcedNames);
         List<RefResult> results = source == null
                 ? repository.push(request, null, ProgressListener.NONE)
                 : repository.pushFrom(source, request);
@@ -115,12 +118,12 @@ final class RefEndpoints {
 
     /** The log names users, so a public repository does not open it to everyone. */
     void readRefLog(ApiCall call) throws IOException {
-        Repository repository = access.openReadable(call.grant(), call.authorize(Permission.READ));
+        Repository repository = access.openAuthorized(call.grant(), call.getRepositoryName(), Permission.READ);
         String cursor = call.exchange().getQueryParameter("cursor", RefLogCursors.formatCursor(repository, 0));
-        long sequence = RefLogCursors.parseSequence(repository, cursor, call.permit()::reserveMemory);
+        long sequence = RefLogCursors.parseSequence(repository, cursor, RequestContext::reserveMemory);
         VisibleRefs refs = new VisibleRefs(repository, call.grant());
         List<LogEntryJson> entries =
-                repository.readRefLog(sequence, call.getPageSize(), call.permit()::reserveMemory).stream()
+                repository.readRefLog(sequence, call.getPageSize(), RequestContext::reserveMemory).stream()
                         .map(entry -> LogEntryJson.from(entry, repository, refs))
                         .toList();
         call.sendJson(new LogJson(

@@ -36,7 +36,7 @@ final class RepositoryEndpoints {
         RepositoryName name = change.id() == null ? RepositoryName.parseNew(nameText) : new RepositoryName(nameText);
         if (change.id() != null) {
             call.grant().requireClusterAdmin();
-            if (!change.id().matches("[0-9a-f]{32}")) {
+            if (!Repository.isValidId(change.id())) {
                 throw new InvalidRequestException("id must be 32 lower-case hexadecimal digits");
             }
         }
@@ -59,7 +59,7 @@ final class RepositoryEndpoints {
         int pageSize = call.getPageSize();
         // '*' sorts before every character of a name, so a pattern precedes those that it covers.
         Set<RepositoryName> listedNames = new HashSet<>();
-        Stream<Repository> matches = call.grant().repositories().stream()
+        Stream<Repository> matches = call.grant().listNamePatterns().stream()
                 .sorted()
                 .flatMap(pattern -> listMatches(pattern, prefix, after, pageSize + 1).stream())
                 .filter(repository -> listedNames.add(repository.getSettings().name()));
@@ -75,7 +75,8 @@ final class RepositoryEndpoints {
     }
 
     void updateRepository(ApiCall call) throws IOException {
-        RepositoryName name = call.authorize(Permission.ADMIN);
+        RepositoryName name = call.getRepositoryName();
+        Consumer<Repository> permissionCheck = call.createPermissionCheck(Permission.ADMIN);
         RepositoryChange change = call.readBody(RepositoryChange.class);
         if (change.forkOf() != null || change.id() != null) {
             throw new InvalidRequestException("id and fork_of cannot be changed");
@@ -86,18 +87,18 @@ final class RepositoryEndpoints {
                     name.isStaging() ? new RepositoryName(change.name()) : RepositoryName.parseNew(change.name());
             call.grant().requirePermission(Permission.ADMIN, newName);
         }
-        call.sendJson(RepositoryJson.from(store.updateSettings(name, change::applyTo), call.grant()));
+        call.sendJson(RepositoryJson.from(store.updateSettings(name, permissionCheck, change::applyTo), call.grant()));
     }
 
     void deleteRepository(ApiCall call) {
-        store.delete(call.authorize(Permission.ADMIN));
+        store.delete(call.getRepositoryName(), call.createPermissionCheck(Permission.ADMIN));
         call.exchange().setStatus(HttpResponseStatus.NO_CONTENT.code());
     }
 
     private Repository forkRepository(
             Grant grant, RepositoryName parent, RepositoryName name, RepositoryChange change) {
-        Consumer<RepositorySettings> parentCheck = settings -> {
-            if (!grant.canRead(settings)) {
+        Consumer<Repository> parentCheck = repository -> {
+            if (!grant.canRead(repository)) {
                 throw new RepositoryNotFoundException(parent);
             }
         };

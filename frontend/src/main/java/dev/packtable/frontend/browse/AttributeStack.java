@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.GitObject;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.TreeEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -70,7 +71,7 @@ final class AttributeStack {
         for (AttributeFile file : files) {
             String relativePath = path.substring(file.prefix().length());
             for (Rule rule : file.rules().reversed()) {
-                reader.getBudget().checkCancelled();
+                RequestContext.checkCancelled();
                 if (rule.pattern().matches(relativePath, isDirectory)) {
                     addMissing(attributes, rule.attributes());
                 }

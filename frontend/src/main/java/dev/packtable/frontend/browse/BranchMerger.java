@@ -2,9 +2,11 @@ package dev.packtable.frontend.browse;
 
 import static dev.packtable.frontend.browse.RepositoryBrowser.getRoot;
 
+import dev.packtable.frontend.browse.TreeMerger.Result;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.History;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.TreeEntry;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,9 +15,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevCommit;
 
@@ -73,7 +77,9 @@ public final class BranchMerger {
                 continue;
             }
             TreeEntry base = readParentRoot(commit);
-            TreeEntry root = requireClean(mergeTrees(base, getRoot(tip), getRoot(commit)), "commit " + commit.name());
+            Result result =
+                    mergeTrees(Result.ofTree(base), Result.ofTree(getRoot(tip)), getRoot(commit), readAttributes(tip));
+            TreeEntry root = requireClean(result, "commit " + commit.name());
             if (!root.equals(getRoot(tip)) || base.equals(getRoot(commit))) {
                 tip = writer.copyCommit(commit, root, tip);
             }
@@ -91,13 +97,16 @@ public final class BranchMerger {
 
     private TreeEntry mergeCommits(List<ObjectId> bases, RevCommit target, RevCommit topic)
             throws IOException, MergeConflictException {
-        return requireClean(mergeTrees(mergeBases(bases), getRoot(target), getRoot(topic)), "the merge");
+        MergeAttributes attributes = readAttributes(target);
+        Result base = mergeBases(bases, attributes);
+        return requireClean(mergeTrees(base, Result.ofTree(getRoot(target)), getRoot(topic), attributes), "the merge");
     }
 
     /** Merges several bases into one tree, oldest first, as git does after criss-cross merges. */
-    private TreeEntry mergeBases(List<ObjectId> bases) throws IOException {
+    private Result mergeBases(List<ObjectId> bases, MergeAttributes attributes)
+            throws IOException, MergeConflictException {
         if (bases.size() <= 1) {
-            return bases.isEmpty() ? TreeEntry.ABSENT : browser.readRoot(bases.getFirst());
+            return Result.ofTree(bases.isEmpty() ? TreeEntry.ABSENT : browser.readRoot(bases.getFirst()));
         }
         if (++baseMergeCount > MAX_BASE_MERGE_COUNT) {
             throw new ProblemException(
@@ -105,22 +114,61 @@ public final class BranchMerger {
                     "the commits have over " + MAX_BASE_MERGE_COUNT + " criss-cross merge bases");
         }
         List<ObjectId> older = bases.subList(1, bases.size());
-        return mergeTrees(
-                        mergeBases(history.findMergeBases(bases.getFirst(), older)),
-                        mergeBases(older),
-                        browser.readRoot(bases.getFirst()))
-                .root();
+        Result result = mergeTrees(
+                mergeBases(history.findMergeBases(bases.getFirst(), older), attributes),
+                mergeBases(older, attributes),
+                browser.readRoot(bases.getFirst()),
+                attributes);
+        if (!result.pathConflicts().isEmpty()) {
+            throw new MergeConflictException("the merge bases have conflicts", new TreeSet<>(result.pathConflicts()));
+        }
+        return result;
     }
 
-    private TreeMerger.Result mergeTrees(TreeEntry base, TreeEntry ours, TreeEntry theirs) throws IOException {
-        return new TreeMerger(browser.getReader(), differ).mergeTrees(base, ours, theirs);
+    /**
+     * {@code base} and {@code ours} can be merged bases, whose content is unknown where they have conflicts. Such a path
+     * remains a conflict unless both sides have the same known file. If a tree lacks it, it could be part of any rename.
+     */
+    private Result mergeTrees(Result base, Result ours, TreeEntry theirs, MergeAttributes attributes)
+            throws IOException {
+        Result result =
+                new TreeMerger(browser.getReader(), differ, attributes).mergeTrees(base.root(), ours.root(), theirs);
+        Set<String> unknownPaths = computeUnion(base.contentConflicts(), ours.contentConflicts());
+        TreeReader trees = new TreeReader(browser.getReader());
+        Map<String, TreeEntry> baseEntries = trees.findEntries(base.root(), unknownPaths);
+        Map<String, TreeEntry> ourEntries = trees.findEntries(ours.root(), unknownPaths);
+        Map<String, TreeEntry> theirEntries = trees.findEntries(theirs, unknownPaths);
+        Set<String> contentConflicts = new HashSet<>(result.contentConflicts());
+        Set<String> pathConflicts = new HashSet<>(result.pathConflicts());
+        for (String path : unknownPaths) {
+            TreeEntry ourEntry = ourEntries.getOrDefault(path, TreeEntry.ABSENT);
+            TreeEntry theirEntry = theirEntries.getOrDefault(path, TreeEntry.ABSENT);
+            if (Stream.of(baseEntries.getOrDefault(path, TreeEntry.ABSENT), ourEntry, theirEntry)
+                    .anyMatch(entry -> entry.isAbsent() || entry.isTree())) {
+                pathConflicts.add(path);
+            } else if (ours.contentConflicts().contains(path) || !ourEntry.equals(theirEntry)) {
+                contentConflicts.add(path);
+            }
+        }
+        return new Result(result.root(), contentConflicts, pathConflicts);
     }
 
-    private static TreeEntry requireClean(TreeMerger.Result result, String subject) throws MergeConflictException {
-        if (!result.conflicts().isEmpty()) {
-            throw new MergeConflictException(subject + " has conflicts", result.conflicts());
+    private MergeAttributes readAttributes(RevCommit commit) {
+        return new MergeAttributes(browser.getReader(), getRoot(commit));
+    }
+
+    private static TreeEntry requireClean(Result result, String subject) throws MergeConflictException {
+        Set<String> conflicts = computeUnion(result.contentConflicts(), result.pathConflicts());
+        if (!conflicts.isEmpty()) {
+            throw new MergeConflictException(subject + " has conflicts", conflicts);
         }
         return result.root();
+    }
+
+    private static Set<String> computeUnion(Set<String> paths, Set<String> otherPaths) {
+        Set<String> union = new TreeSet<>(paths);
+        union.addAll(otherPaths);
+        return union;
     }
 
     private List<RevCommit> listRebasedCommits(RevCommit target, RevCommit topic) throws IOException {
@@ -186,10 +234,8 @@ public final class BranchMerger {
             changes = commit.getParentCount() > 1
                     ? List.of()
                     : TreeMerger.listChanges(browser.getReader(), readParentRoot(commit), getRoot(commit));
-            browser.getReader()
-                    .getBudget()
-                    .reserveMemory(
-                            changes.stream().mapToLong(PathChange::getSizeBytes).sum());
+            RequestContext.reserveMemory(
+                    changes.stream().mapToLong(PathChange::getSizeBytes).sum());
             changesByCommit.put(commitId, changes);
         }
         return changes;

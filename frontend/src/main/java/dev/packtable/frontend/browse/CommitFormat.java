@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.packtable.frontend.access.VisibleRefs;
 import dev.packtable.frontend.request.Latin1Strings;
-import dev.packtable.store.QueryBudget;
 import dev.packtable.store.Ref;
+import dev.packtable.store.RequestContext;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
@@ -33,16 +33,14 @@ final class CommitFormat {
 
     private final RepositoryBrowser browser;
     private final CommitInfo commit;
-    private final QueryBudget budget;
     private final Map<String, String> expansions = new HashMap<>();
 
     /** As in git, only the first {@code %(describe)} of an archive is expanded, since it walks history. */
     private int descriptionCount;
 
-    CommitFormat(RepositoryBrowser browser, CommitInfo commit, QueryBudget budget) {
+    CommitFormat(RepositoryBrowser browser, CommitInfo commit) {
         this.browser = browser;
         this.commit = commit;
-        this.budget = budget;
     }
 
     /** Takes and returns a byte string. */
@@ -56,7 +54,7 @@ final class CommitFormat {
                 return Matcher.quoteReplacement(placeholder.group());
             }
             String value = expansions.computeIfAbsent(placeholder.group(1), this::expandPlaceholder);
-            budget.reserveMemory(4L * value.length());
+            RequestContext.reserveMemory(4L * value.length());
             return Matcher.quoteReplacement(value);
         });
     }

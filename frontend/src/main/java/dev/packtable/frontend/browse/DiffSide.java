@@ -2,8 +2,10 @@ package dev.packtable.frontend.browse;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.diff.Edit;
@@ -43,17 +45,39 @@ final class DiffSide {
         changed.set(line);
     }
 
+    /** Removes the common prefix and suffix from {@code region}, whose side A is this text and side B is {@code other}. */
+    Edit trimCommonLines(Edit region, DiffSide other) {
+        int maxCount = Math.min(region.getLengthA(), region.getLengthB());
+        int prefixCount = 0;
+        while (prefixCount < maxCount
+                && lineIds[region.getBeginA() + prefixCount] == other.lineIds[region.getBeginB() + prefixCount]) {
+            prefixCount++;
+        }
+        int suffixCount = 0;
+        while (prefixCount + suffixCount < maxCount
+                && lineIds[region.getEndA() - suffixCount - 1] == other.lineIds[region.getEndB() - suffixCount - 1]) {
+            suffixCount++;
+        }
+        return new Edit(
+                region.getBeginA() + prefixCount,
+                region.getEndA() - suffixCount,
+                region.getBeginB() + prefixCount,
+                region.getEndB() - suffixCount);
+    }
+
     /**
-     * Returns the lines from {@code start} to {@code end} that the search may match, and marks the rest as changed: those
+     * Returns the lines of the trimmed {@code region} that the search may match, and marks only the rest as changed: those
      * that {@code other} lacks, and frequent ones, such as blank lines, in the midst of those.
      */
-    int[] selectCandidates(int start, int end, DiffSide other, int idCount) {
-        int[] countsById = new int[idCount];
-        Arrays.stream(other.lineIds).forEach(id -> countsById[id]++);
-        int[] matchCounts =
-                Arrays.stream(lineIds, start, end).map(id -> countsById[id]).toArray();
-        int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(lineIds.length);
-        int frequentCount = Math.min(MAX_FREQUENT_MATCH_COUNT, 1 << Math.ceilDiv(bitCount, 2));
+    int[] selectCandidates(Edit region, DiffSide other) {
+        changed.clear(region.getBeginA(), region.getEndA());
+        Edit trimmed = trimCommonLines(region, other);
+        int start = trimmed.getBeginA();
+        int end = trimmed.getEndA();
+        Int2IntOpenHashMap countsById = new Int2IntOpenHashMap();
+        Arrays.stream(other.lineIds, region.getBeginB(), region.getEndB()).forEach(id -> countsById.addTo(id, 1));
+        int[] matchCounts = Arrays.stream(lineIds, start, end).map(countsById).toArray();
+        int frequentCount = Math.min(MAX_FREQUENT_MATCH_COUNT, MyersSearch.estimateSquareRoot(region.getLengthA()));
         for (int i = 0; i < matchCounts.length; i++) {
             if (matchCounts[i] == 0
                     || (matchCounts[i] >= frequentCount && isAmongUnmatched(matchCounts, i, frequentCount))) {
@@ -63,11 +87,19 @@ final class DiffSide {
         return IntStream.range(start, end).filter(line -> !changed.get(line)).toArray();
     }
 
-    /** Moves each run of changed lines that can slide: next to a change of {@code other}, by indentation, or else down. */
-    void alignRuns(DiffSide other, boolean usesIndentation) {
+    /**
+     * Moves each run of changed lines that can slide: next to a change of {@code other}, by indentation, or else down.
+     * {@code movedRunHandler} gets each run that has moved next to a change, and can mark its lines again.
+     */
+    void alignRuns(DiffSide other, boolean usesIndentation, Consumer<Edit> movedRunHandler) {
         for (Run run = new Run(), opposite = other.new Run(); run.exists(); run.moveToNext(), opposite.moveToNext()) {
             if (run.getLength() > 0) {
+                int start = run.start;
+                int end = run.end;
                 alignRun(run, opposite, usesIndentation);
+                if (opposite.getLength() > 0 && (run.start != start || run.end != end)) {
+                    movedRunHandler.accept(new Edit(run.start, run.end, opposite.start, opposite.end));
+                }
             }
         }
     }

@@ -3,12 +3,14 @@ package dev.packtable.frontend.browse;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.packtable.store.GitObject;
+import dev.packtable.store.RequestContext;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.diff.DiffAlgorithm;
@@ -16,12 +18,16 @@ import org.eclipse.jgit.diff.Edit;
 import org.eclipse.jgit.diff.EditList;
 import org.eclipse.jgit.diff.HistogramDiff;
 import org.eclipse.jgit.diff.RawText;
+import org.eclipse.jgit.diff.RawTextComparator;
 import org.eclipse.jgit.diff.Sequence;
 import org.eclipse.jgit.diff.SequenceComparator;
+import org.eclipse.jgit.merge.MergeAlgorithm;
+import org.eclipse.jgit.merge.MergeResult;
 
 /**
  * Compares texts for one request, with git's algorithms and a bound on their quadratic cost. Past the bound, all lines
- * between the first and the last difference count as changed, which is correct but not minimal. Not thread-safe.
+ * between the first and the last difference count as changed, which is correct but not minimal, and a merge is a
+ * conflict. Not thread-safe.
  */
 final class LineDiffer {
     private static final long MAX_FILE_COMPARISON_COUNT = 50_000_000;
@@ -65,8 +71,19 @@ final class LineDiffer {
         return computeEdits(oldText, newText, /* isForMerge= */ false);
     }
 
+    /** Returns nothing if the changes conflict, or if comparing the texts exceeds the bound. */
+    Optional<MergeResult<RawText>> mergeTexts(RawText base, RawText ours, RawText theirs) {
+        try {
+            return Optional.of(new MergeAlgorithm(createMergeAlgorithm())
+                            .merge(RawTextComparator.DEFAULT, base, ours, theirs))
+                    .filter(result -> !result.containsConflicts());
+        } catch (CostLimitException _) {
+            return Optional.empty();
+        }
+    }
+
     /** Returns the comparison of {@code git merge}, which is the histogram algorithm. It takes only {@link RawText}. */
-    DiffAlgorithm createMergeAlgorithm() {
+    private DiffAlgorithm createMergeAlgorithm() {
         return new DiffAlgorithm() {
             @Override
             public <S extends Sequence> EditList diff(SequenceComparator<? super S> comparator, S oldText, S newText) {
@@ -91,40 +108,53 @@ final class LineDiffer {
         reader.reserveWorkingMemory((long) LINE_OVERHEAD_BYTES * (oldText.size() + newText.size()));
         DiffSide oldSide = new DiffSide(oldText, getLineId);
         DiffSide newSide = new DiffSide(newText, getLineId);
-        Lines oldLines = new Lines(oldSide, IntStream.range(0, oldText.size()).toArray());
-        Lines newLines = new Lines(newSide, IntStream.range(0, newText.size()).toArray());
+        Edit whole = new Edit(0, oldText.size(), 0, newText.size());
         if (isForMerge) {
-            HistogramDiff histogram = new HistogramDiff();
-            histogram.setFallbackAlgorithm(new Myers());
-            markChanges(histogram, oldLines.addSentinels(-1), newLines.addSentinels(-2));
-
+            markHistogramChanges(oldSide, newSide, whole);
+            // A run that has moved can face equal lines, so git compares it again.
+            oldSide.alignRuns(
+                    newSide, /* usesIndentation= */ false, moved -> markMyersChanges(oldSide, newSide, moved));
+            newSide.alignRuns(
+                    oldSide, /* usesIndentation= */ false, moved -> markMyersChanges(newSide, oldSide, moved));
         } else {
-            Edit region = lineComparator.reduceCommonStartEnd(
-                    oldLines, newLines, new Edit(0, oldText.size(), 0, newText.size()));
-            markChanges(
-                    new Myers(),
-                    new Lines(
-                            oldSide,
-                            oldSide.selectCandidates(region.getBeginA(), region.getEndA(), newSide, lineIds.size())),
-                    new Lines(
-                            newSide,
-                            newSide.selectCandidates(region.getBeginB(), region.getEndB(), oldSide, lineIds.size())));
+            try {
+                markMyersChanges(oldSide, newSide, whole);
+            } catch (CostLimitException _) {
+                Edit region = oldSide.trimCommonLines(whole, newSide);
+                IntStream.range(region.getBeginA(), region.getEndA()).forEach(oldSide::markChanged);
+                IntStream.range(region.getBeginB(), region.getEndB()).forEach(newSide::markChanged);
+            }
+            oldSide.alignRuns(newSide, /* usesIndentation= */ true, _ -> {});
+            newSide.alignRuns(oldSide, /* usesIndentation= */ true, _ -> {});
         }
-        oldSide.alignRuns(newSide, !isForMerge);
-        newSide.alignRuns(oldSide, !isForMerge);
         return oldSide.listEdits(newSide);
     }
 
-    private void markChanges(DiffAlgorithm algorithm, Lines oldLines, Lines newLines) {
-        EditList edits = EditList.singleton(new Edit(0, oldLines.size(), 0, newLines.size()));
-        try {
-            if (oldLines.size() > 0 && newLines.size() > 0) {
-                edits = algorithm.diffNonCommon(lineComparator, oldLines, newLines);
-            }
-        } catch (CostLimitException _) {
-            // Every line stays changed.
+    private void markHistogramChanges(DiffSide oldSide, DiffSide newSide, Edit whole) {
+        HistogramDiff histogram = new HistogramDiff();
+        histogram.setFallbackAlgorithm(null);
+        for (Edit edit : histogram.diffNonCommon(
+                lineComparator,
+                Lines.createWithSentinels(oldSide, whole.getEndA(), -1),
+                Lines.createWithSentinels(newSide, whole.getEndB(), -2))) {
+            // The sides of an edit have common lines only where git falls back to the Myers algorithm.
+            markMyersChanges(
+                    oldSide,
+                    newSide,
+                    new Edit(
+                            Math.max(0, edit.getBeginA() - 1),
+                            Math.min(whole.getEndA(), edit.getEndA() - 1),
+                            Math.max(0, edit.getBeginB() - 1),
+                            Math.min(whole.getEndB(), edit.getEndB() - 1)));
         }
-        for (Edit edit : edits) {
+    }
+
+    /** Compares the two sides of {@code region} as if they were whole files. */
+    private void markMyersChanges(DiffSide first, DiffSide second, Edit region) {
+        Edit swapped = new Edit(region.getBeginB(), region.getEndB(), region.getBeginA(), region.getEndA());
+        Lines oldLines = new Lines(first, first.selectCandidates(region, second));
+        Lines newLines = new Lines(second, second.selectCandidates(swapped, first));
+        for (Edit edit : new MyersSearch<>(lineComparator, oldLines, newLines).findEdits()) {
             oldLines.markChanged(edit.getBeginA(), edit.getEndA());
             newLines.markChanged(edit.getBeginB(), edit.getEndB());
         }
@@ -146,11 +176,11 @@ final class LineDiffer {
         }
 
         /** JGit's histogram algorithm needs texts with different ends, and git's does not trim the common ones. */
-        Lines addSentinels(int negativeId) {
-            int[] padded = new int[lines.length + 2];
-            Arrays.fill(padded, negativeId);
-            System.arraycopy(lines, 0, padded, 1, lines.length);
-            return new Lines(side, padded);
+        static Lines createWithSentinels(DiffSide side, int lineCount, int negativeId) {
+            int[] lines = IntStream.rangeClosed(-1, lineCount).toArray();
+            lines[0] = negativeId;
+            lines[lineCount + 1] = negativeId;
+            return new Lines(side, lines);
         }
 
         int getLineId(int index) {
@@ -158,7 +188,7 @@ final class LineDiffer {
         }
 
         void markChanged(int start, int end) {
-            Arrays.stream(lines, start, end).filter(line -> line >= 0).forEach(side::markChanged);
+            Arrays.stream(lines, start, end).forEach(side::markChanged);
         }
     }
 
@@ -169,7 +199,7 @@ final class LineDiffer {
                 throw new CostLimitException();
             }
             if (comparisonCount % COMPARISONS_PER_CANCELLATION_CHECK == 0) {
-                reader.getBudget().checkCancelled();
+                RequestContext.checkCancelled();
             }
             return first.getLineId(firstIndex) == second.getLineId(secondIndex);
         }
@@ -177,14 +207,6 @@ final class LineDiffer {
         @Override
         public int hash(Lines lines, int index) {
             return lines.getLineId(index);
-        }
-    }
-
-    private static final class Myers extends DiffAlgorithm {
-        @Override
-        public <S extends Sequence> EditList diffNonCommon(
-                SequenceComparator<? super S> comparator, S oldLines, S newLines) {
-            return new MyersSearch<S>(comparator, oldLines, newLines).findEdits();
         }
     }
 

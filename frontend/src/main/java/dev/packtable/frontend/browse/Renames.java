@@ -1,186 +1,282 @@
 package dev.packtable.frontend.browse;
 
-import static java.util.Objects.requireNonNull;
+import static dev.packtable.frontend.browse.SimilarityScorer.MAX_SCORE;
+import static dev.packtable.frontend.browse.SimilarityScorer.MIN_RENAME_SCORE;
 
+import dev.packtable.frontend.browse.SimilarityScorer.LimitException;
 import dev.packtable.store.TreeEntry;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.eclipse.jgit.api.errors.CanceledException;
-import org.eclipse.jgit.diff.DiffConfig;
-import org.eclipse.jgit.diff.DiffEntry;
-import org.eclipse.jgit.diff.RenameDetector;
-import org.eclipse.jgit.lib.AbbreviatedObjectId;
-import org.eclipse.jgit.lib.Config;
 import org.eclipse.jgit.lib.FileMode;
-import org.eclipse.jgit.lib.NullProgressMonitor;
-import org.eclipse.jgit.lib.ObjectId;
 
 /**
- * Pairs deleted and added files in git's three passes: equal content, then equal names, then the highest similarity, as
- * JGit scores it. Bounds the last pass, which is quadratic in the number of files. Serves one call. Not thread-safe.
+ * Pairs deleted and added files in git's three passes: equal content, then equal names, then the highest similarity.
+ * Breaks ties by path, as {@code git diff} does. {@code git merge} breaks them by the order of a hash table, so the
+ * deleted files that a tie or a limit affects are reported as ambiguous. Serves one call. Not thread-safe.
  */
 final class Renames {
     /** As in git, the search for an equal name ends after this many deleted files with equal content. */
     private static final int MAX_EXACT_CANDIDATE_COUNT = 100;
 
-    /** JGit hashes each added file again for each deleted one. */
-    private static final long MAX_HASHED_BYTES = 256 << 20;
+    /** As in git, an added file is paired only with one of this many most similar files. */
+    private static final int MAX_SIMILAR_CANDIDATE_COUNT = 4;
 
-    /** A larger file is renamed only if it is unchanged. */
-    private static final int MAX_FILE_BYTES = 1 << 20;
+    private static final int MIN_EQUAL_NAME_SCORE = MAX_SCORE * 3 / 4;
+    private static final long MAX_PAIR_COUNT = 1_000_000;
 
-    private static final int MIN_SIMILARITY_PERCENT = 50;
-    private static final int MIN_EQUAL_NAME_SIMILARITY_PERCENT = 75;
-    private static final int MAX_INEXACT_FILE_COUNT = 1_000;
-
-    private final StoreObjectReader reader;
-    private final Map<String, PathChange> renamesByNewPath = new HashMap<>();
-
-    /** The files that are in no rename yet, by path. */
-    private final Map<String, TreeEntry> deletions = new LinkedHashMap<>();
-
-    private final Map<String, TreeEntry> additions = new LinkedHashMap<>();
-
-    private Renames(StoreObjectReader reader, List<PathChange> changes) {
-        this.reader = reader;
-        for (PathChange change : changes) {
-            if (change.isDeletion()) {
-                deletions.put(change.oldPath(), change.oldEntry());
-            } else if (change.isAddition()) {
-                additions.put(change.newPath(), change.newEntry());
-            }
+    private record Candidate(PathChange deletion, PathChange addition, int score) {
+        /** An equal name decides between equal scores. */
+        int getPriority() {
+            return 2 * score + (getName(deletion).equals(getName(addition)) ? 1 : 0);
         }
     }
 
-    /** Returns {@code changes} in order, with one rename in place of each deletion and addition that form one. */
+    private final StoreObjectReader reader;
+    private final SimilarityScorer scorer;
+    private final Predicate<String> isRelevant;
+    private final Map<String, PathChange> renamesByPath = new HashMap<>();
+    private final Set<PathChange> ambiguousDeletions = new HashSet<>();
+
+    /** Files with equal content, of which another order would pair other ones. */
+    private final Set<PathChange> tiedCopies = new HashSet<>();
+
+    /** The files that are in no rename yet. */
+    private final Set<PathChange> deletions = new LinkedHashSet<>();
+
+    private final Set<PathChange> additions = new LinkedHashSet<>();
+
+    /** {@code isRelevant} selects the old paths whose renames are needed. The others take part only in the first pass. */
+    Renames(StoreObjectReader reader, SimilarityScorer scorer, Predicate<String> isRelevant) {
+        this.reader = reader;
+        this.scorer = scorer;
+        this.isRelevant = isRelevant;
+    }
+
+    /** Returns {@code changes} with the renames of {@code git diff}. */
     static List<PathChange> detectRenames(StoreObjectReader reader, List<PathChange> changes) throws IOException {
-        Renames renames = new Renames(reader, changes);
-        renames.pairEqualFiles();
-        if (renames.shouldCompareContent()) {
-            renames.pairEqualNames();
-            renames.pairSimilarFiles(renames.deletions, renames.additions, MIN_SIMILARITY_PERCENT);
+        Renames renames =
+                new Renames(reader, new SimilarityScorer(reader, (_, blob) -> LineDiffer.isBinary(blob)), _ -> true);
+        renames.pairFiles(changes);
+        return renames.applyRenames(changes);
+    }
+
+    void pairFiles(List<PathChange> changes) throws IOException {
+        changes.stream().filter(PathChange::isDeletion).forEach(deletions::add);
+        changes.stream().filter(PathChange::isAddition).forEach(additions::add);
+        var deletionsByContent = groupBy(deletions, deletion -> clearExecutableBit(deletion.oldEntry()));
+        groupBy(additions, addition -> clearExecutableBit(addition.newEntry()))
+                .forEach((content, copies) ->
+                        pairEqualFiles(deletionsByContent.getOrDefault(content, List.of()), copies));
+        List<PathChange> sources = listRelevantDeletions();
+        if (sources.isEmpty() || additions.isEmpty()) {
+            return;
         }
+        reader.prefetchObjects(Stream.concat(sources.stream(), additions.stream())
+                .flatMap(PathChange::streamEntries)
+                .filter(TreeEntry::isRegularFile)
+                .map(TreeEntry::id));
+        try {
+            List<Candidate> alternatives = pairEqualNames();
+            pairSimilarFiles();
+            alternatives.stream()
+                    .filter(candidate -> !isPaired(candidate))
+                    .forEach(candidate -> ambiguousDeletions.add(candidate.deletion()));
+        } catch (LimitException _) {
+            ambiguousDeletions.addAll(sources);
+        }
+    }
+
+    /** Returns {@code changes} in order, with each relevant rename instead of its deletion and addition. */
+    List<PathChange> applyRenames(List<PathChange> changes) {
         return changes.stream()
-                .filter(change -> !change.isDeletion() || renames.deletions.containsKey(change.oldPath()))
-                .map(change -> renames.renamesByNewPath.getOrDefault(change.newPath(), change))
+                .filter(change -> !change.isDeletion() || !renamesByPath.containsKey(change.oldPath()))
+                .map(change -> renamesByPath.getOrDefault(change.newPath(), change))
                 .toList();
     }
 
-    /** Each added file takes the first equal file of its name, or else the first of any name. JGit compares directories. */
-    private void pairEqualFiles() {
-        Map<TreeEntry, SequencedSet<String>> oldPathsByContent = new HashMap<>();
-        deletions.forEach((path, entry) -> oldPathsByContent
-                .computeIfAbsent(clearExecutableBit(entry), _ -> new LinkedHashSet<>())
-                .add(path));
-        new LinkedHashMap<>(additions).forEach((newPath, entry) -> {
-            SequencedSet<String> oldPaths = oldPathsByContent.get(clearExecutableBit(entry));
-            if (oldPaths != null && !oldPaths.isEmpty()) {
-                String name = TreePaths.getName(newPath);
-                String oldPath = oldPaths.stream()
-                        .limit(MAX_EXACT_CANDIDATE_COUNT)
-                        .filter(path -> TreePaths.getName(path).equals(name))
-                        .findFirst()
-                        .orElse(oldPaths.getFirst());
-                oldPaths.remove(oldPath);
-                addRename(oldPath, newPath, /* similarityPercent= */ 100);
+    /** Returns the relevant old paths that {@code git merge} might pair differently. */
+    List<String> listAmbiguousPaths() {
+        return ambiguousDeletions.stream()
+                .map(PathChange::oldPath)
+                .filter(isRelevant)
+                .toList();
+    }
+
+    /** Each of {@code newCopies} takes the first of {@code oldCopies} that has its name, or else the first. */
+    private void pairEqualFiles(List<PathChange> oldCopies, List<PathChange> newCopies) {
+        if (!oldCopies.isEmpty() && oldCopies.size() + newCopies.size() > 2 && !isPairedByName(oldCopies, newCopies)) {
+            ambiguousDeletions.addAll(oldCopies);
+            tiedCopies.addAll(oldCopies);
+            tiedCopies.addAll(newCopies);
+        }
+        SequencedSet<PathChange> unpaired = new LinkedHashSet<>(oldCopies);
+        for (PathChange addition : newCopies.subList(0, Math.min(oldCopies.size(), newCopies.size()))) {
+            PathChange deletion = unpaired.stream()
+                    .limit(MAX_EXACT_CANDIDATE_COUNT)
+                    .filter(copy -> getName(copy).equals(getName(addition)))
+                    .findFirst()
+                    .orElse(unpaired.getFirst());
+            unpaired.remove(deletion);
+            addRename(new Candidate(deletion, addition, MAX_SCORE));
+        }
+    }
+
+    private static boolean isPairedByName(List<PathChange> oldCopies, List<PathChange> newCopies) {
+        var oldCopiesByName = groupBy(oldCopies, Renames::getName);
+        return oldCopies.size() <= MAX_EXACT_CANDIDATE_COUNT
+                && groupBy(newCopies, Renames::getName).entrySet().stream()
+                        .allMatch(group -> group.getValue().size() == 1
+                                && oldCopiesByName
+                                                .getOrDefault(group.getKey(), List.of())
+                                                .size()
+                                        == 1);
+    }
+
+    /**
+     * A file that keeps a unique name is renamed even if another file is more similar to it. Returns the candidates
+     * whose name is not unique, among which {@code git merge} selects by its guess of directory renames.
+     */
+    private List<Candidate> pairEqualNames() throws IOException, LimitException {
+        var deletionsByName = groupBy(deletions, Renames::getName);
+        var additionsByName = groupBy(additions, Renames::getName);
+        Set<String> tiedNames = groupBy(tiedCopies, Renames::getName).keySet();
+        List<Candidate> alternatives = new ArrayList<>();
+        long pairCount = 0;
+        for (PathChange deletion : listRelevantDeletions()) {
+            String name = getName(deletion);
+            List<PathChange> targets = additionsByName.getOrDefault(name, List.of());
+            pairCount += targets.size();
+            checkPairCount(pairCount);
+            List<Candidate> candidates = findCandidates(List.of(deletion), targets, MIN_EQUAL_NAME_SCORE);
+            if (candidates.size() > 1 || (!candidates.isEmpty() && tiedNames.contains(name))) {
+                ambiguousDeletions.add(deletion);
             }
-        });
-    }
-
-    private boolean shouldCompareContent() {
-        List<ObjectId> oldIds = listBlobIds(deletions);
-        List<ObjectId> newIds = listBlobIds(additions);
-        if (oldIds.isEmpty()
-                || newIds.isEmpty()
-                || Math.max(deletions.size(), additions.size()) > MAX_INEXACT_FILE_COUNT) {
-            return false;
-        }
-        reader.prefetchObjects(Stream.concat(newIds.stream(), oldIds.stream()));
-        long addedBytes = newIds.stream()
-                .mapToLong(id -> Math.min(MAX_FILE_BYTES, reader.getObject(id).getSize()))
-                .sum();
-        return oldIds.size() * addedBytes <= MAX_HASHED_BYTES;
-    }
-
-    /** A file that keeps a unique name is renamed even if another file is more similar to it. */
-    private void pairEqualNames() throws IOException {
-        Map<String, Map<String, TreeEntry>> additionsByName = groupByName(additions);
-        for (var oldFiles : groupByName(deletions).entrySet()) {
-            Map<String, TreeEntry> newFiles = additionsByName.getOrDefault(oldFiles.getKey(), Map.of());
-            if (oldFiles.getValue().size() == 1 && newFiles.size() == 1) {
-                pairSimilarFiles(oldFiles.getValue(), newFiles, MIN_EQUAL_NAME_SIMILARITY_PERCENT);
-            }
-        }
-    }
-
-    private void pairSimilarFiles(
-            Map<String, TreeEntry> oldFiles, Map<String, TreeEntry> newFiles, int minSimilarityPercent)
-            throws IOException {
-        reader.reserveWorkingMemory((long) Long.BYTES * oldFiles.size() * newFiles.size());
-        RenameDetector detector = new RenameDetector(reader, new Config().get(DiffConfig.KEY));
-        detector.setBigFileThreshold(MAX_FILE_BYTES);
-        detector.setRenameScore(minSimilarityPercent);
-        detector.setRenameLimit(0);
-        oldFiles.forEach((path, entry) -> detector.add(new Candidate(new PathChange(path, entry, TreeEntry.ABSENT))));
-        newFiles.forEach((path, entry) -> detector.add(new Candidate(new PathChange(path, TreeEntry.ABSENT, entry))));
-        List<DiffEntry> pairs;
-        try {
-            pairs = new ArrayList<>(detector.compute(reader, NullProgressMonitor.INSTANCE));
-        } catch (CanceledException e) {
-            throw new IllegalStateException("NullProgressMonitor never cancels", e);
-        }
-        pairs.sort(Comparator.comparingInt(DiffEntry::getScore).reversed());
-        for (DiffEntry pair : pairs) {
-            // JGit reports further matches of a deleted file as copies. For git they are additions.
-            if (deletions.containsKey(pair.getOldPath()) && additions.containsKey(pair.getNewPath())) {
-                addRename(pair.getOldPath(), pair.getNewPath(), pair.getScore());
+            if (targets.size() == 1
+                    && deletionsByName.getOrDefault(name, List.of()).size() == 1) {
+                candidates.forEach(this::addRename);
+            } else if (candidates.size() == 1) {
+                alternatives.addAll(candidates);
             }
         }
+        return alternatives;
     }
 
-    private void addRename(String oldPath, String newPath, int similarityPercent) {
-        TreeEntry oldEntry = requireNonNull(deletions.remove(oldPath));
-        TreeEntry newEntry = requireNonNull(additions.remove(newPath));
-        renamesByNewPath.put(newPath, new PathChange(oldPath, oldEntry, newPath, newEntry, similarityPercent));
+    private void pairSimilarFiles() throws IOException, LimitException {
+        List<PathChange> sources = listRelevantDeletions();
+        checkPairCount((long) sources.size() * additions.size());
+        Comparator<Candidate> bestFirst =
+                Comparator.comparingInt(Candidate::getPriority).reversed();
+        List<Candidate> candidates = new ArrayList<>();
+        Set<Candidate> tiedWithDropped = new HashSet<>();
+        for (PathChange addition : additions) {
+            List<Candidate> matches = findCandidates(sources, List.of(addition), MIN_RENAME_SCORE);
+            matches.sort(bestFirst);
+            int keptCount = Math.min(matches.size(), MAX_SIMILAR_CANDIDATE_COUNT);
+            for (Candidate match : matches.subList(0, keptCount)) {
+                candidates.add(match);
+                if (keptCount < matches.size() && matches.get(keptCount).getPriority() == match.getPriority()) {
+                    tiedWithDropped.add(match);
+                }
+                if (tiedCopies.contains(addition)) {
+                    ambiguousDeletions.add(match.deletion());
+                }
+            }
+        }
+        candidates.sort(bestFirst);
+        for (List<Candidate> tied : groupBy(candidates, Candidate::getPriority).values()) {
+            tied.stream()
+                    .filter(candidate ->
+                            tiedWithDropped.contains(candidate) && additions.contains(candidate.addition()))
+                    .forEach(candidate -> ambiguousDeletions.add(candidate.deletion()));
+            pairTiedCandidates(tied.stream().filter(this::isAvailable).toList());
+        }
+    }
+
+    private void pairTiedCandidates(List<Candidate> candidates) {
+        Stream.of(groupBy(candidates, Candidate::deletion), groupBy(candidates, Candidate::addition))
+                .flatMap(groups -> groups.values().stream())
+                .filter(group -> group.size() > 1)
+                .flatMap(List::stream)
+                .forEach(candidate -> ambiguousDeletions.add(candidate.deletion()));
+        for (Candidate candidate : candidates) {
+            if (isAvailable(candidate)) {
+                addRename(candidate);
+            }
+        }
+    }
+
+    private List<Candidate> findCandidates(List<PathChange> sources, List<PathChange> targets, int minScore)
+            throws IOException, LimitException {
+        List<Candidate> candidates = new ArrayList<>();
+        for (PathChange deletion : sources) {
+            for (PathChange addition : targets) {
+                int score = scorer.computeScore(deletion, addition);
+                if (score >= minScore) {
+                    candidates.add(new Candidate(deletion, addition, score));
+                }
+            }
+        }
+        return candidates;
+    }
+
+    private void addRename(Candidate candidate) {
+        PathChange deletion = candidate.deletion();
+        PathChange addition = candidate.addition();
+        deletions.remove(deletion);
+        additions.remove(addition);
+        if (isRelevant.test(deletion.oldPath())) {
+            int percent = candidate.score() * 100 / MAX_SCORE;
+            PathChange rename = new PathChange(
+                    deletion.oldPath(), deletion.oldEntry(), addition.newPath(), addition.newEntry(), percent);
+            renamesByPath.put(rename.oldPath(), rename);
+            renamesByPath.put(rename.newPath(), rename);
+        }
+    }
+
+    private boolean isAvailable(Candidate candidate) {
+        return deletions.contains(candidate.deletion()) && additions.contains(candidate.addition());
+    }
+
+    private boolean isPaired(Candidate candidate) {
+        PathChange rename = renamesByPath.get(candidate.deletion().oldPath());
+        return rename != null && rename.newPath().equals(candidate.addition().newPath());
+    }
+
+    private List<PathChange> listRelevantDeletions() {
+        return deletions.stream()
+                .filter(deletion -> isRelevant.test(deletion.oldPath()))
+                .toList();
+    }
+
+    private static void checkPairCount(long pairCount) throws LimitException {
+        if (pairCount > MAX_PAIR_COUNT) {
+            throw new LimitException();
+        }
+    }
+
+    private static String getName(PathChange change) {
+        return TreePaths.getName(change.newPath());
     }
 
     private static TreeEntry clearExecutableBit(TreeEntry entry) {
         return new TreeEntry(entry.mode() & FileMode.TYPE_MASK, entry.id());
     }
 
-    private static Map<String, Map<String, TreeEntry>> groupByName(Map<String, TreeEntry> files) {
-        return files.entrySet().stream()
-                .collect(Collectors.groupingBy(
-                        file -> TreePaths.getName(file.getKey()),
-                        Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
-    }
-
-    private static List<ObjectId> listBlobIds(Map<String, TreeEntry> files) {
-        return files.values().stream()
-                .filter(TreeEntry::isBlob)
-                .map(TreeEntry::id)
-                .toList();
-    }
-
-    /** An addition or deletion in JGit's terms. */
-    private static final class Candidate extends DiffEntry {
-        Candidate(PathChange change) {
-            changeType = change.isAddition() ? DiffEntry.ChangeType.ADD : DiffEntry.ChangeType.DELETE;
-            oldPath = change.isAddition() ? DEV_NULL : change.oldPath();
-            newPath = change.isDeletion() ? DEV_NULL : change.newPath();
-            oldMode = FileMode.fromBits(change.oldEntry().mode());
-            newMode = FileMode.fromBits(change.newEntry().mode());
-            oldId = AbbreviatedObjectId.fromObjectId(change.oldEntry().id());
-            newId = AbbreviatedObjectId.fromObjectId(change.newEntry().id());
-        }
+    private static <K, V> Map<K, List<V>> groupBy(Collection<V> values, Function<V, K> getKey) {
+        return values.stream().collect(Collectors.groupingBy(getKey, LinkedHashMap::new, Collectors.toList()));
     }
 }

@@ -11,7 +11,6 @@ import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.History;
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.QueryBudget;
 import dev.packtable.store.Ref;
 import dev.packtable.store.Repository;
 import dev.packtable.store.TreeEntry;
@@ -44,24 +43,25 @@ public final class RepositoryBrowser {
     private final History history;
     private final RevWalk walk;
 
-    public RepositoryBrowser(Repository repository, Grant grant, QueryBudget budget) {
-        this(repository, repository, new VisibleRefs(repository, grant), budget);
+    public RepositoryBrowser(Repository repository, Grant grant) {
+        this(repository, repository, new VisibleRefs(repository, grant));
     }
 
-    private RepositoryBrowser(Repository repository, Repository source, VisibleRefs refs, QueryBudget budget) {
+    private RepositoryBrowser(Repository repository, Repository source, VisibleRefs refs) {
         this.repository = repository;
         this.refs = refs;
-        history = repository.openHistory(source, budget);
+        history = repository.openHistory(source);
         reader = new StoreObjectReader(
-                source.getVersion().equals(repository.getVersion()) ? List.of(repository) : List.of(repository, source),
-                budget);
+                source.getVersion().equals(repository.getVersion())
+                        ? List.of(repository)
+                        : List.of(repository, source));
         trees = new TreeReader(reader);
         walk = new RevWalk(reader);
     }
 
     /** Returns a browser that also reads the objects of {@code source}, which must be in the same pool. */
     public RepositoryBrowser combineWith(RepositoryBrowser source) {
-        return new RepositoryBrowser(repository, source.repository, refs, reader.getBudget());
+        return new RepositoryBrowser(repository, source.repository, refs);
     }
 
     public Repository getRepository() {
@@ -150,7 +150,7 @@ public final class RepositoryBrowser {
 
     public void writeArchive(RevCommit commit, ArchiveFormat format, String directoryName, OutputStream output)
             throws IOException {
-        CommitFormat commitFormat = new CommitFormat(this, CommitInfo.from(commit), reader.getBudget());
+        CommitFormat commitFormat = new CommitFormat(this, CommitInfo.from(commit));
         new ArchiveWriter(reader, commit, commitFormat, directoryName).writeArchive(format, output);
     }
 

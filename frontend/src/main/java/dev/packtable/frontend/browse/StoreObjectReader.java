@@ -4,8 +4,8 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.GitObject;
-import dev.packtable.store.QueryBudget;
 import dev.packtable.store.Repository;
+import dev.packtable.store.RequestContext;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -37,14 +37,12 @@ final class StoreObjectReader extends ObjectReader {
     private static final long OBJECT_OVERHEAD_BYTES = 300;
 
     private final List<Repository> repositories;
-    private final QueryBudget budget;
     private final Map<ObjectId, GitObject> knownObjects = new HashMap<>();
     private final Map<ObjectId, GitObject> createdObjects = new LinkedHashMap<>();
     private long workingBytes;
 
-    StoreObjectReader(List<Repository> repositories, QueryBudget budget) {
+    StoreObjectReader(List<Repository> repositories) {
         this.repositories = repositories;
-        this.budget = budget;
     }
 
     /** Looks up objects that are about to be opened, which saves a storage round trip for each. */
@@ -66,7 +64,7 @@ final class StoreObjectReader extends ObjectReader {
 
     /** Passes plain IDs, because the store's caches would keep a JGit subclass and all that it refers to. */
     Map<ObjectId, GitObject> findObjects(List<ObjectId> ids) {
-        budget.checkCancelled();
+        RequestContext.checkCancelled();
         Map<ObjectId, GitObject> found = new HashMap<>();
         for (Repository repository : repositories) {
             found.putAll(repository.findObjects(ids.stream()
@@ -93,14 +91,14 @@ final class StoreObjectReader extends ObjectReader {
     /** Reserves memory for one step of the request. Later steps use it again, so only the largest one counts. */
     void reserveWorkingMemory(long byteCount) {
         if (byteCount > workingBytes) {
-            budget.reserveMemory(byteCount - workingBytes);
+            RequestContext.reserveMemory(byteCount - workingBytes);
             workingBytes = byteCount;
         }
     }
 
     /** Makes a new object readable within this request. Nothing is stored. */
     ObjectId createObject(int type, byte[] content) {
-        budget.reserveMemory(content.length + OBJECT_OVERHEAD_BYTES);
+        RequestContext.reserveMemory(content.length + OBJECT_OVERHEAD_BYTES);
         ObjectId id = new ObjectInserter.Formatter().idFor(type, content);
         createdObjects.put(id, new CreatedObject(type, ByteString.copyFrom(content)));
         return id;
@@ -108,7 +106,7 @@ final class StoreObjectReader extends ObjectReader {
 
     /** Returns a pack of the created objects. A push drops those that its refs do not reach. */
     InputStream createPack() throws IOException {
-        budget.reserveMemory(
+        RequestContext.reserveMemory(
                 createdObjects.values().stream().mapToLong(GitObject::getSize).sum());
         PackConfig config = new PackConfig();
         config.setDeltaCompress(false);
@@ -124,10 +122,6 @@ final class StoreObjectReader extends ObjectReader {
         }
     }
 
-    QueryBudget getBudget() {
-        return budget;
-    }
-
     @Override
     public ObjectLoader open(AnyObjectId id, int typeHint) throws IOException {
         GitObject object = findObject(id.copy()).orElseThrow(() -> new MissingObjectException(id.copy(), "object"));
@@ -136,14 +130,14 @@ final class StoreObjectReader extends ObjectReader {
         }
         if (object.getType() != OBJ_BLOB) {
             // JGit keeps the bytes until the request ends, and their decoded text takes twice as much.
-            budget.reserveMemory(3 * object.getSize());
+            RequestContext.reserveMemory(3 * object.getSize());
         }
         return new Loader(object);
     }
 
     @Override
     public ObjectReader newReader() {
-        return new StoreObjectReader(repositories, budget);
+        return new StoreObjectReader(repositories);
     }
 
     @Override

@@ -19,11 +19,11 @@ public record GitCall(
         Supplier<Grant> grantReader,
         @Nullable String protocolParameters,
         boolean isStateless) {
-    /** Returns the current grant, or throws if the call is a push that it does not allow. */
+    /** Returns the current grant, or throws if the call is a push that it cannot allow. */
     Grant authorize() {
         Grant grant = grantReader.get();
         if (service == GitService.RECEIVE_PACK) {
-            grant.requirePermission(Permission.WRITE, repositoryName);
+            grant.precheckPermission(Permission.WRITE, repositoryName);
         }
         return grant;
     }

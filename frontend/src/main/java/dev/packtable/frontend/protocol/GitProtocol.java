@@ -5,7 +5,6 @@ import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.AdmissionController;
 import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.Heartbeats;
-import java.util.concurrent.Semaphore;
 
 /** Starts Git sessions, and holds what they share. Thread-safe. */
 public final class GitProtocol {
@@ -14,10 +13,6 @@ public final class GitProtocol {
     private final AdmissionController admission;
     private final RefAdvertiser advertiser;
     private final Heartbeats heartbeats;
-
-    /** One core streams about 8 Gbit/s, so half of the cores fill a server's network link. */
-    private final Semaphore bulkCpuPermits =
-            new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2), true);
 
     public GitProtocol(
             RepositoryAccess access,
@@ -39,10 +34,6 @@ public final class GitProtocol {
                 call,
                 streams,
                 admission.createPermit(request, call.repositoryName().value()));
-    }
-
-    Semaphore getBulkCpuPermits() {
-        return bulkCpuPermits;
     }
 
     Heartbeats getHeartbeats() {

@@ -8,12 +8,15 @@ import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.Heartbeats;
 import dev.packtable.frontend.request.IoTask;
-import dev.packtable.frontend.request.PreemptibleThreads;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.store.Repository;
+import dev.packtable.store.RequestContext;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Collection;
+import java.util.function.Supplier;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** One HTTP request or SSH command of a Git client. Not thread-safe. Closing it releases its admission slot. */
 public final class GitSession implements AutoCloseable {
@@ -47,6 +50,9 @@ public final class GitSession implements AutoCloseable {
             UploadPackV2.writeCapabilities(writer);
         } else {
             Repository repository = openRepository(Workload.SMALL);
+            if (call.service() == GitService.RECEIVE_PACK) {
+                repository.preparePush();
+            }
             if (call.isStateless()) {
                 writer.writeLine("# service=" + call.service().getProgramName());
                 writer.writeFlushPacket();
@@ -86,16 +92,24 @@ public final class GitSession implements AutoCloseable {
 
     /** Waits for a slot, and then reads the current grant and repository: a client can idle between commands. */
     Repository openRepository(Workload workload) {
-        permit.acquireSlot(workload);
-        grant = call.authorize();
-        Repository repository = protocol.getAccess().openReadable(grant, call.repositoryName());
-        permit.recordPool(repository.getVersion().poolId());
-        return repository;
+        return openRepository(
+                workload,
+                () -> call.service() == GitService.RECEIVE_PACK
+                        ? protocol.getAccess().openAuthorized(grant, call.repositoryName(), Permission.WRITE)
+                        : protocol.getAccess().openReadable(grant, call.repositoryName()));
     }
 
-    /** Runs a task that streams a large response, in a way that leaves CPU time to small requests. */
-    void runBulkTask(IoTask task) throws IOException {
-        PreemptibleThreads.runTask(() -> request.runWithCpuPermit(protocol.getBulkCpuPermits(), task));
+    Repository openForFetch(Collection<ObjectId> haves) {
+        return openRepository(
+                Workload.SMALL, () -> protocol.getAccess().openForFetch(grant, call.repositoryName(), haves));
+    }
+
+    private Repository openRepository(Workload workload, Supplier<Repository> opener) {
+        permit.acquireSlot(workload);
+        grant = call.authorize();
+        Repository repository = opener.get();
+        permit.recordPool(repository.getVersion().poolId());
+        return repository;
     }
 
     void writeRefs(Repository repository, RefFormat format) throws IOException {
@@ -104,7 +118,7 @@ public final class GitSession implements AutoCloseable {
     }
 
     PacketReader createReader() {
-        return new PacketReader(streams.input(), permit::reserveMemory);
+        return new PacketReader(streams.input(), RequestContext::reserveInputMemory);
     }
 
     /** Runs {@code sender} and flushes about once a second, if the client can receive progress. */

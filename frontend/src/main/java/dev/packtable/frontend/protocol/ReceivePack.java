@@ -11,6 +11,7 @@ import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryNotFoundException;
+import dev.packtable.store.RequestContext;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,7 +45,7 @@ final class ReceivePack {
 
     void serve() throws IOException {
         try {
-            arguments.parse(session.createReader(), session.getPermit()::reserveMemory);
+            arguments.parse(session.createReader(), RequestContext::reserveInputMemory);
         } finally {
             // A client that asked for a side band expects even a syntax error on it.
             writer.startSideBand(arguments.getCapabilities());
@@ -91,7 +92,7 @@ final class ReceivePack {
             boolean isAtomic = arguments.getCapabilities().contains("atomic");
             InputStream pack = arguments.hasPack() ? session.openPack() : null;
             PushRequest request = authorizer.createRequest(
-                    session.getCall().repositoryName(),
+                    repository,
                     session.getGrant(),
                     new PushAuthorizer.Proposal(arguments.getCommands(), isAtomic, arguments.getOptions()));
             return repository.push(request, pack, new PushListener(progress, warnings));

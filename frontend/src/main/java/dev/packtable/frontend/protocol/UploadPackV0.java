@@ -1,6 +1,5 @@
 package dev.packtable.frontend.protocol;
 
-import dev.packtable.frontend.admission.Workload;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.Repository;
 import dev.packtable.store.ShallowUpdate;
@@ -47,7 +46,7 @@ final class UploadPackV0 {
         }
         reader.requireFlush();
         session.getRequest().setKind("negotiate");
-        Repository repository = session.openRepository(Workload.SMALL);
+        Repository repository = session.openForFetch(List.of());
         if (arguments.isDeepening()) {
             ShallowUpdate update = repository.computeShallowUpdate(arguments.createRequest(repository, List.of()));
             isUnshallowing = !update.unshallowIds().isEmpty();
@@ -56,8 +55,7 @@ final class UploadPackV0 {
         }
         if (negotiate(repository)) {
             FetchRequest request = arguments.createRequest(repository, commonIds);
-            new PackSender(session, arguments, this::writeFinalAcknowledgment)
-                    .sendPack(() -> repository.planPack(request));
+            new PackSender(session, arguments, repository, request, this::writeFinalAcknowledgment).sendPack();
         }
     }
 

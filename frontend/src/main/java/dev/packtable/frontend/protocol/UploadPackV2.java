@@ -2,8 +2,8 @@ package dev.packtable.frontend.protocol;
 
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.store.FetchRequest;
-import dev.packtable.store.PackResponse;
 import dev.packtable.store.Repository;
+import dev.packtable.store.ShallowUpdate;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +76,7 @@ final class UploadPackV2 {
         if (arguments.getWants().isEmpty() && !isWaitingForDone) {
             return;
         }
-        Repository repository = session.openRepository(Workload.SMALL);
+        Repository repository = session.openForFetch(haves);
         boolean isNegotiating = isWaitingForDone || (!isDone && !haves.isEmpty());
         if (!isNegotiating || acknowledgeHaves(repository, isWaitingForDone)) {
             sendPack(repository);
@@ -114,18 +114,16 @@ final class UploadPackV2 {
 
     private void sendPack(Repository repository) throws IOException {
         FetchRequest request = arguments.createRequest(repository, haves);
-        PackSender sender = new PackSender(session, arguments, () -> {
+        PackSender sender = new PackSender(session, arguments, repository, request, () -> {
             writer.writeLine("packfile");
             writer.startSideBand(Set.of("side-band-64k"));
         });
         if (arguments.isDeepening() || arguments.isClientShallow()) {
-            PackResponse pack = repository.planPack(request);
+            ShallowUpdate update = sender.computeShallowUpdate();
             writer.writeLine("shallow-info");
-            PackSender.writeShallowUpdate(writer, pack.getShallowUpdate());
+            PackSender.writeShallowUpdate(writer, update);
             writer.writeDelimiterPacket();
-            sender.sendPack(() -> pack);
-        } else {
-            sender.sendPack(() -> repository.planPack(request));
         }
+        sender.sendPack();
     }
 }

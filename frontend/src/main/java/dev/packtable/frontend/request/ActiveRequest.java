@@ -1,13 +1,12 @@
 package dev.packtable.frontend.request;
 
+import dev.packtable.store.RequestContext;
 import dev.packtable.table.DataLossException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +26,7 @@ public final class ActiveRequest {
     private String kind = "other";
     private int status = 200;
     private String detail = "";
-    private @Nullable CpuPermit cpuPermit;
+
     private volatile long stallStartNanos = NOT_STALLED;
     private final AtomicLong pastStallNanos = new AtomicLong();
 
@@ -85,24 +84,12 @@ public final class ActiveRequest {
         return problem;
     }
 
-    /** Runs {@code task} with one of {@code permits}, which it gives up whenever it waits for the client. */
-    public void runWithCpuPermit(Semaphore permits, IoTask task) throws IOException {
-        CpuPermit permit = new CpuPermit(permits);
-        permit.acquire();
-        cpuPermit = permit;
-        try {
-            task.run();
-        } finally {
-            cpuPermit = null;
-            permit.release();
-        }
-    }
-
     /** Runs {@code io}, and counts its duration as a stall. */
     public <T> T waitForClient(ClientIo<T> io) throws IOException {
-        if (cpuPermit != null) {
-            cpuPermit.release();
-        }
+        return RequestContext.callWithoutCpuPermit(() -> measureStall(io));
+    }
+
+    private <T> T measureStall(ClientIo<T> io) throws IOException {
         stallStartNanos = System.nanoTime();
         try {
             return io.run();
@@ -113,9 +100,6 @@ public final class ActiveRequest {
             long stallNanos = System.nanoTime() - stallStartNanos;
             stallStartNanos = NOT_STALLED;
             pastStallNanos.addAndGet(stallNanos);
-            if (cpuPermit != null) {
-                cpuPermit.acquire();
-            }
         }
     }
 

@@ -3,6 +3,7 @@ package dev.packtable.frontend.request;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.NameTakenException;
 import dev.packtable.store.RepositoryNotFoundException;
+import dev.packtable.store.RequestTooLargeException;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
@@ -37,6 +38,7 @@ public record Problem(int status, String detail) {
         return switch (failure) {
             case ProblemException exception -> new Problem(exception.getStatus(), message);
             case InvalidRequestException _ -> new Problem(BAD_REQUEST, message);
+            case RequestTooLargeException _ -> new Problem(CONTENT_TOO_LARGE, message);
             case ZipException _ -> new Problem(BAD_REQUEST, "the request body is not valid gzip: " + message);
             case EOFException _ -> new Problem(BAD_REQUEST, "the request is truncated");
             case RepositoryNotFoundException _ -> new Problem(NOT_FOUND, message);

@@ -1,11 +1,14 @@
 package dev.packtable.frontend.request;
 
-import dev.packtable.store.RequestBudgets;
+import dev.packtable.store.MemoryPool;
+import dev.packtable.store.RequestContext;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
@@ -19,7 +22,7 @@ import org.slf4j.event.Level;
 public final class RequestTracker {
     public static final String TIMER_NAME = "packtable.requests";
 
-    static final String REQUEST_ID_KEY = "request_id";
+    private static final String REQUEST_ID_KEY = "request_id";
 
     private static final Logger LOG = LoggerFactory.getLogger(RequestTracker.class);
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cntrl}");
@@ -30,23 +33,34 @@ public final class RequestTracker {
 
     private record TimerKey(String kind, int status) {}
 
-    private final RequestBudgets budgets =
-            new RequestBudgets(Runtime.getRuntime().maxMemory(), PreemptibleThreads.THREADS);
+    /** The admission slots of their requests bound the number of these threads. */
+    private static final Executor PLATFORM_THREADS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("request-worker-", 0).factory());
+
+    private final MemoryPool memory;
+    private final long maxRequestBytes;
     private final MeterRegistry registry;
     private final Map<TimerKey, Timer> timers = new ConcurrentHashMap<>();
     private final AtomicInteger activeCount = new AtomicInteger();
 
-    public RequestTracker(MeterRegistry registry) {
+    public RequestTracker(MeterRegistry registry, MemoryPool memory, long maxRequestBytes) {
+        this.memory = memory;
+        this.maxRequestBytes = maxRequestBytes;
         this.registry = registry;
         registry.gauge("packtable.requests.active", activeCount);
     }
 
-    /** Runs {@code handler} within the store's budgets. {@code target} names the request in logs. */
+    /** Runs {@code handler} in a {@link RequestContext}. {@code target} names the request in logs. */
     public void trackRequest(ActiveRequest request, String target, Runnable handler) {
         long startNanos = System.nanoTime();
         activeCount.incrementAndGet();
         try (var _ = MDC.putCloseable(REQUEST_ID_KEY, request.getId())) {
-            budgets.runRequest(() -> !request.getConnection().isOpen(), handler);
+            new RequestContext(
+                            memory,
+                            maxRequestBytes,
+                            task -> startPlatformThread(request, task),
+                            () -> !request.getConnection().isOpen())
+                    .runRequest(handler);
             long elapsedNanos = System.nanoTime() - startNanos;
             timers.computeIfAbsent(new TimerKey(request.getKind(), request.getStatus()), this::registerTimer)
                     .record(elapsedNanos, TimeUnit.NANOSECONDS);
@@ -58,6 +72,14 @@ public final class RequestTracker {
 
     public int getActiveCount() {
         return activeCount.get();
+    }
+
+    private static void startPlatformThread(ActiveRequest request, Runnable task) {
+        PLATFORM_THREADS.execute(() -> {
+            try (var _ = MDC.putCloseable(REQUEST_ID_KEY, request.getId())) {
+                task.run();
+            }
+        });
     }
 
     private Timer registerTimer(TimerKey key) {

@@ -1,5 +1,6 @@
 package dev.packtable.frontend.request;
 
+import dev.packtable.store.RequestContext;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -57,6 +58,7 @@ public abstract class ResponseStream extends OutputStream {
     public final void flush() throws IOException {
         if (buffer != null) {
             send(takeBuffer());
+            RequestContext.yieldCpu();
         }
     }
 

@@ -19,6 +19,7 @@ import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RequestContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringEncoder;
@@ -67,7 +68,7 @@ public record LfsRoutes(Authenticator authenticator, AdmissionController admissi
             Grant grant = authenticator.authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
             LfsServer.Endpoint endpoint = server.authorize(grant, name, isRead ? Permission.READ : Permission.WRITE);
             // A slow LFS server must not take the slots of Git requests, so memory bounds the waiting calls.
-            permit.reserveMemory(Json.MAX_DOCUMENT_BYTES + 2 * body.size());
+            RequestContext.reserveMemory(Json.MAX_DOCUMENT_BYTES + 2 * body.size());
             permit.releaseSlot();
             var response =
                     server.forwardCall(endpoint, method.name(), formatTarget(exchange, path), body.toByteArray());

@@ -124,7 +124,7 @@ public final class ProtocolFuzzTest {
         return new GitProtocol(
                 new RepositoryAccess(store),
                 new PushAuthorizer(null, null),
-                new AdmissionController(AdmissionLimits.createFor(1 << 30, 1), registry),
+                new AdmissionController(AdmissionLimits.createFor(1 << 30, 1), store.getMemory(), registry),
                 new Heartbeats(),
                 1 << 20);
     }

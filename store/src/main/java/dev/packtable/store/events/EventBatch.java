@@ -4,17 +4,20 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.Event;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.proto.EventMark;
 import dev.packtable.store.proto.EventProgress;
 import dev.packtable.store.proto.EventRecord;
-import dev.packtable.store.proto.EventSource;
 import dev.packtable.store.proto.RefLogRecord;
-import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.proto.SettingsChangeRecord;
+import dev.packtable.store.refs.EventMarks;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.support.Codecs;
+import dev.packtable.store.refs.SettingsChanges;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.MetadataTable;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.slf4j.LoggerFactory;
 
@@ -26,20 +29,12 @@ final class EventBatch {
     private final EventProgress.Builder progress;
     private final long epochMillis;
     private final List<EventRecord> events = new ArrayList<>();
+    private final Deque<SettingsChangeRecord> pendingChanges = new ArrayDeque<>();
     private int sizeBytes;
 
     EventBatch(EventProgress progress, long epochMillis) {
         this.progress = progress.toBuilder();
         this.epochMillis = epochMillis;
-    }
-
-    static EventSource describeSource(RepositoryState state) {
-        return EventSource.newBuilder()
-                .setRepositoryId(state.getPublicId())
-                .setCreatedAs(state.getCreatedAs())
-                .setMemberId(state.getId().toBytes())
-                .setName(state.getRecord().getName())
-                .build();
     }
 
     List<EventRecord> getEvents() {
@@ -55,27 +50,35 @@ final class EventBatch {
         return sizeBytes >= MAX_BATCH_BYTES;
     }
 
+    /** Adds the changes up to {@code state}. The ref log is read later, and its newer records may follow a rename. */
     void addChanges(RepositoryState state) {
-        ByteString settingsDigest = digestSettings(state.getRecord());
+        long endSequence =
+                RefLog.toSequence(state, state.getPool().getManifest().getVersion());
+        SettingsChanges.readChanges(state).stream()
+                .filter(change -> change.getSequence() > progress.getSequence() && change.getSequence() <= endSequence)
+                .forEach(pendingChanges::add);
         boolean isFirstBatch = !progress.hasSource();
-        if (isFirstBatch) {
-            progress.setSettingsDigest(settingsDigest);
-        }
-        progress.setSource(describeSource(state));
+        ByteString publishedDigest = progress.getSettingsDigest();
+        // A tablet recovery can undo a deletion.
+        progress.clearIsDeleted();
+        advanceSettings(state);
         if (isFirstBatch && state.getRecord().getHasPublicIdSinceCreation()) {
             addEvent(startEvent(Event.Type.CREATE)
                     .setEpochMillis(MemberId.parse(state.getCreatedAs()).getEpochMillis()));
         }
-        // The pushes that preceded a change of settings were published before it took effect.
-        if (!settingsDigest.equals(progress.getSettingsDigest())) {
-            progress.setSettingsDigest(settingsDigest);
+        // A change of cluster version 2 has no record. The pushes before it were published before it took effect.
+        if (!isFirstBatch && !publishedDigest.equals(progress.getSettingsDigest())) {
             addEvent(startEvent(Event.Type.UPDATE));
         }
         try {
             RefLog.read(state)
                     .streamRecords(progress.getSequence(), _ -> {})
-                    .takeWhile(_ -> !isFull())
-                    .forEach(this::addRefUpdates);
+                    .takeWhile(record -> !isFull() && record.getSequence() <= endSequence)
+                    .forEach(record -> {
+                        addSettingsChanges(state, record.getSequence() - 1);
+                        addRefUpdates(record);
+                        addSettingsChanges(state, progress.getSequence());
+                    });
         } catch (DataLossException e) {
             // The repository must stay deletable. Salvage removes the lost page.
             LoggerFactory.getLogger(EventBatch.class)
@@ -84,11 +87,38 @@ final class EventBatch {
                             state.getRecord().getName(),
                             e);
         }
+        if (!isFull()) {
+            addSettingsChanges(state, endSequence);
+        }
     }
 
-    void addDeletion() {
-        progress.setIsDeleted(true);
-        addEvent(startEvent(Event.Type.DELETE));
+    void addDeletion(EventMark mark) {
+        if (!progress.getIsDeleted()) {
+            progress.setSource(mark.getSource()).setIsDeleted(true);
+            addEvent(startEvent(Event.Type.DELETE).setEpochMillis(mark.getEpochMillis()));
+        }
+    }
+
+    private void addSettingsChanges(RepositoryState state, long maxSequence) {
+        while (!pendingChanges.isEmpty() && pendingChanges.getFirst().getSequence() <= maxSequence) {
+            SettingsChangeRecord change = pendingChanges.removeFirst();
+            progress.setSequence(change.getSequence());
+            advanceSettings(state);
+            addEvent(startEvent(Event.Type.UPDATE).setEpochMillis(change.getEpochMillis()));
+        }
+    }
+
+    /** Gives the progress the settings from before the next pending change, or else those of {@code state}. */
+    private void advanceSettings(RepositoryState state) {
+        progress.setSource(EventMarks.describeSource(state));
+        SettingsChangeRecord next = pendingChanges.peekFirst();
+        if (next == null) {
+            progress.setSettingsDigest(SettingsChanges.digestSettings(state.getRecord()));
+        } else {
+            progress.setSettingsDigest(next.getFormerDigest())
+                    .getSourceBuilder()
+                    .setName(next.getFormerName());
+        }
     }
 
     private void addRefUpdates(RefLogRecord record) {
@@ -124,17 +154,5 @@ final class EventBatch {
     private void addEvent(EventRecord.Builder event) {
         events.add(event.build());
         sizeBytes += events.getLast().getSerializedSize();
-    }
-
-    /** Covers every field that pushes and maintenance do not change, so also the settings of later releases. */
-    private static ByteString digestSettings(RepositoryRecord record) {
-        RepositoryRecord settings = record.toBuilder()
-                .clearSharedRefs()
-                .clearPrivateRefs()
-                .clearSequenceOffset()
-                .clearCreatedAs()
-                .clearIsDefaultBranchImplicit()
-                .build();
-        return ByteString.copyFrom(Codecs.createDigest("SHA-256").digest(settings.toByteArray()));
     }
 }

@@ -1,7 +1,7 @@
 package dev.packtable.store.format;
 
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.RequestScope;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.support.ScratchSpace;
 import java.nio.ByteBuffer;
 import org.eclipse.jgit.lib.StoredConfig;
@@ -24,15 +24,15 @@ public final class CollisionDetector {
     private CollisionDetector() {}
 
     public static void checkObject(int type, ByteBuffer content) {
-        RequestScope.compute(content.remaining(), () -> computeDigest(type, content));
+        RequestContext.compute(content.remaining(), () -> computeDigest(type, content));
     }
 
     private static byte[] computeDigest(int type, ByteBuffer content) {
         SHA1 digest = SHA1.newInstance().setDetectCollision(true);
         digest.update(ObjectHasher.encodeHeader(type, content));
-        for (int offset = content.position(); offset < content.limit(); offset += RequestScope.SMALL_BYTES) {
-            RequestScope.checkCancelled();
-            int length = Math.min(RequestScope.SMALL_BYTES, content.limit() - offset);
+        for (int offset = content.position(); offset < content.limit(); offset += RequestContext.SMALL_BYTES) {
+            RequestContext.checkCancelled();
+            int length = Math.min(RequestContext.SMALL_BYTES, content.limit() - offset);
             digest.update(ScratchSpace.toArray(content.slice(offset, length)));
         }
         try {

@@ -1,20 +1,13 @@
 package dev.packtable.store.format;
 
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.RequestScope;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.support.ScratchSpace;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import org.eclipse.jgit.internal.storage.pack.DeltaIndex;
 import org.jspecify.annotations.Nullable;
 
 /** Git's delta encoding. JGit applies deltas only to heap arrays, and an object can be larger than the heap. */
 public final class Deltas {
-    /** The largest object for which {@link #create} tries a delta. */
-    public static final int MAX_ENCODABLE_BYTES = ScratchSpace.MAX_HEAP_BUFFER_BYTES;
-
     private static final int COPY_BIT = 0x80;
     private static final int DEFAULT_COPY_LENGTH = 0x10000;
 
@@ -32,7 +25,7 @@ public final class Deltas {
 
     public static ByteBuffer apply(ByteBuffer base, ByteBuffer delta, ScratchSpace scratch) {
         int resultSize = getResultSize(delta);
-        return RequestScope.compute(resultSize, () -> {
+        return RequestContext.compute(resultSize, () -> {
             ByteBuffer result = scratch.allocate(resultSize);
             forEachInstruction(
                     base.remaining(),
@@ -78,22 +71,11 @@ public final class Deltas {
         checkDelta(resultOffset == resultSize, "its result is too short");
     }
 
-    /** Returns a checked delta from {@code base} to {@code result}, or null if it saves little or they are too large. */
+    /** Returns a checked delta from {@code base} to {@code result}, or null if it saves little. */
     public static @Nullable ByteBuffer create(ByteBuffer base, ByteBuffer result, ScratchSpace scratch) {
-        if (Math.max(base.remaining(), result.remaining()) > MAX_ENCODABLE_BYTES) {
-            return null;
-        }
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
-        try {
-            if (!new DeltaIndex(ScratchSpace.toArray(base))
-                    .encode(output, ScratchSpace.toArray(result), result.remaining() / 2 + 1)) {
-                return null;
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        ByteBuffer delta = ByteBuffer.wrap(output.toByteArray());
-        return delta.remaining() >= MIN_DELTA_BYTES
+        ByteBuffer delta = DeltaBase.of(base).createDelta(result, result.remaining() / 2 + 1, scratch);
+        return delta != null
+                        && delta.remaining() >= MIN_DELTA_BYTES
                         && apply(base, delta, scratch).equals(result)
                 ? delta
                 : null;

@@ -16,6 +16,9 @@ public final class HeaderRules {
     private static final Set<String> TYPE_NAMES = Set.of("blob", "tree", "commit", "tag");
     private static final String MAX_DATE = Long.toString(Long.MAX_VALUE);
 
+    /** Git cannot parse a shorter tag, although its fsck has no message for one. */
+    private static final int MIN_TAG_BYTES = 64;
+
     /** Any time zone is harmless, and so is anything that follows the address without a space. */
     private static final Pattern IDENTITY = Pattern.compile("[^<>]*+(?<= )<[^<>]*+>(?:(?! )| [ \\t]*+(0|[1-9]\\d*+) )");
 
@@ -72,7 +75,7 @@ public final class HeaderRules {
         require(type != null, Defect.MISSING_TYPE_ENTRY);
         require(type == null || TYPE_NAMES.contains(type), Defect.BAD_TYPE);
         require(readHeader("tag ") != null, Defect.MISSING_TAG_ENTRY);
-        require(offset <= text.length(), Defect.TRUNCATED_OBJECT);
+        require(offset <= text.length() && text.length() >= MIN_TAG_BYTES, Defect.TRUNCATED_OBJECT);
         checkIdentity("tagger ");
     }
 

@@ -15,7 +15,7 @@ import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.segment.GraphPage;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectFunction;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -43,14 +43,14 @@ public final class Graph {
     private static final int SCAN_BATCH_SIZE = 1024;
 
     private final Pool pool;
-    private final Int2ObjectMap<GraphNode> unpublishedNodes;
+    private final Int2ObjectFunction<GraphNode> unpublishedNodes;
 
     public Graph(Pool pool) {
         this(pool, Int2ObjectMaps.emptyMap());
     }
 
     /** Extends the history of {@code pool} by the nodes of a push. */
-    public Graph(Pool pool, Int2ObjectMap<GraphNode> unpublishedNodes) {
+    public Graph(Pool pool, Int2ObjectFunction<GraphNode> unpublishedNodes) {
         this.pool = pool;
         this.unpublishedNodes = unpublishedNodes;
     }

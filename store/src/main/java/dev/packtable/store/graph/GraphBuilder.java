@@ -6,22 +6,27 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.support.Codecs;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import dev.packtable.store.support.ScratchIntMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectFunction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Computes the graph data of the commits and tags of one push. Not thread-safe. */
 public final class GraphBuilder {
-    private final Int2ObjectMap<GraphNode> nodes = new Int2ObjectOpenHashMap<>();
-    private final Graph graph;
-    private long nodeBytes;
+    private static final int NOT_FOUND = -1;
 
-    public GraphBuilder(Pool pool) {
-        graph = new Graph(pool, nodes);
+    private final GraphNodeList nodes;
+    private final ScratchIntMap indexesByNumber;
+    private final RoaringBitmap storedNumbers = new RoaringBitmap();
+    private final Graph graph;
+
+    public GraphBuilder(Pool pool, int maxNodeCount) {
+        nodes = new GraphNodeList(pool.getScratch(), maxNodeCount);
+        indexesByNumber = new ScratchIntMap(pool.getScratch(), maxNodeCount);
+        graph = new Graph(pool, getNodes());
     }
 
     /** Returns the pool's graph, extended by the added nodes. */
@@ -45,26 +50,36 @@ public final class GraphBuilder {
             }
         }
         GraphNode completed = node.build();
-        nodes.put(completed.getNumber(), completed);
-        nodeBytes += completed.getSerializedSize();
+        indexesByNumber.put(completed.getNumber(), nodes.size());
+        nodes.add(completed);
+        if (completed.getType() == OBJ_COMMIT || completed.getType() == OBJ_TAG) {
+            storedNumbers.add(completed.getNumber());
+        }
     }
 
     /** Returns the added nodes by number. */
-    public Int2ObjectMap<GraphNode> getNodes() {
-        return nodes;
-    }
+    public Int2ObjectFunction<GraphNode> getNodes() {
+        return new Int2ObjectFunction<>() {
+            @Override
+            public boolean containsKey(int number) {
+                return findIndex(number) != NOT_FOUND;
+            }
 
-    /** Returns the serialized size of the added nodes. */
-    public long getNodeBytes() {
-        return nodeBytes;
+            @Override
+            public @Nullable GraphNode get(int number) {
+                int index = findIndex(number);
+                return index == NOT_FOUND ? null : nodes.get(index);
+            }
+        };
     }
 
     /** Returns the nodes to store, sorted by number. */
     public List<GraphNode> listStoredNodes() {
-        return nodes.values().stream()
-                .filter(node -> node.getType() == OBJ_COMMIT || node.getType() == OBJ_TAG)
-                .sorted(Comparator.comparingInt(GraphNode::getNumber))
-                .toList();
+        return nodes.selectNodes(storedNumbers.stream().map(this::findIndex).toArray());
+    }
+
+    private int findIndex(int number) {
+        return indexesByNumber.getOrDefault(number, NOT_FOUND);
     }
 
     private void linkToAncestors(GraphNode.Builder node, RoaringBitmap introduced, List<GraphNode> parents) {

@@ -151,7 +151,7 @@ public final class TreeWalker {
     }
 
     private void cacheNumber(ObjectInfo object) {
-        if (!pool.getDead().contains(object.number())) {
+        if (pool.isLive(object.number())) {
             pool.getIndex().addToCache(pool.getId(), object.id(), new NumberedObject(object.number(), object.type()));
         }
     }

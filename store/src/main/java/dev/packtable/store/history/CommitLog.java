@@ -1,9 +1,13 @@
 package dev.packtable.store.history;
 
 import dev.packtable.store.proto.GraphNode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -11,11 +15,23 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Walks ancestors in the default order of {@code git log}, with its default simplification. Not thread-safe. */
+/**
+ * Walks ancestors in the default order of {@code git log}, with its default simplification. A parent that git knows to be
+ * excluded hides no other parent, and git learns that only as its walk by commit time proceeds. So with a path, the
+ * excluded commits are walked too. Not thread-safe.
+ */
 final class CommitLog {
     private record QueuedCommit(PathCursor cursor, int sequence) {}
 
+    private final HistoryReader reader;
     private final RoaringBitmap excluded = new RoaringBitmap();
+
+    /** The ancestors of the excluded tip that git has marked as such at this step. */
+    private final RoaringBitmap marked = new RoaringBitmap();
+
+    /** The excluded commits that git has parsed but not marked, by number. A mark passes through them to their parents. */
+    private final Map<Integer, GraphNode> unmarkedCommits = new HashMap<>();
+
     private final int excludedTip;
     private final boolean hasPath;
     private final RoaringBitmap seen = new RoaringBitmap();
@@ -23,12 +39,18 @@ final class CommitLog {
                     queued -> -queued.cursor().getCommit().getCommitTime())
             .thenComparingInt(QueuedCommit::sequence));
     private int nextSequence;
+    private int queuedIncludedCount;
 
     CommitLog(HistoryReader reader, GraphNode tip, @Nullable GraphNode excludedCommit, String path) {
         hasPath = !path.isEmpty();
+        this.reader = reader;
         excludedTip = excludedCommit == null ? HistoryReader.NO_NUMBER : excludedCommit.getNumber();
         if (excludedCommit != null) {
             reader.addReachable(excluded, excludedCommit);
+            if (hasPath) {
+                markParents(excludedCommit);
+                enqueue(PathCursor.open(reader, excludedCommit, ""));
+            }
         }
         enqueue(PathCursor.open(reader, tip, path));
     }
@@ -38,10 +60,15 @@ final class CommitLog {
     }
 
     private Optional<GraphNode> findNext() {
-        while (!queue.isEmpty()) {
+        while (queuedIncludedCount > 0) {
             PathCursor cursor = queue.remove().cursor();
-            if (visitCommit(cursor)) {
-                return Optional.of(cursor.getCommit());
+            GraphNode commit = cursor.getCommit();
+            boolean isIncluded = !excluded.contains(commit.getNumber());
+            queuedIncludedCount -= isIncluded ? 1 : 0;
+            if (commit.getNumber() == excludedTip || marked.contains(commit.getNumber())) {
+                visitExcludedCommit(commit);
+            } else if (visitCommit(cursor) && isIncluded) {
+                return Optional.of(commit);
             }
         }
         return Optional.empty();
@@ -52,7 +79,12 @@ final class CommitLog {
         List<PathCursor> parents = new ArrayList<>();
         for (int i = 0; i < cursor.getCommit().getParentsCount(); i++) {
             PathCursor parent = cursor.moveToParent(i);
-            if (hasPath && isRelevant(parent) && parent.getEntry().equals(cursor.getEntry())) {
+            int number = parent.getCommit().getNumber();
+            boolean isRelevant = hasPath && !marked.contains(number);
+            if (isRelevant && excluded.contains(number)) {
+                unmarkedCommits.put(number, parent.getCommit());
+            }
+            if (isRelevant && parent.getEntry().equals(cursor.getEntry())) {
                 enqueue(parent);
                 return false;
             }
@@ -67,15 +99,33 @@ final class CommitLog {
                 : parents.stream().anyMatch(parent -> !parent.getEntry().equals(cursor.getEntry()));
     }
 
-    /** As in git, an excluded parent hides no other parent, unless it is the excluded tip itself. */
-    private boolean isRelevant(PathCursor parent) {
-        int number = parent.getCommit().getNumber();
-        return number == excludedTip || !excluded.contains(number);
+    private void visitExcludedCommit(GraphNode commit) {
+        PathCursor cursor = PathCursor.open(reader, commit, "");
+        markParents(commit);
+        for (int i = 0; i < commit.getParentsCount(); i++) {
+            PathCursor parent = cursor.moveToParent(i);
+            markParents(parent.getCommit());
+            enqueue(parent);
+        }
+    }
+
+    private void markParents(GraphNode commit) {
+        Deque<Integer> pending = new ArrayDeque<>(commit.getParentsList());
+        while (!pending.isEmpty()) {
+            int number = pending.pop();
+            marked.add(number);
+            GraphNode parsed = unmarkedCommits.remove(number);
+            if (parsed != null) {
+                pending.addAll(parsed.getParentsList());
+            }
+        }
     }
 
     private void enqueue(PathCursor cursor) {
         int number = cursor.getCommit().getNumber();
-        if (!excluded.contains(number) && seen.checkedAdd(number)) {
+        boolean isIncluded = !excluded.contains(number);
+        if ((isIncluded || hasPath) && seen.checkedAdd(number)) {
+            queuedIncludedCount += isIncluded ? 1 : 0;
             queue.add(new QueuedCommit(cursor, nextSequence++));
         }
     }

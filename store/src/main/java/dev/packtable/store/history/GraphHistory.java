@@ -1,7 +1,7 @@
 package dev.packtable.store.history;
 
 import dev.packtable.store.History;
-import dev.packtable.store.QueryBudget;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.TreeEntry;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.graph.Graph;
@@ -43,14 +43,14 @@ public final class GraphHistory implements History {
     private final Map<String, Int2ObjectMap<Change>> lastChanges = new HashMap<>();
 
     /** The first of {@code members} is the repository itself. */
-    public GraphHistory(List<RepositoryState> members, QueryBudget budget) {
+    public GraphHistory(List<RepositoryState> members) {
         this.members = members;
         // Only the manifest that was read last lists the segments of every member's refs.
         pool = members.stream()
                 .map(RepositoryState::getPool)
                 .max(Comparator.comparingLong(read -> read.getManifest().getVersion()))
                 .orElseThrow();
-        reader = new HistoryReader(pool, this::isReachable, budget);
+        reader = new HistoryReader(pool, this::isReachable);
     }
 
     @Override
@@ -91,7 +91,7 @@ public final class GraphHistory implements History {
         IntList passedCommits = new IntArrayList();
         PathCursor cursor = PathCursor.open(reader, reader.getCommit(tip), path);
         while (!known.containsKey(cursor.getCommit().getNumber())) {
-            reader.getBudget().reserveMemory(MEMO_ENTRY_BYTES);
+            RequestContext.reserveMemory(MEMO_ENTRY_BYTES);
             passedCommits.add(cursor.getCommit().getNumber());
             PathCursor parent = findUnchangedParent(cursor);
             if (parent == null) {
@@ -154,7 +154,7 @@ public final class GraphHistory implements History {
         excludedTips.forEach(id -> reader.addReachable(excluded, reader.getCommit(id)));
         RoaringBitmap included = new RoaringBitmap();
         new Graph(pool).walkCommits(RoaringBitmap.bitmapOf(reader.getCommit(tip).getNumber()), commit -> {
-            reader.getBudget().checkCancelled();
+            RequestContext.checkCancelled();
             if (excluded.contains(commit.getNumber())) {
                 boundaryVisitor.accept(commit);
                 return false;

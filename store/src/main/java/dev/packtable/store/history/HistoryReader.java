@@ -3,7 +3,7 @@ package dev.packtable.store.history;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.QueryBudget;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
@@ -29,22 +29,16 @@ final class HistoryReader {
     private final Graph graph;
     private final PoolObjects objects;
     private final IntPredicate isReachable;
-    private final QueryBudget budget;
 
-    HistoryReader(Pool pool, IntPredicate isReachable, QueryBudget budget) {
+    HistoryReader(Pool pool, IntPredicate isReachable) {
         this.pool = pool;
         this.isReachable = isReachable;
-        this.budget = budget;
         graph = new Graph(pool);
         objects = new PoolObjects(pool);
     }
 
-    QueryBudget getBudget() {
-        return budget;
-    }
-
     GraphNode getCommit(int number) {
-        budget.checkCancelled();
+        RequestContext.checkCancelled();
         return graph.getNode(number);
     }
 
@@ -96,7 +90,7 @@ final class HistoryReader {
     void addReachable(RoaringBitmap closure, GraphNode commit) {
         long oldBytes = closure.getLongSizeInBytes();
         graph.addReachable(closure, commit);
-        budget.reserveMemory(Math.max(0, closure.getLongSizeInBytes() - oldBytes));
+        RequestContext.reserveMemory(Math.max(0, closure.getLongSizeInBytes() - oldBytes));
     }
 
     /**

@@ -39,6 +39,9 @@ final class CommandSet {
         Set<String> names = new HashSet<>();
         rejectIf(command -> !names.add(command.name()), "the push has several commands for this ref");
         rejectIf(command -> !RefNames.isValid(command.name()), "funny refname");
+        rejectIf(
+                command -> command.isCreate() && !request.isImport() && !RefNames.isClonable(command.name()),
+                "a clone could not store this refname: it is too long, or below refs/heads/HEAD/");
     }
 
     CommandSet(CommandSet other) {

@@ -1,7 +1,10 @@
 package dev.packtable.store.ingest;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
+import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.store.support.MemoryBudget.Item;
+import dev.packtable.store.support.ScratchSpace;
+import java.nio.IntBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,39 +16,44 @@ import org.eclipse.jgit.lib.ObjectId;
 final class DeltaChildren {
     private static final int NONE = -1;
 
-    private final IntList lastByEntry = new IntArrayList();
+    private final MemoryBudget.Reservation reservation;
+    private final IntBuffer lastByEntry;
     private final Map<ObjectId, Integer> lastById = new ConcurrentHashMap<>();
-    private final IntList previousSibling = new IntArrayList();
+    private final IntBuffer previousSibling;
 
-    void addEntry() {
-        lastByEntry.add(NONE);
-        previousSibling.add(NONE);
+    DeltaChildren(SpooledPack pack, int entryCount) {
+        ScratchSpace scratch = pack.getScratch();
+        reservation = pack.getReservation();
+        lastByEntry = scratch.allocateInts(entryCount, _ -> NONE);
+        previousSibling = scratch.allocateInts(entryCount);
     }
 
     void addByEntry(int base, int delta) {
-        previousSibling.set(delta, lastByEntry.set(base, delta));
+        previousSibling.put(delta, lastByEntry.get(base));
+        lastByEntry.put(base, delta);
     }
 
     void addById(ObjectId baseId, int delta) {
         int sibling = Objects.requireNonNullElse(lastById.put(baseId, delta), NONE);
-        previousSibling.set(delta, sibling);
+        previousSibling.put(delta, sibling);
     }
 
     /** Passes the deltas against an object to {@code visitor}. If two objects have one ID, only one gets its deltas. */
     void takeChildren(int baseKey, ObjectId baseId, IntConsumer visitor) {
         if (baseKey >= 0) {
-            visitList(lastByEntry.getInt(baseKey), visitor);
+            visitList(lastByEntry.get(baseKey), visitor);
         }
         visitList(Objects.requireNonNullElse(lastById.remove(baseId), NONE), visitor);
     }
 
-    /** Returns the IDs whose deltas nobody has taken. */
+    /** Returns the IDs whose deltas nobody has taken, and reserves the memory to look them up. */
     List<ObjectId> listMissingBases() {
+        reservation.growTo(Item.EXTERNAL_REFERENCE, lastById.size());
         return List.copyOf(lastById.keySet());
     }
 
     private void visitList(int last, IntConsumer visitor) {
-        for (int delta = last; delta != NONE; delta = previousSibling.getInt(delta)) {
+        for (int delta = last; delta != NONE; delta = previousSibling.get(delta)) {
             visitor.accept(delta);
         }
     }

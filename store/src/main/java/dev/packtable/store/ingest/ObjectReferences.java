@@ -4,6 +4,7 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.support.MemoryBudget.Item;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,7 +43,7 @@ final class ObjectReferences {
         synchronized (this) {
             return externalHandles.computeIfAbsent(new Reference(id, expectedType), reference -> {
                 externalReferences.add(reference);
-                packIndex.getPack().getMemory().checkLimit(externalReferences.size());
+                packIndex.getPack().getReservation().growTo(Item.EXTERNAL_REFERENCE, externalReferences.size());
                 return -externalReferences.size();
             });
         }

@@ -5,26 +5,29 @@ import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.runtime.Parallel;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 
-/** Finds the entries of a resolved pack by object ID. Immutable. It holds entry indexes only, at 8 to 16 bytes each. */
+/** Finds the entries of a resolved pack by object ID. Thread-safe. It holds entry indexes only, in scratch space. */
 final class PackIndex {
     static final int NOT_FOUND = -1;
 
     private final SpooledPack pack;
-    private final int[] slots;
+    private final IntBuffer slots;
     private final BitSet distinctEntries = new BitSet();
     private final int hashSeed;
 
     private PackIndex(SpooledPack pack) {
         this.pack = pack;
         hashSeed = pack.getRuntime().getRandom().nextInt();
-        slots = new int[HashCommon.arraySize(pack.getEntryCount() + 1, 0.5f)];
-        Arrays.fill(slots, NOT_FOUND);
+        slots = pack.getScratch().allocateInts(HashCommon.arraySize(pack.getEntryCount() + 1, 0.5f), _ -> NOT_FOUND);
     }
 
     static PackIndex build(SpooledPack pack) {
@@ -37,9 +40,9 @@ final class PackIndex {
         ContentReader reader = pack.createReader();
         for (int entry = 0; entry < pack.getEntryCount(); entry++) {
             int slot = findSlot(pack.getId(entry));
-            int first = slots[slot];
+            int first = slots.get(slot);
             if (first == NOT_FOUND) {
-                slots[slot] = entry;
+                slots.put(slot, entry);
                 distinctEntries.set(entry);
             } else if (pack.getType(first) != pack.getType(entry)
                     || !reader.read(first).equals(reader.read(entry))) {
@@ -48,13 +51,25 @@ final class PackIndex {
         }
     }
 
+    /** Adds the empty tree, or returns false if the pack has it. No other call may overlap this one. */
+    boolean tryAddEmptyTree() {
+        if (findEntry(Constants.EMPTY_TREE_ID) != NOT_FOUND) {
+            return false;
+        }
+        int entry = pack.getEntryCount();
+        pack.addEmptyTree();
+        slots.put(findSlot(pack.getId(entry)), entry);
+        distinctEntries.set(entry);
+        return true;
+    }
+
     SpooledPack getPack() {
         return pack;
     }
 
     /** Returns the first entry with {@code id}, or {@link #NOT_FOUND}. */
     int findEntry(ObjectId id) {
-        return slots[findSlot(id)];
+        return slots.get(findSlot(id));
     }
 
     /** Returns the first entry of each ID. */
@@ -64,22 +79,20 @@ final class PackIndex {
 
     /** Passes {@code entries} and their IDs to {@code task} in parallel batches. Each batch covers a narrow range of IDs. */
     void forEachIdBatch(BitSet entries, BiConsumer<int[], List<ObjectId>> task) {
-        long[] sortKeys = entries.stream()
-                .mapToLong(entry -> ((long) pack.getIdPrefix(entry) << Integer.SIZE) | entry)
-                .toArray();
-        Arrays.parallelSort(sortKeys);
-        Parallel.forEachBatch(pack.getRuntime(), sortKeys.length, ObjectIndex.BATCH_SIZE, (start, end) -> {
-            int[] batch = Arrays.stream(sortKeys, start, end)
-                    .mapToInt(key -> (int) key)
-                    .toArray();
+        LongBuffer sortKeys = pack.getScratch().allocateLongs(entries.cardinality());
+        entries.stream().forEach(entry -> sortKeys.put(((long) pack.getIdPrefix(entry) << Integer.SIZE) | entry));
+        pack.getScratch().sortLongs(sortKeys);
+        Parallel.forEachBatch(pack.getRuntime(), sortKeys.limit(), ObjectIndex.BATCH_SIZE, (start, end) -> {
+            int[] batch =
+                    IntStream.range(start, end).map(i -> (int) sortKeys.get(i)).toArray();
             task.accept(batch, Arrays.stream(batch).mapToObj(pack::getId).toList());
         });
     }
 
     private int findSlot(ObjectId id) {
-        int slot = HashCommon.murmurHash3(id.hashCode() ^ hashSeed) & (slots.length - 1);
-        while (slots[slot] != NOT_FOUND && !pack.hasId(slots[slot], id)) {
-            slot = (slot + 1) & (slots.length - 1);
+        int slot = HashCommon.murmurHash3(id.hashCode() ^ hashSeed) & (slots.limit() - 1);
+        while (slots.get(slot) != NOT_FOUND && !pack.hasId(slots.get(slot), id)) {
+            slot = (slot + 1) & (slots.limit() - 1);
         }
         return slot;
     }

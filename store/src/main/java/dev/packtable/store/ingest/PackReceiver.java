@@ -4,7 +4,7 @@ import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.PushTooLargeException;
 import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.support.Codecs;
 import java.io.IOException;
@@ -53,7 +53,7 @@ final class PackReceiver {
         }
         receivedBytes += length;
         if (receivedBytes - OBJECT_ID_LENGTH > maxPackBytes) {
-            throw new InvalidRequestException("the pack exceeds the limit of " + maxPackBytes + " bytes");
+            throw new PushTooLargeException("the pack exceeds the limit of " + maxPackBytes + " bytes");
         }
         ByteBuffer bytes = ByteBuffer.wrap(block, 0, length);
         spool.accept(bytes);

@@ -3,7 +3,8 @@ package dev.packtable.store.ingest;
 import static java.util.Objects.requireNonNull;
 
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.RequestScope;
+import dev.packtable.store.PushTooLargeException;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.EntryHeader;
@@ -11,12 +12,12 @@ import dev.packtable.store.format.Limits;
 import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.layout.Spool;
 import dev.packtable.store.layout.SpooledPack;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.packtable.store.support.Search;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.nio.LongBuffer;
 import java.util.zip.DataFormatException;
 import org.eclipse.jgit.lib.ObjectId;
 
@@ -33,8 +34,7 @@ final class PackScanner {
 
     private final SpooledPack pack;
     private final Spool records;
-    private final DeltaChildren children = new DeltaChildren();
-    private final LongArrayList entryOffsets = LongArrayList.of(0);
+    private int refDeltaCount;
     private long expandedBytes;
 
     private PackScanner(SpooledPack pack, Spool records) {
@@ -61,10 +61,7 @@ final class PackScanner {
             stream.close();
             pack.getSpool().seal();
             records.seal();
-            while (pack.getEntryCount() < header.objectCount()) {
-                scanner.loadEntry(pack.addEntry());
-            }
-            return scanner.children;
+            return scanner.loadEntries(Math.toIntExact(header.objectCount()));
         } catch (UncheckedIOException e) {
             throw requireNonNull(e.getCause());
         }
@@ -74,13 +71,16 @@ final class PackScanner {
         long entryOffset = input.getOffset();
         EntryHeader header = EntryHeader.parse(input::readByte);
         int headerLength = (int) (input.getOffset() - entryOffset);
-        ZlibStream payload = RequestScope.compute(header.inflatedSize(), () -> readPayload(input, header));
+        ZlibStream payload = RequestContext.compute(header.inflatedSize(), () -> readPayload(input, header));
         int payloadLength = Limits.checkObjectSize(payload.deflatedSize(), MAX_PAYLOAD_BYTES);
         int objectSize = header.isDelta() ? Deltas.getResultSize(payload.inflatedPrefix()) : header.inflatedSize();
         expandedBytes += objectSize;
+        if (header.baseId() != null) {
+            refDeltaCount++;
+        }
         long packBytes = input.getOffset();
         if (expandedBytes > Limits.getMaxExpandedBytes(packBytes)) {
-            throw new InvalidRequestException("the first " + packBytes + " bytes of the pack expand to " + expandedBytes
+            throw new PushTooLargeException("the first " + packBytes + " bytes of the pack expand to " + expandedBytes
                     + " bytes, which exceeds the limit of " + Limits.getMaxExpandedBytes(packBytes));
         }
         records.append(ByteBuffer.allocate(RECORD_BYTES)
@@ -98,26 +98,35 @@ final class PackScanner {
         }
     }
 
-    private void loadEntry(int entry) {
+    private DeltaChildren loadEntries(int entryCount) {
+        pack.allocateEntries(refDeltaCount);
+        DeltaChildren children = new DeltaChildren(pack, entryCount);
+        LongBuffer entryOffsets = pack.getScratch().allocateLongs(entryCount + 1);
+        while (pack.getEntryCount() < entryCount) {
+            loadEntry(pack.addEntry(), entryOffsets, children);
+        }
+        return children;
+    }
+
+    private void loadEntry(int entry, LongBuffer entryOffsets, DeltaChildren children) {
         ByteBuffer record = records.slice((long) entry * RECORD_BYTES, RECORD_BYTES);
         int headerLength = record.getInt();
         int payloadLength = record.getInt();
-        long entryOffset = entryOffsets.getLong(entry);
+        long entryOffset = entryOffsets.get(entry);
         EntryHeader header = EntryHeader.parse(pack.getSpool().slice(entryOffset, headerLength)::get);
         pack.setPayload(entry, entryOffset + headerLength, payloadLength, header.inflatedSize(), record.getInt());
-        entryOffsets.add(entryOffset + headerLength + payloadLength);
-        children.addEntry();
-        recordBase(entry, header);
+        entryOffsets.put(entry + 1, entryOffset + headerLength + payloadLength);
+        recordBase(entry, header, entryOffsets, children);
     }
 
-    private void recordBase(int entry, EntryHeader header) {
+    private void recordBase(int entry, EntryHeader header, LongBuffer entryOffsets, DeltaChildren children) {
         ObjectId baseId = header.baseId();
         if (baseId != null) {
             children.addById(baseId, entry);
         } else if (header.isDelta()) {
-            int base = Arrays.binarySearch(
-                    entryOffsets.elements(), 0, entry, entryOffsets.getLong(entry) - header.baseDistance());
-            if (base < 0) {
+            long baseOffset = entryOffsets.get(entry) - header.baseDistance();
+            int base = Search.findFirst(entry, i -> entryOffsets.get(i) >= baseOffset);
+            if (base == entry || entryOffsets.get(base) != baseOffset) {
                 throw new InvalidRequestException(
                         "the delta base offset of pack entry " + entry + " is not that of an earlier entry");
             }

@@ -45,7 +45,9 @@ record PushAttempt(
         if (earlier != null) {
             commands.rejectNonFastForwards(state, earlier.nonFastForwardRefs());
             new SizeLimit(state, packIndex.getPack()).check(commands, earlier);
-            if (commands.getPending().equals(earlier.commands()) && earlier.isPublishable(pool)) {
+            if (commands.getPending().equals(earlier.commands())
+                    && earlier.isPublishable(pool)
+                    && !earlier.remapsReachableObject(state)) {
                 pool.getRuntime().recordPath(RarePath.PUSH_REUSES_STAGED_WORK);
                 return commit(commands, earlier, retry.refs());
             }
@@ -62,10 +64,16 @@ record PushAttempt(
                 && !hasOldTip(commands)
                 && !SizeLimit.isSet(state)
                 && PoolMatch.isLikelyAllNew(pool, packIndex.getPack());
-        PoolMatch match = assumesAllNew ? PoolMatch.assumeAllNew(packIndex) : PoolMatch.compute(pool, packIndex);
+        PoolMatch match = assumesAllNew ? PoolMatch.assumeAllNew(packIndex) : PoolMatch.compute(snapshot, packIndex);
         // Counts of new objects would tell the client which of its objects a sibling fork has.
         ProgressListener progress = pool.getManifest().getSegments().isEmpty() ? listener : ProgressListener.NONE;
-        ValidatedPush validated = new PushValidator(snapshot, packIndex, match, commands).validate(defects, progress);
+        PushValidator validator = new PushValidator(snapshot, packIndex, match, commands);
+        PushedHistory history = validator.computeHistory(defects, progress);
+        // Git takes the empty tree to exist in every repository, so some clients never store or send it.
+        if (validator.hasUnconnectedTip(history) && packIndex.tryAddEmptyTree()) {
+            return run(Retry.fromStart(commands, retry.isFirst()));
+        }
+        ValidatedPush validated = validator.validate(history);
         if (validated.commands().isEmpty()) {
             return new Finished(new PushOutcome(commands.getResults(), null, false));
         }

@@ -2,6 +2,7 @@ package dev.packtable.store.ingest;
 
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.NumberAllocator;
@@ -9,12 +10,10 @@ import dev.packtable.store.pool.Pool;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.StoreRuntime;
-import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.MemoryBudget;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +27,7 @@ public final class PushProcessor {
     private final MemoryBudget memory;
     private final long maxPackBytes;
     private final SegmentStager stager;
+    private final PushPreparer preparer;
 
     public PushProcessor(StoreRuntime runtime, MemoryBudget memory, long maxPackBytes) {
         this(runtime, memory, maxPackBytes, new SegmentStager(new NumberAllocator(), /* needsCollisionCheck= */ true));
@@ -38,6 +38,16 @@ public final class PushProcessor {
         this.memory = memory;
         this.maxPackBytes = maxPackBytes;
         this.stager = stager;
+        preparer = new PushPreparer(runtime, stager.numbers());
+    }
+
+    /** See {@link PushPreparer#startPreparation}. */
+    public void preparePush(RepositoryState state) {
+        preparer.startPreparation(state);
+    }
+
+    public void dropNumberBlocks() {
+        stager.numbers().dropBlocks();
     }
 
     /** Returns a processor of packs that were read from another pool, and so need no collision detection and may have any defect. */
@@ -60,7 +70,7 @@ public final class PushProcessor {
             throws IOException {
         PackHeader header = input == null ? PackHeader.of(0) : PackHeader.read(input);
         PushDefects defects = new PushDefects(selectTolerance(request), state);
-        Callable<PushOutcome> task = () -> {
+        ScopedValue.CallableOp<PushOutcome, IOException> task = () -> {
             try (SpooledPack pack = new SpooledPack(state.getPool(), memory, header.objectCount())) {
                 RepositoryState current = input == null
                         ? state
@@ -71,7 +81,9 @@ public final class PushProcessor {
                 return runAttempts(snapshot, request, PackIndex.build(pack), defects, progress);
             }
         };
-        return Tasks.call(runtime, runtime.exceeds(Threshold.INLINE_PUSH_OBJECT_COUNT, header.objectCount()), task);
+        return runtime.exceeds(Threshold.INLINE_PUSH_OBJECT_COUNT, header.objectCount())
+                ? RequestContext.callOnPlatformThread(task)
+                : task.call();
     }
 
     private PushDefects.Tolerance selectTolerance(PushRequest request) {

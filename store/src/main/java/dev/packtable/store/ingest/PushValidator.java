@@ -11,23 +11,31 @@ import dev.packtable.store.pool.NumberAllocator;
 import dev.packtable.store.refs.RefSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Decides which commands of a push are acceptable in one snapshot. Writes nothing. Not thread-safe. */
 record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match, CommandSet commands) {
+    PushedHistory computeHistory(PushDefects defects, ProgressListener progress) {
+        return PushedHistory.compute(snapshot, packIndex, match, defects, listTipIds(), progress);
+    }
+
+    boolean hasUnconnectedTip(PushedHistory history) {
+        return commands.getPending().stream().anyMatch(command -> isUnconnected(command, history));
+    }
+
+    private static boolean isUnconnected(RefCommand command, PushedHistory history) {
+        return !command.isDelete() && !history.isConnected(history.getTipHandle(command.newId()));
+    }
+
     /** Rejects in {@code commands} what fails a check, and returns the history of the others. */
-    ValidatedPush validate(PushDefects defects, ProgressListener progress) {
-        PushedHistory history = PushedHistory.compute(snapshot, packIndex, match, defects, listTipIds(), progress);
-        Predicate<RefCommand> isUnconnected =
-                command -> !command.isDelete() && !history.isConnected(history.getTipHandle(command.newId()));
-        if (commands.getPending().stream().anyMatch(isUnconnected)) {
+    ValidatedPush validate(PushedHistory history) {
+        if (hasUnconnectedTip(history)) {
             snapshot.getPool()
                     .checkIndexCellsRetained(number ->
                             snapshot.isReachable(number) || match.duplicates().contains(number));
-            commands.rejectIf(isUnconnected, "missing necessary objects");
+            commands.rejectIf(command -> isUnconnected(command, history), "missing necessary objects");
         }
         commands.rejectIf(
                 command -> !command.isDelete()

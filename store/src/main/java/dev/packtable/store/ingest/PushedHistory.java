@@ -5,8 +5,8 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
-import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.PushTooLargeException;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Limits;
@@ -15,18 +15,15 @@ import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.support.MemoryBudget.Item;
 import dev.packtable.store.support.ProgressCounter;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
@@ -49,9 +46,11 @@ final class PushedHistory {
     private final ObjectReferences references;
     private final Graph graph;
     private final AtomicLong remainingTreeBytes;
+    private final AtomicLong diffBytes = new AtomicLong();
     private final AtomicLong linkCount = new AtomicLong();
-    private final Int2ObjectMap<PushedNode> nodes = new Int2ObjectOpenHashMap<>();
-    private final Map<Integer, Boolean> connectedDuplicates = new HashMap<>();
+    private final Int2ObjectOpenHashMap<PushedNode> nodes = new Int2ObjectOpenHashMap<>();
+    private final BitSet checkedDuplicates = new BitSet();
+    private final BitSet connectedDuplicates = new BitSet();
 
     private PushedHistory(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match, PushDefects defects) {
         this.defects = defects;
@@ -122,8 +121,14 @@ final class PushedHistory {
         if (handle < 0) {
             return references.findExternal(handle) != null;
         }
-        return pack.getType(handle) == OBJ_BLOB
-                || connectedDuplicates.computeIfAbsent(handle, this::isDuplicateConnected);
+        if (pack.getType(handle) == OBJ_BLOB) {
+            return true;
+        }
+        if (!checkedDuplicates.get(handle)) {
+            connectedDuplicates.set(handle, isDuplicateConnected(handle));
+            checkedDuplicates.set(handle);
+        }
+        return connectedDuplicates.get(handle);
     }
 
     /**
@@ -132,15 +137,15 @@ final class PushedHistory {
      */
     List<PushedNode> sortParentsFirst(int[] tips) {
         List<PushedNode> order = new ArrayList<>();
-        IntSet entered = new IntOpenHashSet();
-        IntSet finished = new IntOpenHashSet();
+        RoaringBitmap entered = new RoaringBitmap();
+        RoaringBitmap finished = new RoaringBitmap();
         IntArrayList stack = IntArrayList.toList(match.listSupersedingEntries());
         pushReversed(tips, stack);
         while (!stack.isEmpty()) {
             PushedNode node = nodes.get(stack.topInt());
-            if (node != null && entered.add(node.handle)) {
+            if (node != null && entered.checkedAdd(node.handle)) {
                 pushReversed(node.parents, stack);
-            } else if (finished.add(stack.popInt()) && node != null) {
+            } else if (finished.checkedAdd(stack.popInt()) && node != null) {
                 order.add(node);
             }
         }
@@ -164,8 +169,7 @@ final class PushedHistory {
 
     /** Returns the handles of a connected tree and of everything below it. */
     int[] listTreeClosure(int tree) {
-        int[] handles = new TreeDiffer(references, pack.createReader(), remainingTreeBytes, defects)
-                .findIntroduced(tree, IntList.of());
+        int[] handles = createDiffer().findIntroduced(tree, IntList.of());
         references.resolvePending();
         for (int handle : handles) {
             if (handle < 0 && references.findExternal(handle) == null) {
@@ -173,6 +177,15 @@ final class PushedHistory {
             }
         }
         return handles;
+    }
+
+    private TreeDiffer createDiffer() {
+        return new TreeDiffer(
+                references,
+                pack.createReader(),
+                remainingTreeBytes,
+                defects,
+                bytes -> pack.getReservation().growTo(Item.TREE_DIFF_BYTE, diffBytes.addAndGet(bytes)));
     }
 
     private static void pushReversed(int[] handles, IntArrayList stack) {
@@ -196,7 +209,8 @@ final class PushedHistory {
         int[] entries = match.newEntries().stream()
                 .filter(entry -> pack.getType(entry) == OBJ_COMMIT || pack.getType(entry) == OBJ_TAG)
                 .toArray();
-        pack.reserveNodes(entries.length, /* nodeBytes= */ 0);
+        pack.getReservation().growTo(Item.NODE, entries.length);
+        nodes.ensureCapacity(entries.length);
         PushedNode[] parsed = new PushedNode[entries.length];
         Parallel.forEachIndex(pack.getRuntime(), entries.length, MIN_BATCH_SIZE, () -> {
             ContentReader reader = pack.createReader();
@@ -217,7 +231,7 @@ final class PushedHistory {
         int batchSize =
                 Math.max(MIN_BATCH_SIZE, order.size() / (pack.getRuntime().getWorkerCount() * BATCHES_PER_WORKER));
         Parallel.forEachIndex(pack.getRuntime(), order.size(), batchSize, () -> {
-            TreeDiffer differ = new TreeDiffer(references, pack.createReader(), remainingTreeBytes, defects);
+            TreeDiffer differ = createDiffer();
             return i -> {
                 diffNode(order.get(i), differ);
                 countLinks(order.get(i).introduced.length);
@@ -230,10 +244,12 @@ final class PushedHistory {
     private void countLinks(int count) {
         long maxLinkCount = Math.min(16_000_000, pack.getRuntime().getHeapBytes() / 64)
                 + (long) LINK_LIMIT_PER_OBJECT * pack.getEntryCount();
-        if (linkCount.addAndGet(count) > maxLinkCount) {
-            throw new InvalidRequestException("the pushed commits exceed the limit of " + maxLinkCount
-                    + " parents and changed paths in total; push the history in parts");
+        long totalCount = linkCount.addAndGet(count);
+        if (totalCount > maxLinkCount) {
+            throw new PushTooLargeException(
+                    "the pushed commits exceed the limit of " + maxLinkCount + " parents and changed paths in total");
         }
+        pack.getReservation().growTo(Item.LINK, totalCount);
     }
 
     private void diffNode(PushedNode node, TreeDiffer differ) {

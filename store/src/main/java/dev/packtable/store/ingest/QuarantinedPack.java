@@ -5,7 +5,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.PendingPush;
 import dev.packtable.store.chunk.ChunkAddress;
-import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
@@ -22,6 +21,7 @@ import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
+import dev.packtable.table.UnavailableException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -118,14 +118,14 @@ public final class QuarantinedPack implements DeltaSource {
     @Override
     public DeltaSource.Entry getEntry(int key) {
         QuarantineRecord.Entry entry = index.record().getEntries(key);
-        StoredValue payloads = index.record().getPayloads();
+        List<ChunkAddress> parts = ChunkAddress.listParts(index.record().getPayloads());
+        int partBytes = parts.getFirst().size();
         ByteBuffer deflated = pool.getScratch().allocate(entry.getLength());
         for (int offset = entry.getOffset();
                 deflated.hasRemaining();
                 offset = entry.getOffset() + deflated.position()) {
-            byte[] chunk =
-                    pool.getChunks().read(ChunkAddress.listParts(payloads).get(offset / ChunkStore.MAX_CHUNK_BYTES));
-            int start = offset % ChunkStore.MAX_CHUNK_BYTES;
+            byte[] chunk = pool.getChunks().read(parts.get(offset / partBytes));
+            int start = offset % partBytes;
             deflated.put(chunk, start, Math.min(deflated.remaining(), chunk.length - start));
         }
         return new DeltaSource.Entry(entry.getBaseKey(), new Payload(deflated.flip(), entry.getInflatedSize()));
@@ -133,7 +133,14 @@ public final class QuarantinedPack implements DeltaSource {
 
     @Override
     public @Nullable ByteBuffer findContent(int key) {
-        return key >= 0 ? null : new PoolObjects(pool).readContent(SpooledPack.toNumber(key));
+        if (key >= 0) {
+            return null;
+        }
+        // The push chose this delta base in an older snapshot of the pool.
+        if (!pool.isStored(SpooledPack.toNumber(key))) {
+            throw new UnavailableException("GC removed objects of the pool during the push");
+        }
+        return new PoolObjects(pool).readContent(SpooledPack.toNumber(key));
     }
 
     private static Index readIndex(Pool pool, StoredValue value) {

@@ -5,6 +5,7 @@ import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositorySize;
 import dev.packtable.store.refs.RepositoryState;
+import java.nio.IntBuffer;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -21,7 +22,7 @@ record SizeLimit(RepositoryState state, SpooledPack pack) {
                     commands,
                     push.updates(),
                     push.getGraph(state.getPool()),
-                    push.segment().map(segment -> segment.content().numbers()).orElse(new int[0]));
+                    push.segment().map(segment -> segment.content().numbers()).orElse(IntBuffer.allocate(0)));
         }
     }
 
@@ -35,13 +36,13 @@ record SizeLimit(RepositoryState state, SpooledPack pack) {
     }
 
     /** A push that adds no more than it frees is allowed even above the limit. {@code numbers} is by entry. */
-    private void check(CommandSet commands, List<RefEntry> updates, Graph graph, int[] numbers) {
+    private void check(CommandSet commands, List<RefEntry> updates, Graph graph, IntBuffer numbers) {
         RepositorySize sizes = new RepositorySize(state);
         RoaringBitmap reachable = state.computeReachable(updates, graph);
         RoaringBitmap added = RoaringBitmap.andNot(reachable, state.getReachable());
         long growthBytes = -sizes.sumSizes(RoaringBitmap.andNot(state.getReachable(), reachable));
-        for (int entry = 0; entry < numbers.length; entry++) {
-            if (added.checkedRemove(numbers[entry])) {
+        for (int entry = 0; entry < numbers.limit(); entry++) {
+            if (added.checkedRemove(numbers.get(entry))) {
                 growthBytes += pack.getObjectSize(entry);
             }
         }

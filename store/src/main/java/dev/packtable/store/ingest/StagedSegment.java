@@ -44,9 +44,9 @@ record StagedSegment(
     Int2ObjectMap<ObjectId> findIds(RoaringBitmap numbers) {
         Int2ObjectMap<ObjectId> ids = new Int2ObjectOpenHashMap<>();
         content.storedEntries().stream()
-                .filter(entry -> numbers.contains(content.numbers()[entry]))
+                .filter(entry -> numbers.contains(content.numbers().get(entry)))
                 .forEach(entry ->
-                        ids.put(content.numbers()[entry], content.pack().getId(entry)));
+                        ids.put(content.numbers().get(entry), content.pack().getId(entry)));
         return ids;
     }
 
@@ -71,7 +71,8 @@ record StagedSegment(
         write.require(Condition.requireAbsent(PoolCell.SEGMENT_FENCE.getKey(writeId.nonce())))
                 .add(PoolCell.PUSHED_SEGMENT.createPut(stored.record(), writeId.nonce()));
         competitors.forEach((competitor, numbers) -> {
-            if (!RoaringBitmap.andNot(numbers, pool.getDead()).isEmpty()) {
+            // A published competitor that is not live has stored copies.
+            if (RoaringBitmap.andNot(numbers, pool.getDead()).stream().anyMatch(number -> !pool.isStored(number))) {
                 pool.getRuntime().recordPath(RarePath.PUSH_FENCES_COMPETITOR);
                 write.require(Condition.requireAbsent(PoolCell.PUSHED_SEGMENT.getKey(competitor.nonce())))
                         .requireNoneNewer(PoolCell.COMPACTED_SEGMENT.getRange())
@@ -86,12 +87,14 @@ record StagedSegment(
                 stored.record().getStoredBytes());
         if (isSmall(content)) {
             content.storedEntries().stream()
+                    .filter(entry ->
+                            !content.copies().contains(content.numbers().get(entry)))
                     .forEach(entry -> pool.getIndex()
                             .addToCache(
                                     pool.getId(),
                                     content.pack().getId(entry),
                                     new NumberedObject(
-                                            content.numbers()[entry],
+                                            content.numbers().get(entry),
                                             content.pack().getType(entry))));
         }
     }

@@ -4,18 +4,22 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.PushTooLargeException;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Limits;
 import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.fsck.Defect;
 import dev.packtable.store.fsck.ReservedName;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -23,20 +27,34 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Finds the objects that a tree has and its parents' trees do not have at the same path. Not thread-safe. */
 final class TreeDiffer {
     /** Once the parents' trees hold this much heap, further parents are ignored. That only makes the result larger. */
     private static final int MAX_PARENT_TREE_BYTES = 8 << 20;
 
+    private static final int EXPECTED_LEVEL_SIZE = 2;
+
+    private static final int BYTES_PER_INTRODUCED_OBJECT = 24;
+    private static final int BYTES_PER_SUBTREE = 192;
+
     private final AtomicLong remainingTreeBytes;
     private final ObjectReferences references;
     private final ContentReader reader;
     private final PushDefects defects;
     private final Map<ReservedFile, Set<Defect>> defectsByFile = new HashMap<>();
+    private final LongConsumer memoryReserver;
+    private long reservedBytes;
 
-    /** {@code remainingTreeBytes} is what all differs of a push may still read. */
-    TreeDiffer(ObjectReferences references, ContentReader reader, AtomicLong remainingTreeBytes, PushDefects defects) {
+    /** {@code remainingTreeBytes} is what all differs of a push may still read. {@code memoryReserver} adds bytes to its reservation. */
+    TreeDiffer(
+            ObjectReferences references,
+            ContentReader reader,
+            AtomicLong remainingTreeBytes,
+            PushDefects defects,
+            LongConsumer memoryReserver) {
+        this.memoryReserver = memoryReserver;
         this.defects = defects;
         this.remainingTreeBytes = remainingTreeBytes;
         this.references = references;
@@ -47,26 +65,36 @@ final class TreeDiffer {
     int[] findIntroduced(int tree, IntList parentTreeKeys) {
         IntSet introduced = new IntOpenHashSet();
         introduced.add(tree);
-        // A recursion would keep the trees of all levels in memory at once.
-        List<Subtree> level = new ArrayList<>();
+        // A recursion would keep the trees of all levels in memory at once. A tree is visited at each level that it
+        // occurs on, since its deepest path decides whether git can read it.
+        Int2ObjectMap<Subtree> level = new Int2ObjectLinkedOpenHashMap<>(EXPECTED_LEVEL_SIZE);
         diffTree(tree, parentTreeKeys, introduced, level);
         for (int depth = 1; !level.isEmpty(); depth++) {
             if (depth > Limits.MAX_TREE_DEPTH) {
                 throw new InvalidRequestException("trees are nested deeper than the limit of " + Limits.MAX_TREE_DEPTH);
             }
-            prefetchParentTrees(level);
-            List<Subtree> nextLevel = new ArrayList<>();
-            for (Subtree subtree : level) {
+            prefetchParentTrees(level.values());
+            Int2ObjectMap<Subtree> nextLevel = new Int2ObjectLinkedOpenHashMap<>(EXPECTED_LEVEL_SIZE);
+            for (Subtree subtree : level.values()) {
                 IntList keys = new IntArrayList(subtree.parentHandles());
                 keys.replaceAll(references::findContentKey);
                 diffTree(subtree.handle(), keys, introduced, nextLevel);
+                reserveMemory(introduced.size(), level.size() + nextLevel.size());
             }
             level = nextLevel;
         }
         return introduced.toIntArray();
     }
 
-    private void prefetchParentTrees(List<Subtree> level) {
+    private void reserveMemory(long introducedCount, long subtreeCount) {
+        long bytes = introducedCount * BYTES_PER_INTRODUCED_OBJECT + subtreeCount * BYTES_PER_SUBTREE;
+        if (bytes > reservedBytes) {
+            memoryReserver.accept(bytes - reservedBytes);
+            reservedBytes = bytes;
+        }
+    }
+
+    private void prefetchParentTrees(Collection<Subtree> level) {
         IntList handles = new IntArrayList();
         level.forEach(subtree -> handles.addAll(subtree.parentHandles()));
         handles.removeIf(handle -> handle >= 0);
@@ -75,7 +103,7 @@ final class TreeDiffer {
         }
     }
 
-    private void diffTree(int tree, IntList parentTreeKeys, IntSet introduced, List<Subtree> subtrees) {
+    private void diffTree(int tree, IntList parentTreeKeys, IntSet introduced, Int2ObjectMap<Subtree> subtrees) {
         int key = references.findContentKey(tree);
         if (key == DeltaSource.NO_BASE || parentTreeKeys.contains(key)) {
             return;
@@ -90,9 +118,11 @@ final class TreeDiffer {
             }
             if (!cursor.isGitlink()) {
                 int child = references.getHandle(cursor.getId(), cursor.isTree() ? OBJ_TREE : OBJ_BLOB);
-                if (introduced.add(child) && cursor.isTree()) {
-                    subtrees.add(new Subtree(child, findParentSubtrees(cursor, parents)));
+                introduced.add(child);
+                if (cursor.isTree() && !subtrees.containsKey(child)) {
+                    subtrees.put(child, new Subtree(child, findParentSubtrees(cursor, parents)));
                 }
+                reserveMemory(introduced.size(), subtrees.size());
             }
         }
     }
@@ -141,8 +171,7 @@ final class TreeDiffer {
 
     private void countReadBytes(int byteCount) {
         if (remainingTreeBytes.addAndGet(-byteCount) < 0) {
-            throw new InvalidRequestException(
-                    "the pushed commits exceed the limit on compared tree bytes; push the history in parts");
+            throw new PushTooLargeException("the pushed commits exceed the limit on compared tree bytes");
         }
     }
 

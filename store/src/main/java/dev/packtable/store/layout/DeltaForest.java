@@ -1,7 +1,8 @@
 package dev.packtable.store.layout;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
+import dev.packtable.store.support.ScratchSpace;
+import java.nio.IntBuffer;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /** Orders entries so that each delta follows its base closely. */
@@ -10,31 +11,35 @@ public final class DeltaForest {
 
     private DeltaForest() {}
 
-    /** Returns the entries below {@code count} in depth-first preorder. An entry with a negative base key is a root. */
-    public static int[] computePreorder(int count, IntUnaryOperator baseKeys) {
-        int[] lastChild = new int[count + 1];
-        int[] previousSibling = new int[count];
-        Arrays.fill(lastChild, NONE);
+    /** Returns the selected entries below {@code count} in depth-first preorder. An entry with a negative base key is a root. */
+    public static IntBuffer computePreorder(
+            ScratchSpace scratch, int count, IntUnaryOperator baseKeys, IntPredicate isSelected) {
+        IntBuffer lastChild = scratch.allocateInts(count + 1, _ -> NONE);
+        IntBuffer previousSibling = scratch.allocateInts(count);
         for (int entry = 0; entry < count; entry++) {
             int base = baseKeys.applyAsInt(entry);
             int parent = base < 0 ? count : base;
-            previousSibling[entry] = lastChild[parent];
-            lastChild[parent] = entry;
+            previousSibling.put(entry, lastChild.get(parent));
+            lastChild.put(parent, entry);
         }
-        IntArrayList order = new IntArrayList(count);
-        IntArrayList stack = IntArrayList.of(count);
-        while (!stack.isEmpty()) {
-            int parent = stack.popInt();
+        IntBuffer order = scratch.allocateInts(count);
+        IntBuffer stack = scratch.allocateInts(count + 1).put(0, count);
+        int visitedCount = 0;
+        for (int stackSize = 1; stackSize > 0; ) {
+            int parent = stack.get(--stackSize);
             if (parent != count) {
-                order.add(parent);
+                visitedCount++;
+                if (isSelected.test(parent)) {
+                    order.put(parent);
+                }
             }
-            for (int child = lastChild[parent]; child != NONE; child = previousSibling[child]) {
-                stack.push(child);
+            for (int child = lastChild.get(parent); child != NONE; child = previousSibling.get(child)) {
+                stack.put(stackSize++, child);
             }
         }
-        if (order.size() != count) {
-            throw new IllegalStateException((count - order.size()) + " entries depend on a delta cycle");
+        if (visitedCount != count) {
+            throw new IllegalStateException((count - visitedCount) + " entries depend on a delta cycle");
         }
-        return order.elements();
+        return order.flip();
     }
 }

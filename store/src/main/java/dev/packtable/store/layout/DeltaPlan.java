@@ -1,15 +1,17 @@
 package dev.packtable.store.layout;
 
 import dev.packtable.store.format.DeltaSource;
-import dev.packtable.store.format.Deltas;
 import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.segment.ObjectInfo;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.ScratchIntMap;
+import dev.packtable.store.support.ScratchSpace;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -17,9 +19,9 @@ import org.roaringbitmap.RoaringBitmap;
  * Chooses the delta base of each entry of a new segment. Immutable once constructed.
  *
  * <p>It follows the {@link EntryEncoding}, with three exceptions. An entry is stored whole if its base is unavailable, if its
- * chain is too long, or if it is in the tip tree and its base is not. Such an entry keeps its former base as a hint, and
- * a later compaction makes it a delta again when the reason has passed. The last two exceptions end with the
- * {@link ExpansionBudget}.
+ * chain is too long or has a far larger object, or if it is in the tip tree and its base is not. Such an entry keeps its former
+ * base as a hint, and a later compaction makes it a delta again when the reason has passed. The last two exceptions end with
+ * the {@link ExpansionBudget}.
  */
 final class DeltaPlan {
     private static final int NO_BASE = DeltaSource.NO_BASE;
@@ -28,15 +30,24 @@ final class DeltaPlan {
     /** The lower limit for a delta that is computed here, or that extends another segment's chain. */
     static final int MAX_NEW_DELTA_DEPTH = 50;
 
+    /** The chain of any object may have objects of 2 to this power of bytes. */
+    private static final int UNRESTRICTED_SIZE_BITS = 16;
+
+    private static final int BASE_SIZE_RATIO_BITS = 4;
+
     private static final byte UNVISITED = -1;
     private static final byte VISITING = -2;
 
     private final SegmentContent content;
     private final SpooledPack pack;
     private final Pool pool;
-    private final int[] baseKeys;
-    private final int[] baseHints;
-    private final byte[] depths;
+    private final IntBuffer baseKeys;
+    private final IntBuffer baseHints;
+    private final ByteBuffer depths;
+
+    /** By entry, an upper bound of the binary logarithm of the sizes in its chain. */
+    private final ByteBuffer chainSizeBits;
+
     private final ExpansionBudget budget;
     private final Int2ObjectMap<ObjectInfo> externalBases;
 
@@ -44,15 +55,18 @@ final class DeltaPlan {
         this.pool = pool;
         this.content = content;
         pack = content.pack();
-        baseKeys = new int[pack.getEntryCount()];
-        baseHints = new int[pack.getEntryCount()];
-        depths = new byte[pack.getEntryCount()];
-        Arrays.setAll(baseKeys, this::findUsableBase);
-        Arrays.setAll(baseHints, content.encoding().baseHints());
-        Arrays.fill(depths, UNVISITED);
+        ScratchSpace scratch = pool.getScratch();
+        int entryCount = pack.getEntryCount();
+        baseKeys = scratch.allocateInts(entryCount, this::findUsableBase);
+        baseHints = scratch.allocateInts(entryCount, content.encoding().baseHints());
+        depths = scratch.allocateBytes(entryCount);
+        chainSizeBits = scratch.allocateBytes(entryCount);
+        for (int entry = 0; entry < entryCount; entry++) {
+            depths.put(entry, UNVISITED);
+        }
         budget = new ExpansionBudget(pack);
         content.storedEntries().stream()
-                .filter(entry -> baseKeys[entry] == NO_BASE && !isPayloadReusable(entry))
+                .filter(entry -> baseKeys.get(entry) == NO_BASE && !isPayloadReusable(entry))
                 .forEach(entry -> budget.charge(pack.getObjectSize(entry)));
         if (!content.tipTree().isEmpty()) {
             if (content.encoding().origin() == EntryEncoding.Origin.INPUT_SEGMENTS) {
@@ -60,32 +74,45 @@ final class DeltaPlan {
             }
             content.storedEntries().stream().filter(content::isInTipTree).forEach(this::storeTipEntryWhole);
         }
-        RoaringBitmap externalNumbers = new RoaringBitmap();
-        Arrays.stream(baseKeys)
-                .filter(key -> key < NO_BASE)
-                .map(SpooledPack::toNumber)
-                .forEach(externalNumbers::add);
-        externalBases = new PoolObjects(pool).readInfos(externalNumbers);
+        externalBases = pack.readExternalBases(
+                pool,
+                Codecs.collectBitmap(IntStream.range(0, entryCount)
+                        .map(baseKeys::get)
+                        .filter(key -> key < NO_BASE)
+                        .map(SpooledPack::toNumber)));
         content.storedEntries().stream().forEach(this::computeDepth);
     }
 
+    static boolean allowsBaseSize(int objectSize, int baseSize) {
+        return getSizeBits(baseSize) <= getMaxChainSizeBits(objectSize);
+    }
+
+    /** Allows 16 to 64 times {@code objectSize}. The limit has few steps, so an edit rarely lowers it. */
+    private static int getMaxChainSizeBits(int objectSize) {
+        return Math.max(UNRESTRICTED_SIZE_BITS, 2 * Math.ceilDiv(getSizeBits(objectSize), 2) + BASE_SIZE_RATIO_BITS);
+    }
+
+    private static int getSizeBits(int size) {
+        return Integer.SIZE - Integer.numberOfLeadingZeros(size);
+    }
+
     ObjectId getBaseId(int entry) {
-        int key = baseKeys[entry];
+        int key = baseKeys.get(entry);
         return key >= 0
                 ? pack.getId(key)
                 : externalBases.get(SpooledPack.toNumber(key)).id();
     }
 
     int getBaseKey(int entry) {
-        return baseKeys[entry];
+        return baseKeys.get(entry);
     }
 
     int getBaseHint(int entry) {
-        return baseHints[entry] == content.getNumber(baseKeys[entry]) ? NO_BASE : baseHints[entry];
+        return baseHints.get(entry) == content.getNumber(baseKeys.get(entry)) ? NO_BASE : baseHints.get(entry);
     }
 
     int getDepth(int entry) {
-        return depths[entry];
+        return depths.get(entry);
     }
 
     /** Returns whether the entry's spooled payload is valid for its planned base. */
@@ -94,9 +121,9 @@ final class DeltaPlan {
             return false;
         }
         int spooledBase = pack.getBaseKey(entry);
-        return (spooledBase == NO_BASE || baseKeys[entry] == NO_BASE)
-                ? spooledBase == baseKeys[entry]
-                : content.getNumber(spooledBase) == content.getNumber(baseKeys[entry]);
+        return (spooledBase == NO_BASE || baseKeys.get(entry) == NO_BASE)
+                ? spooledBase == baseKeys.get(entry)
+                : content.getNumber(spooledBase) == content.getNumber(baseKeys.get(entry));
     }
 
     private int findUsableBase(int entry) {
@@ -115,74 +142,82 @@ final class DeltaPlan {
     }
 
     private void applyBaseHints() {
-        int[] hintedEntries = content.storedEntries().stream()
-                .filter(entry -> baseKeys[entry] == NO_BASE
-                        && baseHints[entry] != NO_BASE
+        BitSet hintedEntries = new BitSet();
+        content.storedEntries().stream()
+                .filter(entry -> baseKeys.get(entry) == NO_BASE
+                        && baseHints.get(entry) != NO_BASE
                         && !content.isInTipTree(entry)
-                        && pool.isLive(baseHints[entry]))
-                .toArray();
-        Int2IntMap keysByNumber = new Int2IntOpenHashMap();
-        for (int entry : hintedEntries) {
-            keysByNumber.put(baseHints[entry], SpooledPack.toPoolKey(baseHints[entry]));
-        }
-        content.storedEntries().stream().forEach(entry -> keysByNumber.replace(content.getNumber(entry), entry));
-        for (int entry : hintedEntries) {
-            baseKeys[entry] = keysByNumber.get(baseHints[entry]);
-        }
+                        && pool.isLiveEntry(baseHints.get(entry)))
+                .forEach(hintedEntries::set);
+        RoaringBitmap hints = Codecs.collectBitmap(hintedEntries.stream().map(baseHints::get));
+        ScratchIntMap entriesByNumber = new ScratchIntMap(pool.getScratch(), hints.getCardinality());
+        content.storedEntries().stream()
+                .filter(entry -> hints.contains(content.getNumber(entry)))
+                .forEach(entry -> entriesByNumber.put(content.getNumber(entry), entry));
+        hintedEntries.stream().forEach(entry -> {
+            int hint = baseHints.get(entry);
+            baseKeys.put(entry, entriesByNumber.getOrDefault(hint, SpooledPack.toPoolKey(hint)));
+        });
     }
 
     /** Stores a tip tree entry whole, and in exchange makes the whole object at the root of its chain a delta against it. */
     private void storeTipEntryWhole(int entry) {
-        int base = baseKeys[entry];
-        if (base == NO_BASE
-                || content.isInTipTree(base)
-                || pack.getObjectSize(entry) > Deltas.MAX_ENCODABLE_BYTES
-                || !budget.tryCharge(pack.getObjectSize(entry))) {
+        int base = baseKeys.get(entry);
+        if (base == NO_BASE || content.isInTipTree(base) || !budget.tryCharge(pack.getObjectSize(entry))) {
             return;
         }
         storeWhole(entry);
         int root = base;
-        for (int i = 0; i < MAX_DEPTH && root >= 0 && baseKeys[root] != NO_BASE; i++) {
-            root = baseKeys[root];
+        for (int i = 0; i < MAX_DEPTH && root >= 0 && baseKeys.get(root) != NO_BASE; i++) {
+            root = baseKeys.get(root);
         }
         if (root >= 0
                 && root != entry
-                && baseKeys[root] == NO_BASE
+                && baseKeys.get(root) == NO_BASE
                 && !content.isInTipTree(root)
                 && content.superseded().isEmpty()) {
-            baseKeys[root] = entry;
-            baseHints[entry] = NO_BASE;
+            baseKeys.put(root, entry);
+            baseHints.put(entry, NO_BASE);
         }
     }
 
     private void storeWhole(int entry) {
-        baseHints[entry] = content.getNumber(baseKeys[entry]);
-        baseKeys[entry] = NO_BASE;
+        baseHints.put(entry, content.getNumber(baseKeys.get(entry)));
+        baseKeys.put(entry, NO_BASE);
     }
 
-    /** Sets the depth of {@code entry} and its bases, and cuts chains that are too long or cyclic. */
+    /** Sets the depth of {@code entry} and its bases, and cuts chains that are costly to read or cyclic. */
     private void computeDepth(int entry) {
         IntArrayList chain = new IntArrayList(1);
-        for (int key = entry; key >= 0 && depths[key] == UNVISITED; key = baseKeys[key]) {
-            depths[key] = VISITING;
+        for (int key = entry; key >= 0 && depths.get(key) == UNVISITED; key = baseKeys.get(key)) {
+            depths.put(key, VISITING);
             chain.push(key);
         }
         while (!chain.isEmpty()) {
             int next = chain.popInt();
-            int base = baseKeys[next];
+            int base = baseKeys.get(next);
+            int size = pack.getObjectSize(next);
+            chainSizeBits.put(next, (byte) getSizeBits(size));
             if (base == NO_BASE) {
-                depths[next] = 0;
+                depths.put(next, (byte) 0);
                 continue;
             }
             int baseDepth = base >= 0
-                    ? depths[base]
+                    ? depths.get(base)
                     : externalBases.get(SpooledPack.toNumber(base)).deltaDepth();
             int maxDepth = base >= 0 && isPayloadReusable(next) ? MAX_DEPTH : MAX_NEW_DELTA_DEPTH;
-            if (baseDepth == VISITING || (baseDepth >= maxDepth && budget.tryCharge(pack.getObjectSize(next)))) {
+            // The chain of a stored object is not read, so it counts as the largest that is allowed.
+            int baseSizeBits = base >= 0
+                    ? chainSizeBits.get(base)
+                    : getMaxChainSizeBits(
+                            externalBases.get(SpooledPack.toNumber(base)).size());
+            boolean hasOversizedBase = baseSizeBits > getMaxChainSizeBits(size);
+            if (baseDepth == VISITING || ((baseDepth >= maxDepth || hasOversizedBase) && budget.tryCharge(size))) {
                 storeWhole(next);
-                depths[next] = 0;
+                depths.put(next, (byte) 0);
             } else {
-                depths[next] = (byte) Math.min(baseDepth + 1, Byte.MAX_VALUE);
+                depths.put(next, (byte) (hasOversizedBase ? Byte.MAX_VALUE : Math.min(baseDepth + 1, Byte.MAX_VALUE)));
+                chainSizeBits.put(next, (byte) Math.max(chainSizeBits.get(next), baseSizeBits));
             }
         }
     }

@@ -4,7 +4,6 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.format.DeltaSource;
-import dev.packtable.store.format.Deltas;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.segment.ObjectInfo;
@@ -64,7 +63,7 @@ public final class DeltaSearch {
         this.olderObjects = olderObjects;
         pack = content.pack();
         reencodedEntries = (BitSet) foreignEntries.clone();
-        paths = PathHistory.compute(pool, content, olderObjects);
+        paths = PathHistory.compute(pool, content, upstream, olderObjects);
         sizer = new DeltaSizer(pack.createReader());
         budget = new ExpansionBudget(pack);
         externalBases = new PoolObjects(pool)
@@ -148,23 +147,15 @@ public final class DeltaSearch {
         int entry = order[position];
         int storedBase = pack.getBaseKey(entry);
         int storedBytes = pack.getEntry(entry).payload().inflatedSize();
-        boolean isEncodable = pack.getObjectSize(entry) <= Deltas.MAX_ENCODABLE_BYTES;
-        // Such an object can get no other delta, so only a base that upstream lacks is worth a whole copy.
-        if (!isEncodable
-                && (!upstream.reachable().contains(content.getNumber(entry))
-                        || upstream.reachable().contains(content.getNumber(storedBase)))) {
-            keepStoredChain(entry);
-            return;
-        }
         Choice best = new Choice(NO_BASE, pack.getObjectSize(entry), /* isBranch= */ true);
-        if (isAllowedBase(entry, storedBase) && !(isEncodable && reencodedEntries.get(entry))) {
-            if (!isEncodable || !isNewestFirst(entry) || storedBase == order[position - 1]) {
+        if (isAllowedBase(entry, storedBase) && !reencodedEntries.get(entry)) {
+            if (!isNewestFirst(entry) || storedBase == order[position - 1]) {
                 keepStoredChain(entry);
                 return;
             }
             best = new Choice(storedBase, storedBytes, /* isBranch= */ false);
         }
-        if (isEncodable && (pack.getType(entry) != OBJ_COMMIT || isNewestFirst(entry))) {
+        if (pack.getType(entry) != OBJ_COMMIT || isNewestFirst(entry)) {
             best = findBestChoice(entry, listCandidates(order, position), best);
         }
         if (budget.tryCharge((long) best.sizeBytes() - storedBytes)) {
@@ -213,7 +204,8 @@ public final class DeltaSearch {
                     : Math.min(
                             objectSize / 2,
                             (int) (best.sizeBytes() * getCostFactor(best.baseKey()) / getCostFactor(base)) - 1);
-            if (getObjectSize(base) <= Deltas.MAX_ENCODABLE_BYTES && objectSize - getObjectSize(base) < maxBytes) {
+            if (DeltaPlan.allowsBaseSize(objectSize, getObjectSize(base))
+                    && objectSize - getObjectSize(base) < maxBytes) {
                 int deltaBytes = sizer.computeDeltaSize(base, entry, maxBytes);
                 best = deltaBytes <= maxBytes ? new Choice(base, deltaBytes, isBranch) : best;
             }
@@ -254,10 +246,8 @@ public final class DeltaSearch {
         branchPoints[entry] = isBranch || base < 0 ? entry : branchPoints[base];
     }
 
-    /** An object that is too large for a new delta cannot start a branch, so a short chain would cost a whole copy. */
     private int getMaxDepth(int entry) {
-        int size = pack.getObjectSize(entry);
-        return size > MAX_LONG_CHAIN_OBJECT_BYTES && size <= Deltas.MAX_ENCODABLE_BYTES
+        return pack.getObjectSize(entry) > MAX_LONG_CHAIN_OBJECT_BYTES
                 ? MAX_LARGE_OBJECT_DEPTH
                 : DeltaPlan.MAX_NEW_DELTA_DEPTH;
     }

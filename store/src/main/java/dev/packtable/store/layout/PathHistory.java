@@ -6,9 +6,11 @@ import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.graph.Graph;
-import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.Codecs;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -21,15 +23,25 @@ import it.unimi.dsi.fastutil.objects.Object2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The path of each tree and blob of a compaction, and the previous version of that path. It compares each commit with its
  * first parent, one directory level of all commits at a time, so a level needs one batch of index lookups.
+ *
+ * <p>An entry gets its path only from the trees of its own group, and its previous version only from that group or from
+ * upstream. So neither depends on what a sibling holds.
  */
 final class PathHistory {
     private static final int NO_BASE = DeltaSource.NO_BASE;
@@ -38,27 +50,28 @@ final class PathHistory {
     private final SegmentContent content;
     private final SpooledPack pack;
     private final RoaringBitmap olderObjects;
-    private final Object2IntMap<ObjectId> entriesById = new Object2IntAVLTreeMap<>();
+    private final Upstream upstream;
+    private final Int2ObjectMap<Object2IntMap<ObjectId>> entriesByGroupAndId = new Int2ObjectOpenHashMap<>();
     private final BitSet visitedEntries = new BitSet();
     private final long[] pathKeys;
     private final int[] previousKeys;
     private final int[] commitIndexes;
 
-    private PathHistory(Pool pool, SegmentContent content, RoaringBitmap olderObjects) {
+    private PathHistory(Pool pool, SegmentContent content, Upstream upstream, RoaringBitmap olderObjects) {
         this.pool = pool;
         this.content = content;
+        this.upstream = upstream;
         this.olderObjects = olderObjects;
         pack = content.pack();
         pathKeys = new long[pack.getEntryCount()];
         previousKeys = new int[pack.getEntryCount()];
         commitIndexes = new int[pack.getEntryCount()];
         Arrays.fill(previousKeys, NO_BASE);
-        entriesById.defaultReturnValue(NO_BASE);
     }
 
     /** {@code olderObjects} are the objects outside {@code content} that may be previous versions. */
-    static PathHistory compute(Pool pool, SegmentContent content, RoaringBitmap olderObjects) {
-        PathHistory history = new PathHistory(pool, content, olderObjects);
+    static PathHistory compute(Pool pool, SegmentContent content, Upstream upstream, RoaringBitmap olderObjects) {
+        PathHistory history = new PathHistory(pool, content, upstream, olderObjects);
         history.visitCommits();
         return history;
     }
@@ -88,7 +101,9 @@ final class PathHistory {
 
     private void visitCommits() {
         for (int entry = 0; entry < pack.getEntryCount(); entry++) {
-            entriesById.put(pack.getId(entry), entry);
+            entriesByGroupAndId
+                    .computeIfAbsent(getGroup(entry), (int _) -> new Object2IntAVLTreeMap<>())
+                    .put(pack.getId(entry), entry);
         }
         ContentReader reader = pack.createReader();
         for (IntList trees = visitRootTrees(); !trees.isEmpty(); ) {
@@ -100,46 +115,94 @@ final class PathHistory {
             resolvePreviousVersions(externalIds);
             trees = subtrees;
         }
-        entriesById.clear();
+        entriesByGroupAndId.clear();
     }
 
     private IntList visitRootTrees() {
-        Int2IntMap rootsByCommit = new Int2IntOpenHashMap();
-        RoaringBitmap parents = new RoaringBitmap();
-        List<GraphNode> commits = content.nodes().stream()
-                .filter(node -> node.getType() == OBJ_COMMIT)
-                .sorted(Comparator.comparingInt(GraphNode::getGeneration))
-                .toList();
-        for (GraphNode commit : commits) {
-            rootsByCommit.put(commit.getNumber(), commit.getRoot());
-            commit.getParentsList().stream().limit(1).forEach(parents::add);
-        }
-        new Graph(pool)
-                .forEachNode(
-                        RoaringBitmap.and(parents, olderObjects),
-                        parent -> rootsByCommit.put(parent.getNumber(), parent.getRoot()));
-        Int2IntMap keysByRoot = new Int2IntOpenHashMap();
-        rootsByCommit
-                .values()
-                .forEach(root ->
-                        keysByRoot.put(root, olderObjects.contains(root) ? SpooledPack.toPoolKey(root) : NO_BASE));
-        for (int entry = 0; entry < pack.getEntryCount(); entry++) {
-            keysByRoot.replace(content.getNumber(entry), entry);
-        }
+        Int2ObjectMap<GraphNode> nodesByEntry = readCommitNodes();
+        Int2ObjectMap<ObjectId> rootIds = readRootIds(nodesByEntry.values());
+        IntList commits = new IntArrayList(nodesByEntry.keySet());
+        commits.sort((first, second) -> {
+            int order = Integer.compare(
+                    nodesByEntry.get(first).getGeneration(),
+                    nodesByEntry.get(second).getGeneration());
+            return order != 0 ? order : Integer.compare(first, second);
+        });
         IntList trees = new IntArrayList();
+        Int2ObjectMap<ObjectId> externalIds = new Int2ObjectOpenHashMap<>();
         for (int i = 0; i < commits.size(); i++) {
-            GraphNode commit = commits.get(i);
-            commitIndexes[entriesById.getInt(Codecs.decodeId(commit.getId()))] = i;
-            int tree = keysByRoot.get(commit.getRoot());
+            int entry = commits.getInt(i);
+            GraphNode commit = nodesByEntry.get(entry);
+            commitIndexes[entry] = i;
+            int tree = rootIds.containsKey(commit.getNumber())
+                    ? findEntry(getGroup(entry), rootIds.get(commit.getNumber()))
+                    : NO_BASE;
             if (tryVisit(tree)) {
                 commitIndexes[tree] = i;
                 trees.add(tree);
-                if (commit.getParentsCount() > 0 && rootsByCommit.containsKey(commit.getParents(0))) {
-                    previousKeys[tree] = keysByRoot.get(rootsByCommit.get(commit.getParents(0)));
+                if (commit.getParentsCount() > 0 && rootIds.containsKey(commit.getParents(0))) {
+                    setPreviousVersion(tree, rootIds.get(commit.getParents(0)), externalIds);
                 }
             }
         }
+        resolvePreviousVersions(externalIds);
         return trees;
+    }
+
+    /** Returns the graph node of each commit by entry. That of a copy is under the object's own number. */
+    private Int2ObjectMap<GraphNode> readCommitNodes() {
+        int[] commits = IntStream.range(0, pack.getEntryCount())
+                .filter(entry -> pack.getType(entry) == OBJ_COMMIT)
+                .toArray();
+        Map<ObjectId, GraphNode> nodesById = new HashMap<>();
+        Consumer<GraphNode> addNode = node -> nodesById.put(Codecs.decodeId(node.getId()), node);
+        content.nodes().forEach(addNode);
+        List<ObjectId> missingIds = Arrays.stream(commits)
+                .mapToObj(pack::getId)
+                .filter(id -> !nodesById.containsKey(id))
+                .toList();
+        RoaringBitmap originals = new RoaringBitmap();
+        pool.getIndex()
+                .find(pool.getId(), missingIds, pool::isLive)
+                .values()
+                .forEach(object -> originals.add(object.number()));
+        new Graph(pool).forEachNode(originals, addNode);
+        Int2ObjectMap<GraphNode> nodesByEntry = new Int2ObjectOpenHashMap<>();
+        for (int entry : commits) {
+            Optional.ofNullable(nodesById.get(pack.getId(entry))).ifPresent(node -> nodesByEntry.put(entry, node));
+        }
+        return nodesByEntry;
+    }
+
+    /** Returns, by commit number, the tree IDs of {@code commits} and of their first parents. */
+    private Int2ObjectMap<ObjectId> readRootIds(Collection<GraphNode> commits) {
+        Int2IntMap rootsByCommit = new Int2IntOpenHashMap();
+        RoaringBitmap parents = new RoaringBitmap();
+        commits.forEach(commit -> rootsByCommit.put(commit.getNumber(), commit.getRoot()));
+        commits.stream()
+                .flatMap(commit -> commit.getParentsList().stream().limit(1))
+                .mapToInt(Integer::intValue)
+                .filter(parent -> !rootsByCommit.containsKey(parent) && pool.isLive(parent))
+                .forEach(parents::add);
+        new Graph(pool).forEachNode(parents, parent -> rootsByCommit.put(parent.getNumber(), parent.getRoot()));
+
+        RoaringBitmap externalRoots =
+                RoaringBitmap.bitmapOfUnordered(rootsByCommit.values().toIntArray());
+        Int2ObjectMap<ObjectId> idsByRoot = new Int2ObjectOpenHashMap<>();
+        IntStream.range(0, pack.getEntryCount())
+                .filter(entry -> externalRoots.checkedRemove(content.getNumber(entry)))
+                .forEach(entry -> idsByRoot.put(content.getNumber(entry), pack.getId(entry)));
+        externalRoots.and(olderObjects);
+        new PoolObjects(pool)
+                .readInfos(externalRoots)
+                .values()
+                .forEach(root -> idsByRoot.put(root.number(), root.id()));
+
+        Int2ObjectMap<ObjectId> rootIds = new Int2ObjectOpenHashMap<>();
+        rootsByCommit.int2IntEntrySet().stream()
+                .filter(commit -> idsByRoot.containsKey(commit.getIntValue()))
+                .forEach(commit -> rootIds.put(commit.getIntKey(), idsByRoot.get(commit.getIntValue())));
+        return rootIds;
     }
 
     private void visitChildren(int tree, ContentReader reader, IntList subtrees, Int2ObjectMap<ObjectId> externalIds) {
@@ -150,7 +213,7 @@ final class PathHistory {
                 previous.advance();
                 continue;
             }
-            int child = cursor.isGitlink() ? NO_BASE : entriesById.getInt(cursor.getId());
+            int child = cursor.isGitlink() ? NO_BASE : findEntry(getGroup(tree), cursor.getId());
             if (!tryVisit(child)) {
                 continue;
             }
@@ -160,23 +223,55 @@ final class PathHistory {
                 subtrees.add(child);
             }
             if (previous.seekTo(cursor) && !previous.isGitlink() && !pack.hasId(child, previous.getId())) {
-                previousKeys[child] = entriesById.getInt(previous.getId());
-                if (previousKeys[child] == NO_BASE) {
-                    externalIds.put(child, previous.getId());
-                }
+                setPreviousVersion(child, previous.getId(), externalIds);
             }
         }
     }
 
+    private void setPreviousVersion(int entry, ObjectId id, Int2ObjectMap<ObjectId> externalIds) {
+        int ownEntry = findEntry(getGroup(entry), id);
+        previousKeys[entry] = ownEntry != NO_BASE ? ownEntry : findEntry(upstream.group(), id);
+        if (previousKeys[entry] == NO_BASE) {
+            externalIds.put(entry, id);
+        }
+    }
+
     private void resolvePreviousVersions(Int2ObjectMap<ObjectId> externalIds) {
-        Map<ObjectId, NumberedObject> objects =
-                pool.getIndex().find(pool.getId(), externalIds.values(), olderObjects::contains);
-        externalIds.forEach((entry, id) -> {
-            NumberedObject object = objects.get(id);
-            if (object != null) {
-                previousKeys[entry] = SpooledPack.toPoolKey(object.number());
-            }
-        });
+        externalIds
+                .keySet()
+                .intStream()
+                .boxed()
+                .gather(Gatherers.windowFixed(ObjectIndex.BATCH_SIZE))
+                .forEach(entries -> {
+                    List<ObjectId> ids = entries.stream()
+                            .map(entry -> externalIds.get(entry.intValue()))
+                            .toList();
+                    RoaringBitmap numbers = new RoaringBitmap();
+                    pool.getIndex()
+                            .readCells(
+                                    pool.getId(),
+                                    ids.stream().distinct().sorted().toList(),
+                                    (cell, _) -> numbers.add(cell.object().number()));
+                    numbers.and(olderObjects);
+                    Map<ObjectId, List<ObjectInfo>> infosById = new PoolObjects(pool)
+                            .readInfos(numbers).values().stream().collect(Collectors.groupingBy(ObjectInfo::id));
+                    for (int entry : entries) {
+                        infosById.getOrDefault(externalIds.get(entry), List.of()).stream()
+                                .filter(info -> info.group() == getGroup(entry)
+                                        || upstream.reachable().contains(info.number()))
+                                .min(Comparator.comparing(info -> info.group() != getGroup(entry)))
+                                .ifPresent(info -> previousKeys[entry] = SpooledPack.toPoolKey(info.number()));
+                    }
+                });
+    }
+
+    private int getGroup(int entry) {
+        return content.groups().applyAsInt(entry);
+    }
+
+    private int findEntry(int group, ObjectId id) {
+        Object2IntMap<ObjectId> entries = entriesByGroupAndId.get(group);
+        return entries == null ? NO_BASE : entries.getOrDefault(id, NO_BASE);
     }
 
     private boolean tryVisit(int key) {

@@ -8,6 +8,7 @@ import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.Payload;
+import dev.packtable.store.pool.CopyMap;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.SegmentHeader;
@@ -22,19 +23,20 @@ import dev.packtable.store.support.ScratchSpace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Stores one segment, laid out by repository, tip tree membership, type and delta chain. Not thread-safe. */
 public final class SegmentBuilder {
     private static final int NO_BASE = DeltaSource.NO_BASE;
     private static final int MAX_WINDOW_REENCODED_BYTES = 16 << 20;
+    private static final int REENCODED_ENTRY_OVERHEAD_BYTES = 200;
     private static final int REENCODE_BATCH_SIZE = 16;
     private static final int POSITION_BITS = 28;
 
@@ -52,7 +54,8 @@ public final class SegmentBuilder {
         pack = content.pack();
         deltas = new DeltaPlan(pool, content);
         chunks = pool.getChunks().createWriter(writeId);
-        writer = new SegmentWriter(chunks, content.storedEntries().cardinality());
+        writer = new SegmentWriter(
+                chunks, pool.getScratch(), content.storedEntries().cardinality());
     }
 
     /** Returns once all chunks of the segment are durable. */
@@ -61,22 +64,22 @@ public final class SegmentBuilder {
     }
 
     private Result write(ProgressListener listener) {
-        int[] order = computeOrder();
-        ProgressCounter progress = new ProgressCounter(listener, "Storing objects", order.length);
-        for (int start = 0; start < order.length; ) {
+        IntBuffer order = computeOrder();
+        ProgressCounter progress = new ProgressCounter(listener, "Storing objects", order.limit());
+        for (int start = 0; start < order.limit(); ) {
             int end = start;
             IntList reencodedEntries = new IntArrayList();
-            for (long bytes = 0; end < order.length && bytes < MAX_WINDOW_REENCODED_BYTES; end++) {
-                if (!isCopied(order[end])) {
-                    reencodedEntries.add(order[end]);
-                    bytes += pack.getObjectSize(order[end]);
+            for (long bytes = 0; end < order.limit() && bytes < MAX_WINDOW_REENCODED_BYTES; end++) {
+                if (!isCopied(order.get(end))) {
+                    reencodedEntries.add(order.get(end));
+                    bytes += (long) pack.getObjectSize(order.get(end)) + REENCODED_ENTRY_OVERHEAD_BYTES;
                 }
             }
             Iterator<DeltaSource.Entry> reencoded =
                     reencodeAll(reencodedEntries).iterator();
             for (; start < end; start++) {
-                int entry = order[start];
-                if (start > 0 && getGroupKey(entry) != getGroupKey(order[start - 1])) {
+                int entry = order.get(start);
+                if (start > 0 && getGroupKey(entry) != getGroupKey(order.get(start - 1))) {
                     writer.finishGroup();
                 }
                 addEntry(entry, isCopied(entry) ? getSpooledEntry(entry) : reencoded.next());
@@ -86,16 +89,17 @@ public final class SegmentBuilder {
         return finish();
     }
 
-    private int[] computeOrder() {
-        int[] preorder = DeltaForest.computePreorder(pack.getEntryCount(), deltas::getBaseKey);
-        long[] sortKeys = IntStream.range(0, preorder.length)
-                .filter(position -> content.storedEntries().get(preorder[position]))
-                .mapToLong(position -> (getGroupKey(preorder[position]) << POSITION_BITS) | position)
-                .toArray();
-        Arrays.parallelSort(sortKeys);
-        return Arrays.stream(sortKeys)
-                .mapToInt(key -> preorder[(int) key & ((1 << POSITION_BITS) - 1)])
-                .toArray();
+    private IntBuffer computeOrder() {
+        ScratchSpace scratch = pool.getScratch();
+        IntBuffer preorder = DeltaForest.computePreorder(
+                scratch, pack.getEntryCount(), deltas::getBaseKey, content.storedEntries()::get);
+        LongBuffer sortKeys = scratch.allocateLongs(preorder.limit());
+        for (int position = 0; position < preorder.limit(); position++) {
+            sortKeys.put(position, (getGroupKey(preorder.get(position)) << POSITION_BITS) | position);
+        }
+        scratch.sortLongs(sortKeys);
+        return scratch.allocateInts(
+                preorder.limit(), i -> preorder.get((int) sortKeys.get(i) & ((1 << POSITION_BITS) - 1)));
     }
 
     private long getGroupKey(int entry) {
@@ -183,9 +187,20 @@ public final class SegmentBuilder {
                 () -> deltas.getBaseId(entry));
     }
 
+    private SegmentHeader addEntrySets(SegmentHeader header) {
+        if (content.copies().isEmpty() && (content.publicEntries().isEmpty() || !CopyMap.isWritable(pool))) {
+            return header;
+        }
+        RoaringBitmap numbers = Codecs.decodeBitmap(header.getNumbers());
+        return header.toBuilder()
+                .setCopies(Codecs.encodeBitmap(RoaringBitmap.and(content.copies(), numbers)))
+                .setPublicEntries(Codecs.encodeBitmap(RoaringBitmap.and(content.publicEntries(), numbers)))
+                .build();
+    }
+
     private Result finish() {
         pack.getSpool().verifyChecksum();
-        SegmentHeader header = writer.finish(content.nodes());
+        SegmentHeader header = addEntrySets(writer.finish(content.nodes()));
         StoredValue storedHeader = chunks.writeValue(header.toByteString());
         chunks.flush();
         RoaringBitmap numbers = Codecs.decodeBitmap(header.getNumbers());
@@ -194,6 +209,7 @@ public final class SegmentBuilder {
                 .setMinNumber(numbers.isEmpty() ? 0 : numbers.first())
                 .setMaxNumber(numbers.isEmpty() ? 0 : numbers.last())
                 .setObjectCount(numbers.getCardinality())
+                .setCopyCount(Codecs.decodeBitmap(header.getCopies()).getCardinality())
                 .setNodeCount(content.nodes().size())
                 .setNodeBytes(content.nodes().stream()
                         .mapToLong(GraphNode::getSerializedSize)

@@ -2,6 +2,7 @@ package dev.packtable.store.layout;
 
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.proto.GraphNode;
+import java.nio.IntBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -17,26 +18,40 @@ import org.roaringbitmap.RoaringBitmap;
  * @param tipTree the objects that a depth-1 clone should be able to copy: they are kept together, and are deltas only
  *     against each other
  * @param superseded the objects that replace lost copies
+ * @param copies the numbers of the entries that are copies of objects with other numbers
+ * @param publicEntries the numbers of the entries that a public repository has held
  */
 public record SegmentContent(
         SpooledPack pack,
         BitSet storedEntries,
-        int[] numbers,
+        IntBuffer numbers,
         EntryEncoding encoding,
         IntUnaryOperator groups,
         int firstGroup,
         RoaringBitmap tipTree,
         RoaringBitmap superseded,
+        RoaringBitmap copies,
+        RoaringBitmap publicEntries,
         List<GraphNode> nodes) {
     public static final int NO_NUMBER = DeltaSource.NO_BASE;
 
     public SegmentContent withEncoding(EntryEncoding newEncoding) {
         return new SegmentContent(
-                pack, storedEntries, numbers, newEncoding, groups, firstGroup, tipTree, superseded, nodes);
+                pack,
+                storedEntries,
+                numbers,
+                newEncoding,
+                groups,
+                firstGroup,
+                tipTree,
+                superseded,
+                copies,
+                publicEntries,
+                nodes);
     }
 
     int getNumber(int key) {
-        return key >= 0 ? numbers[key] : SpooledPack.toNumber(key);
+        return key >= 0 ? numbers.get(key) : SpooledPack.toNumber(key);
     }
 
     boolean isInTipTree(int key) {

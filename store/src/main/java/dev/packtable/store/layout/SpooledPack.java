@@ -10,28 +10,38 @@ import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.store.support.MemoryBudget.Item;
 import dev.packtable.store.support.ScratchSpace;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.util.NB;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
- * The entries of a push or compaction, in primitive arrays. Threads may set the attributes of distinct entries at once.
+ * The entries of a push or compaction, in scratch arrays. Threads may set the attributes of distinct entries at once.
  *
  * <p>A key is the index of an entry, {@link #NO_BASE}, or a lower value that stands for an object of the pool.
  */
 public final class SpooledPack implements DeltaSource, AutoCloseable {
 
     private static final int CONTENT_BATCH_SIZE = 1024;
+    private static final int INTS_PER_ID = OBJECT_ID_LENGTH / Integer.BYTES;
+    private static final IntBuffer NO_INTS = IntBuffer.allocate(0);
     private static final long MAX_LARGE_CONTENT_BYTES = 1 << 30;
+    private static final byte[] DEFLATED_EMPTY_CONTENT = HexFormat.of().parseHex("789c030000000001");
 
     private final MemoryBudget memory;
     private final MemoryBudget.Reservation reservation;
@@ -44,18 +54,19 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     private PoolObjects poolObjects;
     private final int maxEntryCount;
     private int entryCount;
-    private long[] payloadOffsets = {};
-    private int[] payloadLengths = {};
-    private int[] inflatedSizes = {};
-    private int[] objectSizes = {};
-    private int[] baseKeys = {};
-    private byte[] types = {};
-    private byte[] ids = {};
+    private int addedEmptyTreeEntry = -1;
+    private LongBuffer payloadOffsets = LongBuffer.allocate(0);
+    private IntBuffer payloadLengths = NO_INTS;
+    private IntBuffer inflatedSizes = NO_INTS;
+    private IntBuffer objectSizes = NO_INTS;
+    private IntBuffer baseKeys = NO_INTS;
+    private ByteBuffer types = ByteBuffer.allocate(0);
+    private IntBuffer ids = NO_INTS;
 
-    /** Reserves memory when the first entry is added. */
+    /** Reserves no memory until {@link #allocateEntries} is called. */
     public SpooledPack(Pool pool, MemoryBudget memory, long maxEntryCount) {
         this.memory = memory;
-        memory.checkLimit(maxEntryCount);
+        memory.checkLimit(Item.OBJECT, maxEntryCount);
         this.maxEntryCount = (int) maxEntryCount;
         poolObjects = new PoolObjects(pool);
         spool = new Spool(pool.getScratch());
@@ -79,7 +90,8 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
 
     /** Returns whether the pool still stores every object that an entry is a delta against. */
     public boolean hasAllBases() {
-        return Arrays.stream(baseKeys, 0, entryCount)
+        return IntStream.range(0, entryCount)
+                .map(this::getBaseKey)
                 .allMatch(key -> key >= NO_BASE || poolObjects.pool().isStored(toNumber(key)));
     }
 
@@ -87,8 +99,16 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
         return poolObjects.pool().getRuntime();
     }
 
+    public ScratchSpace getScratch() {
+        return poolObjects.pool().getScratch();
+    }
+
     public MemoryBudget getMemory() {
         return memory;
+    }
+
+    public MemoryBudget.Reservation getReservation() {
+        return reservation;
     }
 
     public Spool getSpool() {
@@ -99,102 +119,124 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
         return entryCount;
     }
 
+    /** Waits for memory and allocates the arrays. {@code refDeltaCount} entries name their base by ID. */
+    public void allocateEntries(int refDeltaCount) {
+        reservation.awaitInitial(maxEntryCount, refDeltaCount);
+        int capacity = maxEntryCount + 1; // for addEmptyTree
+        ScratchSpace scratch = getScratch();
+        payloadOffsets = scratch.allocateLongs(capacity);
+        payloadLengths = scratch.allocateInts(capacity);
+        inflatedSizes = scratch.allocateInts(capacity);
+        objectSizes = scratch.allocateInts(capacity);
+        baseKeys = scratch.allocateInts(capacity);
+        types = scratch.allocateBytes(capacity);
+        ids = scratch.allocateInts(capacity * INTS_PER_ID);
+    }
+
     /** Appends an entry, and returns its index. */
     public int addEntry() {
-        if (entryCount == 0) {
-            reservation.awaitInitial(getRuntime(), maxEntryCount);
-            payloadOffsets = new long[maxEntryCount];
-            payloadLengths = new int[maxEntryCount];
-            inflatedSizes = new int[maxEntryCount];
-            objectSizes = new int[maxEntryCount];
-            baseKeys = new int[maxEntryCount];
-            types = new byte[maxEntryCount];
-            ids = new byte[maxEntryCount * OBJECT_ID_LENGTH];
-        }
         return entryCount++;
     }
 
-    /** Reserves memory for the graph nodes of {@code nodeCount} of the entries. */
-    public void reserveNodes(int nodeCount, long nodeBytes) {
-        reservation.growTo(Math.toIntExact(MemoryBudget.computeWeightedCount(maxEntryCount, nodeCount, nodeBytes)));
+    /** Appends the empty tree to a complete pack that lacks it. */
+    public void addEmptyTree() {
+        if (types.capacity() == 0) { // a push without a pack
+            allocateEntries(/* refDeltaCount= */ 0);
+        }
+        addedEmptyTreeEntry = addEntry();
+        setBaseKey(addedEmptyTreeEntry, NO_BASE);
+        setType(addedEmptyTreeEntry, Constants.OBJ_TREE);
+        setId(addedEmptyTreeEntry, Constants.EMPTY_TREE_ID);
+    }
+
+    /** Reserves memory for the attributes of the delta bases {@code numbers} of {@code pool}, and returns them by number. */
+    public Int2ObjectMap<ObjectInfo> readExternalBases(Pool pool, RoaringBitmap numbers) {
+        reservation.growTo(Item.EXTERNAL_BASE, numbers.getCardinality());
+        return new PoolObjects(pool).readInfos(numbers);
     }
 
     public void setPayload(int entry, long spoolOffset, int length, int inflatedSize, int objectSize) {
-        payloadOffsets[entry] = spoolOffset;
-        payloadLengths[entry] = length;
-        inflatedSizes[entry] = inflatedSize;
-        objectSizes[entry] = objectSize;
+        payloadOffsets.put(entry, spoolOffset);
+        payloadLengths.put(entry, length);
+        inflatedSizes.put(entry, inflatedSize);
+        objectSizes.put(entry, objectSize);
     }
 
     public int getObjectSize(int entry) {
-        return objectSizes[entry];
+        return objectSizes.get(entry);
     }
 
     public int getBaseKey(int entry) {
-        return baseKeys[entry];
+        return baseKeys.get(entry);
     }
 
     public void setBaseKey(int entry, int key) {
-        baseKeys[entry] = key;
+        baseKeys.put(entry, key);
     }
 
     /** Returns the object's type, or 0 for a delta that is not resolved yet. */
     public int getType(int entry) {
-        return types[entry];
+        return types.get(entry);
     }
 
     public void setType(int entry, int type) {
-        types[entry] = (byte) type;
+        types.put(entry, (byte) type);
     }
 
     public ObjectId getId(int entry) {
-        return ObjectId.fromRaw(ids, entry * OBJECT_ID_LENGTH);
+        int start = entry * INTS_PER_ID;
+        return new ObjectId(
+                ids.get(start), ids.get(start + 1), ids.get(start + 2), ids.get(start + 3), ids.get(start + 4));
     }
 
     /** Returns the first 4 bytes of the ID. */
     public int getIdPrefix(int entry) {
-        return NB.decodeInt32(ids, entry * OBJECT_ID_LENGTH);
+        return ids.get(entry * INTS_PER_ID);
     }
 
     public boolean hasId(int entry, ObjectId id) {
-        return id.compareTo(ids, entry * OBJECT_ID_LENGTH) == 0;
+        return getId(entry).equals(id);
     }
 
     public void setId(int entry, ObjectId id) {
-        id.copyRawTo(ids, entry * OBJECT_ID_LENGTH);
+        int[] words = new int[INTS_PER_ID];
+        id.copyRawTo(words, 0);
+        ids.put(entry * INTS_PER_ID, words);
     }
 
     public void verifyId(int entry, ByteBuffer content) {
-        if (!hasId(entry, poolObjects.pool().getHasher().computeId(types[entry], content))) {
+        if (!hasId(entry, poolObjects.pool().getHasher().computeId(types.get(entry), content))) {
             throw new IllegalStateException(
                     "stored object " + getId(entry).name() + " does not hash to its ID; run verify");
         }
     }
 
     public ContentReader createReader() {
-        return new ContentReader(this, poolObjects.pool().getScratch());
+        return new ContentReader(this, getScratch());
     }
 
     public ContentReader createDepthFirstReader() {
-        return ContentReader.createDepthFirst(this, poolObjects.pool().getScratch());
+        return ContentReader.createDepthFirst(this, getScratch());
     }
 
     /** Passes the content of each selected entry to {@code visitor}, in parallel and along the delta chains. */
     public void forEachContent(IntPredicate isSelected, ObjIntConsumer<ByteBuffer> visitor) {
-        int[] order = Arrays.stream(DeltaForest.computePreorder(getEntryCount(), this::getBaseKey))
-                .filter(isSelected)
-                .toArray();
-        Parallel.forEachIndex(getRuntime(), order.length, CONTENT_BATCH_SIZE, () -> {
+        IntBuffer order = DeltaForest.computePreorder(getScratch(), entryCount, this::getBaseKey, isSelected);
+        Parallel.forEachIndex(getRuntime(), order.limit(), CONTENT_BATCH_SIZE, () -> {
             ContentReader reader = createDepthFirstReader();
-            return i -> visitor.accept(reader.read(order[i]), order[i]);
+            return i -> visitor.accept(reader.read(order.get(i)), order.get(i));
         });
     }
 
     @Override
     public Entry getEntry(int entry) {
+        if (entry == addedEmptyTreeEntry) {
+            return new Entry(NO_BASE, new Payload(ByteBuffer.wrap(DEFLATED_EMPTY_CONTENT), 0));
+        }
         return new Entry(
-                baseKeys[entry],
-                new Payload(spool.slice(payloadOffsets[entry], payloadLengths[entry]), inflatedSizes[entry]));
+                baseKeys.get(entry),
+                new Payload(
+                        spool.slice(payloadOffsets.get(entry), payloadLengths.get(entry)), inflatedSizes.get(entry)));
     }
 
     @Override

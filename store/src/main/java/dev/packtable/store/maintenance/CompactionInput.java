@@ -10,17 +10,19 @@ import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.layout.Upstream;
 import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectInfo;
+import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ProgressCounter;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import dev.packtable.store.support.ScratchIntMap;
+import java.nio.IntBuffer;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,16 +34,17 @@ final class CompactionInput {
 
     private final Pool pool;
     private final SpooledPack pack;
-    private final int[] numbers;
-    private final int[] baseHints;
-    private final int[] groups;
+    private final IntBuffer numbers;
+    private final IntBuffer baseHints;
+    private final IntBuffer groups;
 
     private CompactionInput(Pool pool, int maxEntryCount, SpooledPack pack) {
         this.pool = pool;
         this.pack = pack;
-        numbers = new int[maxEntryCount];
-        baseHints = new int[maxEntryCount];
-        groups = new int[maxEntryCount];
+        pack.allocateEntries(/* refDeltaCount= */ 0);
+        numbers = pool.getScratch().allocateInts(maxEntryCount);
+        baseHints = pool.getScratch().allocateInts(maxEntryCount);
+        groups = pool.getScratch().allocateInts(maxEntryCount);
     }
 
     /** Adds {@code objects} to the empty {@code pack}, and those of {@code droppable} that must stay as delta bases. */
@@ -66,27 +69,44 @@ final class CompactionInput {
     }
 
     /** Lays out what {@code upstream} reaches for it, and the other objects as they were. */
-    SegmentContent toContent(Upstream upstream, RoaringBitmap superseded, List<GraphNode> nodes) {
+    SegmentContent toContent(
+            List<SegmentEntry> inputs, Upstream upstream, RoaringBitmap superseded, List<GraphNode> nodes) {
         BitSet allEntries = new BitSet();
         allEntries.set(0, pack.getEntryCount());
         return new SegmentContent(
                 pack,
                 allEntries,
                 numbers,
-                EntryEncoding.ofInputSegments(pack, entry -> baseHints[entry]),
-                entry -> upstream.reachable().contains(numbers[entry]) ? upstream.group() : groups[entry],
+                EntryEncoding.ofInputSegments(pack, baseHints::get),
+                entry -> upstream.reachable().contains(numbers.get(entry)) ? upstream.group() : groups.get(entry),
                 upstream.group(),
                 upstream.tipTree(),
                 superseded,
+                pool.listCopies(inputs),
+                RoaringBitmap.or(
+                        pool.listPublicEntries(inputs),
+                        upstream.isPublic() ? upstream.defaultBranch() : new RoaringBitmap()),
                 nodes);
+    }
+
+    /** Removes from {@code content} the dead bases that its encoding does not use. The first {@code keptCount} entries stay. */
+    static void dropUnusedBases(SegmentContent content, int keptCount) {
+        BitSet stored = content.storedEntries();
+        IntUnaryOperator baseKeys = content.encoding().baseKeys();
+        stored.clear(keptCount, content.pack().getEntryCount());
+        for (int entry = 0; entry < keptCount; entry++) {
+            for (int key = baseKeys.applyAsInt(entry); key >= 0 && !stored.get(key); key = baseKeys.applyAsInt(key)) {
+                stored.set(key);
+            }
+        }
     }
 
     /** Returns the entries that {@code upstream} reaches and that were stored for another repository. */
     BitSet findForeignEntries(Upstream upstream) {
         BitSet entries = new BitSet();
         IntStream.range(0, pack.getEntryCount())
-                .filter(entry -> groups[entry] != upstream.group()
-                        && upstream.reachable().contains(numbers[entry]))
+                .filter(entry -> groups.get(entry) != upstream.group()
+                        && upstream.reachable().contains(numbers.get(entry)))
                 .forEach(entries::set);
         return entries;
     }
@@ -102,10 +122,9 @@ final class CompactionInput {
         // removed.
         return blobBytes
                 > 2
-                        * new PoolObjects(pool)
-                                .readInfos(findBases(0, droppable)).values().stream()
-                                        .mapToLong(ObjectInfo::size)
-                                        .sum();
+                        * pack.readExternalBases(pool, findBases(0, droppable)).values().stream()
+                                .mapToLong(ObjectInfo::size)
+                                .sum();
     }
 
     private void spoolDeadBases(RoaringBitmap droppable) {
@@ -119,9 +138,8 @@ final class CompactionInput {
     }
 
     private RoaringBitmap findBases(int firstEntry, RoaringBitmap candidates) {
-        return RoaringBitmap.bitmapOfUnordered(findDependentBlobs(firstEntry, candidates)
-                .map(entry -> SpooledPack.toNumber(pack.getBaseKey(entry)))
-                .toArray());
+        return Codecs.collectBitmap(
+                findDependentBlobs(firstEntry, candidates).map(entry -> SpooledPack.toNumber(pack.getBaseKey(entry))));
     }
 
     private IntStream findDependentBlobs(int firstEntry, RoaringBitmap bases) {
@@ -157,9 +175,9 @@ final class CompactionInput {
 
     private void spoolEntry(ObjectInfo info, int baseNumber, Payload payload) {
         int entry = pack.addEntry();
-        numbers[entry] = info.number();
-        baseHints[entry] = info.baseHint();
-        groups[entry] = info.group();
+        numbers.put(entry, info.number());
+        baseHints.put(entry, info.baseHint());
+        groups.put(entry, info.group());
         pack.setId(entry, info.id());
         pack.setType(entry, info.type());
         pack.setBaseKey(entry, SpooledPack.toPoolKey(baseNumber));
@@ -170,9 +188,9 @@ final class CompactionInput {
 
     private void linkBases() {
         int entryCount = pack.getEntryCount();
-        Int2IntMap entriesByPoolKey = new Int2IntOpenHashMap(entryCount);
+        ScratchIntMap entriesByPoolKey = new ScratchIntMap(pool.getScratch(), entryCount);
         for (int entry = 0; entry < entryCount; entry++) {
-            entriesByPoolKey.put(SpooledPack.toPoolKey(numbers[entry]), entry);
+            entriesByPoolKey.put(SpooledPack.toPoolKey(numbers.get(entry)), entry);
         }
         for (int entry = 0; entry < entryCount; entry++) {
             pack.setBaseKey(entry, entriesByPoolKey.getOrDefault(pack.getBaseKey(entry), pack.getBaseKey(entry)));

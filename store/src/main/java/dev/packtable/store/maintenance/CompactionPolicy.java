@@ -4,7 +4,6 @@ import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
-import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.store.support.Search;
 import java.util.List;
 
@@ -108,8 +107,7 @@ final class CompactionPolicy {
         long bytes = 0;
         for (; start > Math.max(0, segments.size() - MAX_INPUT_COUNT); start--) {
             SegmentRecord record = segments.get(start - 1).record();
-            objectCount += MemoryBudget.computeWeightedCount(
-                    record.getObjectCount(), record.getNodeCount(), record.getNodeBytes());
+            objectCount += record.getObjectCount();
             bytes += record.getStoredBytes();
             if (objectCount > maxObjectCount || (bytes > MAX_OUTPUT_BYTES && start < segments.size())) {
                 break;

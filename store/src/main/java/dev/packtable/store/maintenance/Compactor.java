@@ -3,6 +3,7 @@ package dev.packtable.store.maintenance;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.graph.Graph;
+import dev.packtable.store.graph.GraphNodeList;
 import dev.packtable.store.graph.TreeWalker;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.DeltaSearch;
@@ -10,6 +11,7 @@ import dev.packtable.store.layout.SegmentBuilder;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.layout.Upstream;
+import dev.packtable.store.pool.CopyMap;
 import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
@@ -22,11 +24,11 @@ import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.store.support.MemoryBudget.Item;
 import dev.packtable.table.Condition;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.Mutation;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -37,6 +39,7 @@ import org.slf4j.LoggerFactory;
 /** Rewrites consecutive segments as one. Thread-safe. */
 record Compactor(MemoryBudget memory, DeletionQueue deletions) {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+    private static final long SEARCHED_NODE_OVERHEAD_BYTES = 700;
 
     /**
      * Returns false, and changes nothing, if another writer replaced one of {@code inputs} meanwhile. Dropping dead objects
@@ -55,13 +58,13 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         RoaringBitmap kept = RoaringBitmap.andNot(served, droppable);
         SegmentBuilder.Result output;
         try (SpooledPack pack = new SpooledPack(pool, memory, served.getCardinality())) {
-            reserveKeptNodes(pack, inputs, pool.filterGraphObjects(kept).getCardinality());
             CompactionInput input = CompactionInput.read(pool, kept, droppable, pack);
             if (isLarge(pool, inputs)) {
                 input.verifyIds(progress);
             }
-            output = SegmentBuilder.writeSegment(
-                    pool, writeId, planContent(pool, inputs, kept, input, maySearchDeltas, progress), progress);
+            SegmentContent content = planContent(pool, inputs, kept, input, maySearchDeltas, progress);
+            CompactionInput.dropUnusedBases(content, kept.getCardinality());
+            output = SegmentBuilder.writeSegment(pool, writeId, content, progress);
         }
         MeterRegistry metrics = pool.getRuntime().getMetrics();
         metrics.counter("packtable.maintenance.compaction.written.bytes")
@@ -78,15 +81,17 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         return true;
     }
 
-    /** Assumes that the kept nodes have the mean size of all nodes of {@code inputs}. */
-    private static void reserveKeptNodes(SpooledPack pack, List<SegmentEntry> inputs, int keptCount) {
-        long nodeCount = 0;
-        long nodeBytes = 0;
-        for (SegmentEntry input : inputs) {
-            nodeCount += input.record().getNodeCount();
-            nodeBytes += input.record().getNodeBytes();
+    /** Returns false if this process's heap is too small for the graph nodes that a delta search holds. */
+    private static boolean tryReserveSearch(SegmentContent content) {
+        MemoryBudget.Reservation reservation = content.pack().getReservation();
+        long nodeBytes = content.nodes().stream()
+                .mapToLong(node -> SEARCHED_NODE_OVERHEAD_BYTES + node.getSerializedSize())
+                .sum();
+        if (!reservation.isWithinLimit(Item.SEARCHED_NODE_BYTE, nodeBytes)) {
+            return false;
         }
-        pack.reserveNodes(keptCount, nodeBytes / Math.max(1, nodeCount) * keptCount);
+        reservation.growTo(Item.SEARCHED_NODE_BYTE, nodeBytes);
+        return true;
     }
 
     /** Returns the objects of {@code inputs} that no newer segment supersedes. */
@@ -135,14 +140,15 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
             ProgressListener progress) {
         List<SegmentEntry> segments = pool.getManifest().getSegments();
         List<SegmentEntry> olderSegments = segments.subList(0, segments.indexOf(inputs.getFirst()));
-        List<GraphNode> nodes = new ArrayList<>();
-        new Graph(pool).forEachNode(pool.filterGraphObjects(kept), nodes::add);
+        RoaringBitmap graphObjects = pool.filterGraphObjects(kept);
+        List<GraphNode> nodes = new GraphNodeList(pool.getScratch(), graphObjects.getCardinality());
+        new Graph(pool).forEachNode(graphObjects, nodes::add);
         RoaringBitmap superseded =
                 inputs.stream().anyMatch(segment -> segment.record().getIsSuperseding())
                         ? RoaringBitmap.and(kept, pool.listNumbers(olderSegments))
                         : new RoaringBitmap();
         if (!isLarge(pool, inputs)) {
-            return input.toContent(Upstream.createEmpty(), superseded, nodes);
+            return input.toContent(inputs, Upstream.createEmpty(), superseded, nodes);
         }
         // A newer segment pays for its tip tree with whole copies. A searchable pool is soon merged as a whole instead.
         boolean needsTipTree = olderSegments.isEmpty() || !CompactionPolicy.isSearchable(pool.getRuntime(), segments);
@@ -150,11 +156,14 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
                 .findOldest()
                 .map(state -> readUpstream(state, needsTipTree))
                 .orElseGet(Upstream::createEmpty);
-        SegmentContent content = input.toContent(upstream, superseded, nodes);
+        SegmentContent content = input.toContent(inputs, upstream, superseded, nodes);
         // An older segment can have deltas against a superseding one, so a new delta could close a cycle.
         boolean mayCloseCycle = inputs.size() < segments.size()
                 && segments.stream().anyMatch(segment -> segment.record().getIsSuperseding());
-        if (!maySearchDeltas || mayCloseCycle || !CompactionPolicy.isSearchable(pool.getRuntime(), inputs)) {
+        if (!maySearchDeltas
+                || mayCloseCycle
+                || !CompactionPolicy.isSearchable(pool.getRuntime(), inputs)
+                || !tryReserveSearch(content)) {
             return content;
         }
         RoaringBitmap olderObjects = RoaringBitmap.andNot(pool.listNumbers(olderSegments), pool.getDead());
@@ -188,13 +197,17 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         Graph graph = new Graph(state.getPool());
         Optional<NumberedObject> tip =
                 state.getRefs().find(state.getSettings().getHeadTarget()).map(RefEntry::getTarget);
+        CopyMap copies = state.getCopies();
         return new Upstream(
                 state.getId().getLayoutGroup(),
-                state.getReachable(),
-                graph.computeReachable(tip.stream().toList()),
+                state.getRecord().getIsPublic()
+                        && !state.getSettings().isHidden(state.getSettings().getHeadTarget()),
+                copies.toEntries(state.getReachable()),
+                copies.toEntries(graph.computeReachable(tip.stream().toList())),
                 tip.filter(_ -> needsTipTree)
                         .map(commit -> new TreeWalker(state.getPool())
                                 .getClosure(graph.getNode(commit.number()).getRoot()))
+                        .map(copies::toEntries)
                         .orElseGet(RoaringBitmap::new));
     }
 

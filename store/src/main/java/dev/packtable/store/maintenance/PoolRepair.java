@@ -20,6 +20,7 @@ import java.util.function.BiConsumer;
  */
 final class PoolRepair {
     private final PoolMaintenance maintenance;
+    private final UncachedPools uncachedPools;
     private final PoolMembers members;
     private final Verifier verifier;
     private final BiConsumer<RepositoryName, ProgressListener> detacher;
@@ -36,14 +37,20 @@ final class PoolRepair {
         this.maintenance = maintenance;
         this.detacher = detacher;
         this.progress = progress;
-        // A cached copy would hide a lost chunk.
-        var pools = maintenance.pools().withEmptyCaches();
+        uncachedPools = UncachedPools.open(maintenance);
+        var pools = uncachedPools.pools();
         members = new PoolMembers(pools, maintenance.poolId());
         verifier = new Verifier(pools, maintenance.poolId(), progress);
     }
 
     /** Runs GC and compaction first, if requested. It skips them in a pool that stays inconsistent. */
     MaintenanceReport runTasks(boolean shouldCollect, boolean shouldCompact) {
+        try (uncachedPools) {
+            return runPass(shouldCollect, shouldCompact);
+        }
+    }
+
+    private MaintenanceReport runPass(boolean shouldCollect, boolean shouldCompact) {
         boolean isDeferred = (shouldCollect || shouldCompact) && !repairRefs();
         long removedCount = isDeferred ? 0 : maintenance.runOnRequest(shouldCollect, shouldCompact, progress);
         verifier.verifyPool();

@@ -42,6 +42,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class PoolSalvage {
     private final PoolMaintenance maintenance;
+    private final UncachedPools uncachedPools;
     private final Pools pools;
     private final Verifier verifier;
     private final RefRepair refRepair;
@@ -52,13 +53,20 @@ final class PoolSalvage {
     PoolSalvage(PoolMaintenance maintenance, ProgressListener progress, SalvageListener listener) {
         this.maintenance = maintenance;
         this.listener = listener;
-        pools = maintenance.pools().withEmptyCaches();
+        uncachedPools = UncachedPools.open(maintenance);
+        pools = uncachedPools.pools();
         verifier = new Verifier(pools, maintenance.poolId(), progress);
         refRepair = new RefRepair(name -> listener.onChange(
                 new SalvagedRepository(name, Set.of(SalvagedRepository.Loss.OBJECT_NUMBERS), List.of())));
     }
 
     void salvage() {
+        try (uncachedPools) {
+            repairUntilIntact();
+        }
+    }
+
+    private void repairUntilIntact() {
         int previousRepairCount;
         do {
             previousRepairCount = repairCount;

@@ -86,13 +86,21 @@ final class Verifier {
                 .filter(repairedSnapshots::add)
                 .forEach(this::repairValue);
         Optional<RoaringBitmap> missing = tryRead(() -> {
-            RoaringBitmap numbers = RoaringBitmap.andNot(member.getReachable(), verified);
+            RoaringBitmap numbers = RoaringBitmap.andNot(
+                    RoaringBitmap.or(member.getReachable(), member.getCopies().toEntries(member.getReachable())),
+                    verified);
             // Until its last dangling ref is gone, a bitmap keeps the wrong numbers of the repaired ones.
             return danglingRefs.isEmpty() ? numbers : RoaringBitmap.and(numbers, pool.listLiveNumbers());
         });
         missing.ifPresent(numbers -> lost.or(numbers));
         danglingRefs.forEach(ref -> danglingIds.add(ref.getId()));
+        // A large ref layer is read only in part, so no read above need have noticed its loss.
+        boolean hasLostRefs = hasLostChunks
+                && PoolCell.REPOSITORY
+                        .listReferences(member.getRecord())
+                        .anyMatch(value -> LostData.isLost(pool, value));
         return repairRefLog(member)
+                && !hasLostRefs
                 && danglingRefs.isEmpty()
                 && missing.filter(RoaringBitmap::isEmpty).isPresent();
     }
@@ -186,7 +194,7 @@ final class Verifier {
     }
 
     private static boolean isIntact(Pool pool, ObjectInfo object, ContentReader reader) {
-        boolean hasNode = object.type() == OBJ_COMMIT || object.type() == OBJ_TAG;
+        boolean hasNode = (object.type() == OBJ_COMMIT || object.type() == OBJ_TAG) && pool.isLive(object.number());
         return ObjectHasher.SHA_1
                         .computeId(object.type(), reader.read(object.number()))
                         .equals(object.id())
@@ -248,7 +256,8 @@ final class Verifier {
             int number = cell.object().number();
             if (number == object.number()) {
                 visitor.accept(object, cell);
-            } else if (tryRead(() -> pool.isLive(number)).orElse(false)) {
+            } else if (tryRead(() -> pool.isLive(number) && pool.isLive(object.number()))
+                    .orElse(false)) {
                 duplicates.addPair(object.number(), number);
             }
         });

@@ -7,6 +7,8 @@ import dev.packtable.store.format.Payload;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectInfo;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * Other clients depend on both: see journal/pack-order.md.
  */
 final class ChunkSlicer {
-    private static final int MAX_PREENCODED_BYTES = 1 << 20;
+    /** Without a size limit, many responses would compute deltas that save less than they cost. */
+    private static final int MIN_BYTES_FOR_SIBLING_DELTA = 16 << 10;
 
     private final PackPlan plan;
     private final ChunkSelection selection;
@@ -35,6 +38,10 @@ final class ChunkSlicer {
     private final NewDeltaCandidates candidates;
     private final BitSet deferredEntries = new BitSet();
     private final Int2ObjectMap<List<ByteBuffer>> preencodedEntries = new Int2ObjectOpenHashMap<>();
+
+    /** By number of an omitted base, the first selected entry that is a delta against it. */
+    private final Int2IntMap firstEntriesByOmittedBase = new Int2IntOpenHashMap(0);
+
     private final long[] outputOffsets;
     private int runStart;
     private int runEnd;
@@ -50,13 +57,17 @@ final class ChunkSlicer {
         outputOffsets = new long[entries.length()];
     }
 
-    /** Re-encodes a bounded number of the entries that will be sent whole. Does not access the output, so it can run early. */
-    void preencodeEntries() {
+    /**
+     * Re-encodes entries that will be sent whole, until they have {@code targetBytes}, and returns their size. Does not access
+     * the output, so it can run early.
+     */
+    long preencodeEntries(long targetBytes) {
         long encodedBytes = 0;
         for (int entry = entries.nextSetBit(0);
-                entry >= 0 && encodedBytes < MAX_PREENCODED_BYTES;
+                entry >= 0 && encodedBytes < targetBytes;
                 entry = entries.nextSetBit(entry + 1)) {
             if (isBaseOmitted(entry)
+                    && findSiblingBase(entry) == NO_BASE
                     && !(plan.isThin()
                             && plan.qualifiesForNewDelta(readInfo(entry).size()))) {
                 List<ByteBuffer> parts = encodeWholeObject(entry);
@@ -64,6 +75,7 @@ final class ChunkSlicer {
                 encodedBytes += parts.stream().mapToLong(ByteBuffer::remaining).sum();
             }
         }
+        return encodedBytes;
     }
 
     /**
@@ -95,8 +107,20 @@ final class ChunkSlicer {
                 && !plan.getClientBases().contains(base);
     }
 
+    /**
+     * Returns an earlier entry with the same omitted base as the large object {@code entry}, or {@code NO_BASE}. Such siblings
+     * are similar, so only the first need be sent whole.
+     */
+    private int findSiblingBase(int entry) {
+        int first = firstEntriesByOmittedBase.mergeInt(chunk.getBaseNumber(entry), entry, Math::min);
+        return first < entry && readInfo(entry).size() >= MIN_BYTES_FOR_SIBLING_DELTA ? first : NO_BASE;
+    }
+
     /** Copies selected entries from {@code start} until one may need a change, and returns its index or {@code end}. */
     private int copyUnchangedEntries(int start, int end) throws IOException {
+        if (hasContinuations()) {
+            return start;
+        }
         int firstUsableBase = plan.allowsOffsetDeltas() ? start : end;
         long shift = getPosition() - chunk.getOffset(start);
         int entry = start;
@@ -118,7 +142,7 @@ final class ChunkSlicer {
         int localBase = chunk.getLocalBase(entry);
         boolean isLocalBaseWritten = localBase >= 0 && outputOffsets[localBase] != PackOffsets.UNKNOWN;
         if (isLocalBaseWritten || base == NO_BASE || isUsableBase(base)) {
-            int storedBytes = chunk.getEntrySize(entry);
+            int storedBytes = chunk.getEntrySize(entry) + selection.chunk().getContinuationBytes();
             if (!plan.qualifiesForNewDelta(storedBytes)
                     || !isNewDeltaCandidate(entry)
                     || !tryWriteNewDelta(entry, storedBytes)) {
@@ -126,8 +150,13 @@ final class ChunkSlicer {
             }
         } else if (plan.isSelected(base) && !output.isWritten(base)) {
             deferredEntries.set(entry);
-        } else if (!plan.isThin() || !tryWriteNewDelta(entry, Integer.MAX_VALUE)) {
-            writeWholeObject(entry);
+        } else {
+            flushRun();
+            int sibling = isBaseOmitted(entry) ? findSiblingBase(entry) : NO_BASE;
+            if (!(plan.isThin() && tryWriteNewDelta(entry, Integer.MAX_VALUE))
+                    && !(sibling != NO_BASE && tryWriteSiblingDelta(entry, sibling))) {
+                writeWholeObject(entry);
+            }
         }
     }
 
@@ -141,7 +170,23 @@ final class ChunkSlicer {
                 || plan.getClientBases().contains(base);
     }
 
+    private boolean hasContinuations() {
+        return !selection.chunk().continuations().isEmpty();
+    }
+
     private void writeStoredPayload(int entry, long baseOffset) throws IOException {
+        if (!hasContinuations()) {
+            copyEntry(entry, baseOffset);
+            return;
+        }
+        var continuations = ContinuationReader.open(plan, chunk.getNumber(entry), selection.chunk());
+        copyEntry(entry, baseOffset);
+        flushRun();
+        continuations.copyTo(output);
+    }
+
+    /** Copies what this chunk holds of {@code entry}, with a header that is valid at the output's position. */
+    private void copyEntry(int entry, long baseOffset) throws IOException {
         int localBase = chunk.getLocalBase(entry);
         long distance = computeDistance(baseOffset);
         if (distance == (localBase >= 0 ? chunk.getOffset(entry) - chunk.getOffset(localBase) : 0)) {
@@ -163,21 +208,36 @@ final class ChunkSlicer {
     private boolean tryWriteNewDelta(int entry, int limitBytes) throws IOException {
         flushRun();
         ThinDeltaEncoder.Delta delta = new ThinDeltaEncoder(plan).encode(readInfo(entry), this::isUsableBase);
-        if (delta == null || delta.entry().remaining() >= limitBytes) {
+        if (delta == null || delta.entry().getSizeBytes() >= limitBytes) {
             return false;
         }
-        ByteBuffer bytes = delta.entry();
-        EntryHeader header = EntryHeader.parse(bytes::get);
-        long distance = computeDistance(output.getOffset(delta.baseNumber()));
-        if (distance > 0) {
-            header = EntryHeader.ofOffsetDelta(header.inflatedSize(), distance);
-        }
-        startEntry(entry, List.of(header.encode(), bytes));
+        writeNewDelta(entry, delta.entry(), output.getOffset(delta.baseNumber()));
         return true;
     }
 
+    private boolean tryWriteSiblingDelta(int entry, int sibling) throws IOException {
+        ThinDeltaEncoder.Delta delta =
+                new ThinDeltaEncoder(plan).encodeAgainst(chunk.getNumber(entry), chunk.getNumber(sibling));
+        if (delta == null) {
+            return false;
+        }
+        writeNewDelta(entry, delta.entry(), outputOffsets[sibling]);
+        return true;
+    }
+
+    private void writeNewDelta(int entry, EncodedEntry refDelta, long baseOffset) throws IOException {
+        long distance = computeDistance(baseOffset);
+        startEntry(
+                entry,
+                distance > 0
+                        ? List.of(
+                                EntryHeader.ofOffsetDelta(refDelta.inflatedSize(), distance)
+                                        .encode(),
+                                refDelta.getPayload().deflated())
+                        : refDelta.listParts());
+    }
+
     private void writeWholeObject(int entry) throws IOException {
-        flushRun();
         List<ByteBuffer> parts = preencodedEntries.remove(entry);
         startEntry(entry, parts != null ? parts : encodeWholeObject(entry));
     }
@@ -208,17 +268,13 @@ final class ChunkSlicer {
         }
     }
 
-    /** Copies the bytes from offset {@code start} to the end of {@code entry}, with its continuation chunks. */
+    /** Copies the bytes from offset {@code start} to the end of {@code entry}. */
     private void copyThrough(int entry, int start) throws IOException {
         if (start != runEnd) {
             flushRun();
             runStart = start;
         }
         runEnd = chunk.getOffset(entry + 1);
-        if (!selection.chunk().continuations().isEmpty()) {
-            flushRun();
-            Relocation.copyContinuations(plan.getPool(), chunk.getNumber(entry), selection.chunk(), output);
-        }
     }
 
     private void flushRun() throws IOException {

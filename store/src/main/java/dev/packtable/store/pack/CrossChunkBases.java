@@ -5,6 +5,7 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.Segment;
@@ -20,9 +21,6 @@ import org.roaringbitmap.RoaringBitmap;
  * those of 8 million objects would take 64 MB.
  */
 record CrossChunkBases(Pool pool) {
-    /** Up to this many objects, keeping every offset costs less than intersecting bitmaps. */
-    private static final int MAX_UNFILTERED_COUNT = 1000;
-
     /** Up to this many objects, keeping every offset costs less than scanning a segment. */
     private static final int MAX_UNSCANNED_COUNT = 500_000;
 
@@ -30,7 +28,7 @@ record CrossChunkBases(Pool pool) {
 
     /** Returns a subset of {@code selected} that has each of its objects that is such a base in {@code segments}. */
     RoaringBitmap findAmong(RoaringBitmap selected, Collection<SegmentEntry> segments) {
-        if (selected.getCardinality() <= MAX_UNFILTERED_COUNT) {
+        if (!pool.getRuntime().exceeds(Threshold.UNFILTERED_OFFSET_COUNT, selected.getCardinality())) {
             return selected;
         }
         RoaringBitmap bases = new RoaringBitmap();

@@ -1,6 +1,7 @@
 package dev.packtable.store.pack;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
@@ -73,6 +74,7 @@ final class DeferredHasher extends OutputStream {
         if (unhashedBytes == 0) {
             return;
         }
+        runtime.recordPath(RarePath.PACK_REPLAYED_FOR_TRAILER);
         PrefixHasher prefix = new PrefixHasher();
         try {
             section.writeTo(prefix);

@@ -29,6 +29,7 @@ final class PackPlan {
     private static final int PACK_BYTES_PER_NEW_DELTA_BYTE = 1024;
 
     private final Pool pool;
+    private final PoolRefresher refresher;
     private final RoaringBitmap selected;
     private final ClientBases clientBases;
     private final boolean useOffsetDeltas;
@@ -43,6 +44,7 @@ final class PackPlan {
 
     PackPlan(Pool pool, RoaringBitmap selected, ClientBases clientBases, boolean useOffsetDeltas) {
         this.pool = pool;
+        refresher = new PoolRefresher(pool);
         this.selected = selected;
         this.clientBases = clientBases;
         this.useOffsetDeltas = useOffsetDeltas;
@@ -60,11 +62,15 @@ final class PackPlan {
 
     /** Returns the plan for {@code subset} of the selected objects in {@code current}, a later state of the pool. */
     PackPlan planSubset(Pool current, RoaringBitmap subset) {
-        return new PackPlan(current, subset, clientBases.forSubset(current, subset), useOffsetDeltas);
+        return new PackPlan(current, subset, clientBases.forLaterPool(current), useOffsetDeltas);
     }
 
     Pool getPool() {
         return pool;
+    }
+
+    PoolRefresher getRefresher() {
+        return refresher;
     }
 
     int getObjectCount() {

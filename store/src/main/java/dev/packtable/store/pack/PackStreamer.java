@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.ShallowUpdate;
 import dev.packtable.store.format.PackHeader;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -11,8 +12,6 @@ import java.security.MessageDigest;
 
 /** Streams a planned pack: its header, its entries and its trailer. Not thread-safe. */
 final class PackStreamer implements PackResponse {
-    private static final int MIN_OBJECT_COUNT_TO_CACHE_TRAILER = 1000;
-
     private final PackPlan plan;
     private final TrailerCache trailers;
     private final ShallowUpdate shallowUpdate;
@@ -44,7 +43,7 @@ final class PackStreamer implements PackResponse {
         OutputStream hashedOutput = new HashingOutputStream(output, digest);
         hashedOutput.write(PackHeader.of(getObjectCount()).encode());
         SectionWriter entries = new SectionWriter(plan);
-        ByteString trailer = getObjectCount() < MIN_OBJECT_COUNT_TO_CACHE_TRAILER
+        ByteString trailer = !trailers.runtime().exceeds(Threshold.UNCACHED_TRAILER_OBJECT_COUNT, getObjectCount())
                 ? TrailerCache.writeAndHash(digest, entries, output)
                 : trailers.writeLastSection(plan.computeFingerprint(), getEstimatedBytes(), digest, entries, output);
         output.write(trailer.toByteArray());

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.proto.TrailerRecord;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.MetadataTable;
@@ -26,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * pack's CRC-32C matches too.
  */
 public record TrailerCache(MetadataTable metadata, SharedCache cache, StoreRuntime runtime, Duration gracePeriod) {
-    private static final long MIN_SHARED_PACK_BYTES = 8 << 20;
     private static final int PARTITION_COUNT = 16;
     private static final int REPLAY_TIMEOUTS_PER_GRACE_PERIOD = 4;
     private static final Duration SHARED_READ_TIMEOUT = Duration.ofMillis(50);
@@ -46,7 +46,7 @@ public record TrailerCache(MetadataTable metadata, SharedCache cache, StoreRunti
     ByteString writeLastSection(
             ByteString fingerprint, long estimatedBytes, MessageDigest digest, Section section, OutputStream output)
             throws IOException {
-        boolean isShared = estimatedBytes >= MIN_SHARED_PACK_BYTES;
+        boolean isShared = runtime.exceeds(Threshold.UNSHARED_TRAILER_PACK_BYTES, estimatedBytes);
         Key key = new Key(fingerprint);
         TrailerRecord known = cache.getIfPresent(key);
         if (known == null && isShared) {

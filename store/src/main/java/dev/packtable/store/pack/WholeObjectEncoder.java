@@ -12,7 +12,6 @@ import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.DataChunkAddress;
 import dev.packtable.store.segment.ObjectLocation;
-import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -21,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes objects that are stored as deltas as whole pack entries, and caches the entries. Thread-safe. A delta chain
- * ends at the first cached entry, so the next version of a file costs only its new deltas.
+ * ends at the first cached entry, so the next version of a file costs only its new deltas. Concurrent requests share one
+ * encoding.
  */
 final class WholeObjectEncoder {
     private final Pool pool;
@@ -35,27 +35,24 @@ final class WholeObjectEncoder {
 
     /** Returns the parts of the entry, which the caller must not modify. They do not depend on what is cached. */
     List<ByteBuffer> encode(DataChunkAddress address, DataChunk chunk, int chunkEntry) {
-        int number = chunk.getNumber(chunkEntry);
-
-        CachedEntry entry = findCachedEntry(number);
-        if (entry == null || entry.level() != selectLevel(entry.inflatedSize())) {
-            pool.getRuntime()
-                    .getMetrics()
-                    .counter("packtable.reencoded.objects")
-                    .increment();
-            DeltaChain chain = new DeltaChain(address, chunk, chunkEntry);
-            ByteBuffer content = new ContentReader(chain, pool.getScratch()).read(number);
-            int level = selectLevel(content.remaining());
-            Payload payload = Payload.deflate(content, level, pool.getScratch());
-            ByteBuffer header = EntryHeader.ofWholeObject(chain.objectType, payload.inflatedSize())
-                    .encode();
-            if (payload.deflated().remaining() > ScratchSpace.MAX_HEAP_BUFFER_BYTES) {
-                return List.of(header, payload.deflated());
-            }
-            entry = CachedEntry.concatenate(header, payload, level);
-            pool.getCaches().bulk().put(new EntryKey(pool.getId(), number), entry);
+        EntryKey key = new EntryKey(pool.getId(), chunk.getNumber(chunkEntry));
+        SharedCache cache = pool.getCaches().bulk();
+        CachedEntry entry = cache.get(key, () -> createEntry(address, chunk, chunkEntry));
+        if (entry.level() != selectLevel(entry.encoded().inflatedSize())) {
+            entry = createEntry(address, chunk, chunkEntry);
+            cache.put(key, entry);
         }
-        return List.of(ByteBuffer.wrap(entry.bytes()));
+        return entry.encoded().listParts();
+    }
+
+    private CachedEntry createEntry(DataChunkAddress address, DataChunk chunk, int chunkEntry) {
+        pool.getRuntime().getMetrics().counter("packtable.reencoded.objects").increment();
+        DeltaChain chain = new DeltaChain(address, chunk, chunkEntry);
+        ByteBuffer content = new ContentReader(chain, pool.getScratch()).read(chunk.getNumber(chunkEntry));
+        int level = selectLevel(content.remaining());
+        Payload payload = Payload.deflate(content, level, pool.getScratch());
+        return new CachedEntry(
+                EncodedEntry.of(EntryHeader.ofWholeObject(chain.objectType, payload.inflatedSize()), payload), level);
     }
 
     private int selectLevel(int objectSize) {
@@ -90,9 +87,8 @@ final class WholeObjectEncoder {
         public Entry getEntry(int number) {
             CachedEntry cached = findCachedEntry(number);
             if (cached != null) {
-                objectType =
-                        EntryHeader.parse(ByteBuffer.wrap(cached.bytes())::get).typeCode();
-                return new Entry(NO_BASE, cached.getPayload());
+                objectType = cached.encoded().parseHeader().typeCode();
+                return new Entry(NO_BASE, cached.encoded().getPayload());
             }
             int entry = nextEntry >= 0 && chunk.getNumber(nextEntry) == number ? nextEntry : seekObject(number);
             nextEntry = chunk.getLocalBase(entry);
@@ -122,23 +118,12 @@ final class WholeObjectEncoder {
         }
     }
 
-    private record CachedEntry(byte[] bytes, int headerLength, int inflatedSize, int level) {
-        static CachedEntry concatenate(ByteBuffer header, Payload payload, int level) {
-            int headerLength = header.remaining();
-            byte[] bytes = new byte[headerLength + payload.deflated().remaining()];
-            ByteBuffer.wrap(bytes).put(header).put(payload.deflated());
-            return new CachedEntry(bytes, headerLength, payload.inflatedSize(), level);
-        }
-
-        Payload getPayload() {
-            return new Payload(ByteBuffer.wrap(bytes).position(headerLength), inflatedSize);
-        }
-    }
+    private record CachedEntry(EncodedEntry encoded, int level) {}
 
     private record EntryKey(PoolId pool, int number) implements SharedCache.Key<CachedEntry> {
         @Override
         public int getSizeBytes(CachedEntry value) {
-            return value.bytes().length;
+            return value.encoded().getCacheWeight();
         }
     }
 }

@@ -10,6 +10,7 @@ import dev.packtable.store.proto.RefLogRecord;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.proto.SettingsChangeRecord;
 import dev.packtable.store.proto.SizeCheckpoint;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Codecs;
@@ -59,9 +60,11 @@ public final class PoolCell<T> {
     public static final PoolCell<RepositoryRecord> REPOSITORY = defineRecord(
             'r',
             RepositoryRecord.parser(),
-            record -> Stream.of(record.getSharedRefs(), record.getPrivateRefs())
-                    .flatMap(snapshot ->
-                            Stream.concat(snapshot.getLayersList().stream(), Stream.of(snapshot.getReachable()))));
+            record -> Stream.concat(
+                    Stream.of(record.getSharedRefs(), record.getPrivateRefs())
+                            .flatMap(snapshot -> Stream.concat(
+                                    snapshot.getLayersList().stream(), Stream.of(snapshot.getReachable()))),
+                    record.getCopyLayersList().stream()));
 
     /** By member and ref name: a value that overrides the repository's snapshots. */
     public static final PoolCell<RefRecord> REF = defineRecord('o', RefRecord.parser(), null);
@@ -77,6 +80,13 @@ public final class PoolCell<T> {
             'a',
             RefLogArchive.parser(),
             archive -> archive.getPagesList().stream().map(RefLogArchive.Page::getRecords));
+
+    /** By member, inverted time and nonce: a {@code ReplacedTipsRecord}. GC keeps what it reaches. */
+    public static final PoolCell<StoredValue> REPLACED_TIPS = defineRecord('p', StoredValue.parser(), Stream::of);
+
+    /** By member and origin: its last change of settings, which the event feed may not have published yet. */
+    public static final PoolCell<SettingsChangeRecord> SETTINGS_CHANGE =
+            defineRecord('c', SettingsChangeRecord.parser(), null);
 
     /** By member and scope: the size of what it reached at some time. Disposable. */
     public static final PoolCell<SizeCheckpoint> SIZE =
@@ -101,8 +111,8 @@ public final class PoolCell<T> {
     public static final PoolCell<ByteString> SWEEP = define('x', bytes -> bytes, bytes -> bytes, null);
 
     /** The kinds whose suffix starts with a member. */
-    public static final List<PoolCell<?>> MEMBER_KINDS =
-            List.of(REPOSITORY, REF, REF_LOG, LARGE_REF_LOG, REF_LOG_ARCHIVE, SIZE, QUARANTINE);
+    public static final List<PoolCell<?>> MEMBER_KINDS = List.of(
+            REPOSITORY, REF, REF_LOG, LARGE_REF_LOG, REF_LOG_ARCHIVE, SETTINGS_CHANGE, REPLACED_TIPS, SIZE, QUARANTINE);
 
     private final ByteString prefix;
     private final Function<ByteString, T> decoder;

@@ -11,6 +11,7 @@ import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.Outbox;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.WriteResult;
@@ -23,9 +24,25 @@ import java.util.stream.Stream;
 /** Reads and writes the metadata partitions of pools, whose schema is {@link PoolCell}. Thread-safe. */
 public final class PoolMetadata {
     private final MetadataTable table;
+    private final boolean hasEvents;
 
     public PoolMetadata(MetadataTable table) {
+        this(table, true);
+    }
+
+    PoolMetadata(MetadataTable table, boolean hasEvents) {
         this.table = table;
+        this.hasEvents = hasEvents;
+    }
+
+    /** Returns whether a change commits with its mark for the event feed. Once true, it stays so. */
+    public boolean writesEventMarks() {
+        return hasEvents && table.getClusterVersion() >= Outbox.CLUSTER_VERSION;
+    }
+
+    /** See {@link MetadataTable#getClusterVersion}. */
+    public int getClusterVersion() {
+        return table.getClusterVersion();
     }
 
     public PoolCells read(PoolId pool, RangeQuery... queries) {

@@ -38,24 +38,40 @@ public final class Pools {
     final ObjectIndex index;
 
     public Pools(Tables tables, StoreRuntime runtime, StoreCaches caches, ScratchSpace scratch, ObjectHasher hasher) {
+        this(tables, runtime, caches, scratch, hasher, true);
+    }
+
+    private Pools(
+            Tables tables,
+            StoreRuntime runtime,
+            StoreCaches caches,
+            ScratchSpace scratch,
+            ObjectHasher hasher,
+            boolean hasEvents) {
         this.tables = tables;
         this.runtime = runtime;
         this.caches = caches;
         this.scratch = scratch;
         this.hasher = hasher;
-        metadata = new PoolMetadata(tables.metadata());
-        chunks = new ChunkStore(tables.chunks(), caches.bulk(), caches.offHeap(), metadata::isReferenced, runtime);
+        metadata = new PoolMetadata(tables.metadata(), hasEvents);
+        chunks = new ChunkStore(
+                tables.chunks(),
+                caches.bulk(),
+                caches.offHeap(),
+                metadata::isReferenced,
+                metadata::getClusterVersion,
+                runtime);
         index = new ObjectIndex(tables.objectIndex(), caches.derived(), runtime);
     }
 
-    /** Returns a reader of the same tables, with small caches of its own. */
-    public Pools withEmptyCaches() {
-        return new Pools(
-                tables,
-                runtime,
-                StoreCaches.create(runtime, Math.max(8 << 20, caches.heapBytes() / 4)),
-                scratch,
-                hasher);
+    /** Returns a reader of the same tables, with caches of its own. */
+    public Pools withEmptyCaches(long cacheBytes) {
+        return new Pools(tables, runtime, StoreCaches.create(runtime, cacheBytes), scratch, hasher);
+    }
+
+    /** Returns a view whose writes cause no events, for the copy that a detach is building. */
+    public Pools withoutEvents() {
+        return new Pools(tables, runtime, caches, scratch, hasher, false);
     }
 
     public StoreRuntime getRuntime() {
@@ -93,6 +109,12 @@ public final class Pools {
             }
             return new PoolRead(new Pool(this, id, manifest), cells);
         });
+    }
+
+    /** Returns a pool as of its cached manifest, which may be stale and so serves only to prefetch. */
+    public Optional<Pool> findCached(PoolId id) {
+        return Optional.ofNullable(caches.derived().getIfPresent(new ManifestKey(id)))
+                .map(manifest -> new Pool(this, id, manifest));
     }
 
     public PoolRead readOrThrow(PoolId id, RangeQuery... queries) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Merges ref layers in name order. For each name it returns the entry of the first layer that has one. */
 final class MergingIterator implements Iterator<RefEntry> {
     private final List<RefLayer> layers;
+    private final List<RefLayer.Cursor> cursors;
     private final String prefix;
     private final int[] rows;
     private final @Nullable String[] names;
@@ -20,11 +21,12 @@ final class MergingIterator implements Iterator<RefEntry> {
     MergingIterator(List<RefLayer> layers, String prefix, String after) {
         this.layers = layers;
         this.prefix = prefix;
+        cursors = layers.stream().map(RefLayer::createCursor).toList();
         rows = new int[layers.size()];
         names = new String[layers.size()];
         String start = after.compareTo(prefix) < 0 ? prefix : after + '\0';
         for (int i = 0; i < rows.length; i++) {
-            moveTo(i, layers.get(i).seek(start));
+            moveTo(i, cursors.get(i).seek(start));
         }
     }
 
@@ -56,7 +58,7 @@ final class MergingIterator implements Iterator<RefEntry> {
         if (nextName == null) {
             throw new NoSuchElementException();
         }
-        RefEntry entry = new RefEntry(nextName, layers.get(source).getRecord(rows[source]));
+        RefEntry entry = new RefEntry(nextName, cursors.get(source).getRecord(rows[source]));
         for (int i = source; i < names.length; i++) {
             if (nextName.equals(names[i])) {
                 moveTo(i, rows[i] + 1);
@@ -67,7 +69,7 @@ final class MergingIterator implements Iterator<RefEntry> {
 
     private void moveTo(int layerIndex, int row) {
         RefLayer layer = layers.get(layerIndex);
-        String name = row < layer.getSize() ? layer.getName(row) : null;
+        String name = row < layer.getSize() ? cursors.get(layerIndex).getName(row) : null;
         rows[layerIndex] = row;
         names[layerIndex] = name != null && name.startsWith(prefix) ? name : null;
     }

@@ -4,35 +4,55 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
+import com.google.protobuf.ByteString;
+import dev.packtable.store.chunk.PagedValue;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.RecordPage;
+import dev.packtable.store.support.Search;
 import dev.packtable.store.support.SharedCache;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Ref entries sorted by name, searched without parsing. Immutable and thread-safe. */
+/**
+ * Ref entries sorted by name, in the layout of a {@link RecordPage}. Immutable and thread-safe. A large layer is read
+ * through the chunk cache, so a search or a scan holds two chunks at a time.
+ */
 final class RefLayer {
+    private static final int OFFSET_COLUMN = 0;
     private static final int NAME_LENGTH_COLUMN = 1;
     private static final int PEELED_NUMBER_COLUMN = 2;
     private static final int NOT_A_TAG = -1;
 
-    private final RecordPage page;
-    private final RoaringBitmap tagTargets;
+    private final PagedValue content;
+    private final int rowCount;
+    private final int columnCount;
+    private final int tableOffset;
+
+    /** Returns the tags' targets from a cache, or else from its argument. */
+    private final Function<Supplier<RoaringBitmap>, RoaringBitmap> tagTargetCache;
 
     RefLayer(byte[] bytes) {
-        page = new RecordPage(bytes);
-        tagTargets = RoaringBitmap.bitmapOf(IntStream.range(0, getSize())
-                .map(this::getPeeledNumber)
-                .filter(number -> number != NOT_A_TAG)
-                .sorted()
-                .toArray());
+        this(PagedValue.wrap(bytes), Supplier::get);
+    }
+
+    private RefLayer(PagedValue content, Function<Supplier<RoaringBitmap>, RoaringBitmap> tagTargetCache) {
+        this.content = content;
+        this.tagTargetCache = tagTargetCache;
+        PagedValue.Reader reader = content.createReader();
+        int trailerOffset = content.getSizeBytes() - 2 * Integer.BYTES;
+        rowCount = reader.readInt(trailerOffset);
+        columnCount = reader.readInt(trailerOffset + Integer.BYTES);
+        tableOffset = trailerOffset - rowCount * columnCount * Integer.BYTES;
     }
 
     static RefLayer create(Iterator<RefEntry> sortedEntries) {
@@ -50,58 +70,90 @@ final class RefLayer {
     }
 
     static RefLayer read(Pool pool, StoredValue value) {
-        return pool.getCaches()
-                .derived()
-                .get(
-                        new Key(value),
-                        () -> new RefLayer(pool.getChunks().readValue(value).toByteArray()));
+        SharedCache cache = pool.getCaches().derived();
+        return cache.get(
+                new Key(value),
+                () -> new RefLayer(
+                        PagedValue.open(pool.getChunks(), value), scan -> cache.get(new TagTargetsKey(value), scan)));
     }
 
-    byte[] getBytes() {
-        return page.getBytes();
+    /** Returns the whole layer, without a copy if {@link #create} made it. */
+    ByteString getBytes() {
+        return content.createReader().readBytes(0, content.getSizeBytes());
     }
 
     int getSize() {
-        return page.getRowCount();
+        return rowCount;
     }
 
-    String getName(int row) {
-        return new String(getBytes(), page.getOffset(row), page.getInt(row, NAME_LENGTH_COLUMN), ISO_8859_1);
-    }
-
-    RefRecord getRecord(int row) {
-        return Codecs.parseRecord(
-                RefRecord.parser(), page.getRecord(row).substring(page.getInt(row, NAME_LENGTH_COLUMN)));
-    }
-
-    /** Returns the first row whose name is not before {@code name}. */
-    int seek(String name) {
-        return page.findFirstRow(row -> getName(row).compareTo(name) >= 0);
+    Cursor createCursor() {
+        return new Cursor();
     }
 
     @Nullable
     RefEntry find(String name) {
-        int row = seek(name);
-        return row < getSize() && getName(row).equals(name) ? new RefEntry(name, getRecord(row)) : null;
+        Cursor cursor = createCursor();
+        int row = cursor.seek(name);
+        return row < rowCount && cursor.getName(row).equals(name) ? new RefEntry(name, cursor.getRecord(row)) : null;
     }
 
     /** Returns the names of the annotated tags whose target is among {@code numbers}. */
     Stream<String> findTagNames(RoaringBitmap numbers) {
-        return RoaringBitmap.intersects(tagTargets, numbers)
-                ? IntStream.range(0, getSize())
-                        .filter(row -> numbers.contains(getPeeledNumber(row)))
-                        .mapToObj(this::getName)
+        Cursor cursor = createCursor();
+        return RoaringBitmap.intersects(tagTargetCache.apply(cursor::scanTagTargets), numbers)
+                ? cursor.listTagRows()
+                        .filter(row -> numbers.contains(cursor.getInt(row, PEELED_NUMBER_COLUMN)))
+                        .mapToObj(cursor::getName)
                 : Stream.empty();
     }
 
-    private int getPeeledNumber(int row) {
-        return page.getInt(row, PEELED_NUMBER_COLUMN);
+    /** Reads rows. Not thread-safe. */
+    final class Cursor {
+        private final PagedValue.Reader table = content.createReader();
+        private final PagedValue.Reader records = content.createReader();
+
+        /** Returns the first row whose name is not before {@code name}. */
+        int seek(String name) {
+            return name.isEmpty()
+                    ? 0
+                    : Search.findFirst(rowCount, row -> getName(row).compareTo(name) >= 0);
+        }
+
+        String getName(int row) {
+            return records.readBytes(getInt(row, OFFSET_COLUMN), getInt(row, NAME_LENGTH_COLUMN))
+                    .toString(ISO_8859_1);
+        }
+
+        RefRecord getRecord(int row) {
+            int start = getInt(row, OFFSET_COLUMN) + getInt(row, NAME_LENGTH_COLUMN);
+            int end = row + 1 == rowCount ? tableOffset : getInt(row + 1, OFFSET_COLUMN);
+            return Codecs.parseRecord(RefRecord.parser(), records.readBytes(start, end - start));
+        }
+
+        private IntStream listTagRows() {
+            return IntStream.range(seek(R_TAGS), seek(R_TAGS + Character.MAX_VALUE));
+        }
+
+        private RoaringBitmap scanTagTargets() {
+            RoaringBitmap targets = new RoaringBitmap();
+            listTagRows()
+                    .map(row -> getInt(row, PEELED_NUMBER_COLUMN))
+                    .filter(number -> number != NOT_A_TAG)
+                    .forEach(targets::add);
+            return targets;
+        }
+
+        private int getInt(int row, int column) {
+            return table.readInt(tableOffset + (row * columnCount + column) * Integer.BYTES);
+        }
     }
 
     private record Key(StoredValue value) implements SharedCache.Key<RefLayer> {
         @Override
         public int getSizeBytes(RefLayer layer) {
-            return layer.getBytes().length + layer.tagTargets.getSizeInBytes();
+            return layer.content.getHeapBytes();
         }
     }
+
+    private record TagTargetsKey(StoredValue value) implements BitmapCacheKey {}
 }

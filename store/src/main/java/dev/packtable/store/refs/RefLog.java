@@ -81,7 +81,7 @@ public final class RefLog {
                                 PoolCell.LARGE_REF_LOG.createQuery(member)));
     }
 
-    /** Adds a record of {@code commands} to {@code write}. */
+    /** Adds a record of {@code commands}, and the mark for its event, to {@code write}. */
     public static void append(PoolWrite write, RepositoryState state, List<RefCommand> commands, String subject) {
         StoreRuntime runtime = state.getPool().getRuntime();
         RefLogRecord.Builder record = RefLogRecord.newBuilder()
@@ -102,6 +102,7 @@ public final class RefLog {
                 runtime.exceeds(Threshold.REF_LOG_CELL_BYTES, value.getSerializedSize())
                         ? PoolCell.LARGE_REF_LOG.createPut(state.getPool().writeValue(value.toByteString()), suffix)
                         : PoolCell.REF_LOG.createPut(value, suffix));
+        EventMarks.markChange(write, state);
     }
 
     /** Makes {@code write} fail if the log has grown since {@code state} was read, as the event feed may lack that part. */
@@ -239,6 +240,11 @@ public final class RefLog {
     }
 
     private long toSequence(long version) {
+        return toSequence(state, version);
+    }
+
+    /** Returns the position in the log of {@code state} that corresponds to a {@code version} of its pool. */
+    public static long toSequence(RepositoryState state, long version) {
         return state.getRecord().getSequenceOffset() + version;
     }
 

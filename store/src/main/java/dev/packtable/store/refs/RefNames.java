@@ -14,6 +14,15 @@ public final class RefNames {
     private static final Pattern FORBIDDEN =
             Pattern.compile("[\\x00-\\x20\\x7f~^:?*\\[\\\\]|\\.\\.|@\\{|//|/\\.|\\.lock(/|\\z)|[./]\\z");
 
+    /** Leaves 1 KiB of a path's 4 KiB to the directory of a clone. */
+    private static final int MAX_CLONABLE_BYTES = 3072;
+
+    /**
+     * A file name has at most 255 bytes, and git appends {@code .lock} to the last one. A branch below {@code HEAD/}
+     * conflicts with a clone's {@code origin/HEAD}.
+     */
+    private static final Pattern UNCLONABLE = Pattern.compile("/[^/]{256}|/[^/]{251,}\\z|\\Arefs/heads/HEAD/");
+
     private RefNames() {}
 
     public static boolean isValid(String name) {
@@ -21,6 +30,11 @@ public final class RefNames {
                 && name.startsWith("refs/")
                 && name.indexOf('/', "refs/".length()) >= 0
                 && !FORBIDDEN.matcher(name).find();
+    }
+
+    /** Returns whether a clone can store a valid {@code name} as a file. Earlier releases have created other names. */
+    public static boolean isClonable(String name) {
+        return name.length() <= MAX_CLONABLE_BYTES && !UNCLONABLE.matcher(name).find();
     }
 
     /** Returns the names that cannot exist beside {@code name}: {@code refs/a} for {@code refs/a/b}. */

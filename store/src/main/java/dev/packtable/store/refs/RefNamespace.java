@@ -1,6 +1,5 @@
 package dev.packtable.store.refs;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.Pool;
@@ -70,7 +69,7 @@ record RefNamespace(Pool pool, RefSnapshot snapshot, List<RefEntry> changes) {
                 .filter(entry -> needsDeletions || !entry.isDeletion())
                 .iterator());
         return RefSnapshot.newBuilder()
-                .addLayers(writer.writeValue(UnsafeByteOperations.unsafeWrap(merged.getBytes())))
+                .addLayers(writer.writeValue(merged.getBytes()))
                 .addAllLayers(snapshot.getLayersList().subList(mergedCount - 1, snapshot.getLayersCount()))
                 .setReachable(writer.writeValue(Codecs.encodeBitmap(computeReachable(graph))))
                 .build();

@@ -1,6 +1,5 @@
 package dev.packtable.store.refs;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.Pool;
@@ -67,10 +66,7 @@ public record RefRenumbering(RepositoryState base, RepositoryRecord record, List
         List<RefLayer> layers = new RefNamespace(pool, snapshot, updates).readLayers();
         RefSnapshot.Builder result = snapshot.toBuilder();
         if (!updates.isEmpty()) {
-            result.addLayers(
-                    0,
-                    pool.writeValue(
-                            UnsafeByteOperations.unsafeWrap(layers.getFirst().getBytes())));
+            result.addLayers(0, pool.writeValue(layers.getFirst().getBytes()));
         }
         Graph graph = new Graph(pool);
         RoaringBitmap oldReachable = pool.readBitmap(snapshot.getReachable());

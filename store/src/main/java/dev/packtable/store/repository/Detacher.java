@@ -14,19 +14,25 @@ import dev.packtable.store.ingest.PushOutcome;
 import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.pack.FetchPlanner;
+import dev.packtable.store.pack.FetchScope;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.refs.EventMarks;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
+import dev.packtable.store.refs.ReplacedTips;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.refs.SettingsChanges;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.store.support.MemoryBudget.Item;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
@@ -40,6 +46,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -64,8 +71,6 @@ record Detacher(
         NameRegistry names,
         Maintenance maintenance) {
     private static final Logger LOG = LoggerFactory.getLogger(Detacher.class);
-    /** Copying a ref takes the memory of this many objects. */
-    private static final int OBJECTS_PER_REF = 4;
 
     static Optional<VersionedCell> readMarker(Pools pools, PoolId pool) {
         return pools.getMetadata()
@@ -125,19 +130,21 @@ record Detacher(
     }
 
     private boolean tryMove(RepositoryState source, MemberId copyId, Condition unfenced, ProgressListener progress) {
-        memory.checkLimit(OBJECTS_PER_REF * source.getRefs().listAll().count());
+        memory.checkLimit(Item.REF, source.getRefs().listAll().count());
         copyRefs(source, readCopy(copyId), progress);
         RepositoryState copy = readCopy(copyId);
         RepositoryRecord record = source.getRecord().toBuilder()
                 .setCreatedAs(source.getCreatedAs())
+                .clearCopyLayers()
                 .setSharedRefs(copy.getRecord().getSharedRefs())
                 .setPrivateRefs(copy.getRecord().getPrivateRefs())
                 .setSequenceOffset(source.getRecord().getSequenceOffset()
                         + source.getPool().getManifest().getVersion())
                 .build();
-        boolean isCopied = copy.startWrite()
+        boolean isCopied = SettingsChanges.copyChanges(copy.startWrite(), source, copyId)
                 .require(unfenced)
                 .add(copy.replaceRecord(record))
+                .add(ReplacedTips.createDeletion(copy))
                 .add(Mutation.deleteRange(PoolCell.REF_LOG.getRange()))
                 .add(Mutation.deleteRange(PoolCell.LARGE_REF_LOG.getRange()))
                 .put(
@@ -148,11 +155,11 @@ record Detacher(
                 .setName(record.getName())
                 .setMovedTo(copyId.toBytes())
                 .build();
-        if (isCopied
-                && source.startRemoval()
-                        .requireNoneNewer(PoolCell.REF.getRange(source.getId().member()))
-                        .add(source.replaceRecord(pointer))
-                        .tryCommit()) {
+        PoolWrite move = source.startRemoval()
+                .requireNoneNewer(PoolCell.REF.getRange(source.getId().member()))
+                .add(source.replaceRecord(pointer));
+        EventMarks.markDetach(move, source, copyId);
+        if (isCopied && move.tryCommit()) {
             return true;
         }
         // The next round pushes into the copy, which must not refuse that because of the source's settings.
@@ -189,13 +196,22 @@ record Detacher(
                 false);
         try (FileChannel pack = source.getPool().getScratch().createFile()) {
             OutputStream output = new BufferedOutputStream(Channels.newOutputStream(pack));
-            new FetchPlanner(source, fetch).planPack(trailers).writeTo(output);
+            new FetchPlanner(new FetchScope(source, Duration.ZERO), fetch)
+                    .planPack(trailers)
+                    .writeTo(output);
             output.flush();
             PushOutcome outcome = pushes.forStoredPacks()
                     .push(
                             copy,
                             copy,
-                            new PushRequest(commands, true, /* isAdmin= */ true, PushPolicy.ALLOW_ALL, ""),
+                            new PushRequest(
+                                    commands,
+                                    true,
+                                    /* isAdmin= */ true,
+                                    PushPolicy.ALLOW_ALL,
+                                    "",
+                                    Set.of(),
+                                    /* isImport= */ true),
                             Channels.newInputStream(pack.position(0)),
                             progress);
             if (outcome.results().stream().anyMatch(RefResult.Rejected.class::isInstance)) {
@@ -267,7 +283,7 @@ record Detacher(
     }
 
     private RepositoryState readCopy(MemberId copyId) {
-        return RepositoryState.read(pools, copyId).orElseThrow(Detacher::createFencedError);
+        return RepositoryState.read(pools.withoutEvents(), copyId).orElseThrow(Detacher::createFencedError);
     }
 
     private static UnavailableException createFencedError() {

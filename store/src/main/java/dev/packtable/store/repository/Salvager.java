@@ -12,6 +12,7 @@ import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.refs.SettingsChanges;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.KeyScan;
@@ -90,9 +91,8 @@ public final class Salvager {
                     .setName(reservation.name().value())
                     .setIsPublic(false)
                     .build();
-            if (state.startWrite()
+            if (SettingsChanges.addChange(state.startWrite(), state, record, SettingsChanges.Origin.REQUEST)
                     .require(reservation.requireUnfenced())
-                    .add(state.replaceRecord(record))
                     .tryCommit()) {
                 listener.onChange(
                         new SalvagedRepository(reservation.name(), Set.of(SalvagedRepository.Loss.NAME), List.of()));

@@ -8,7 +8,6 @@ import dev.packtable.store.PackResponse;
 import dev.packtable.store.PoolStatistics;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
-import dev.packtable.store.QueryBudget;
 import dev.packtable.store.Ref;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.RefResult;
@@ -23,6 +22,7 @@ import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.ingest.QuarantinedPack;
 import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.pack.FetchPlanner;
+import dev.packtable.store.pack.FetchScope;
 import dev.packtable.store.pack.Negotiation;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.DanglingReferenceException;
@@ -97,8 +97,16 @@ record TableRepository(
                 state.getId().pool().toString(),
                 segments.stream().mapToLong(SegmentRecord::getStoredBytes).sum(),
                 segments.stream().mapToLong(SegmentRecord::getChunkCount).sum(),
-                segments.stream().mapToLong(SegmentRecord::getObjectCount).sum(),
+                segments.stream()
+                        .mapToLong(segment -> segment.getObjectCount() - segment.getCopyCount())
+                        .sum(),
                 segments.size());
+    }
+
+    @Override
+    public boolean hasMoreObjectsThan(int objectCount) {
+        return getPoolStatistics().objectCount() > objectCount
+                && state.getReachable().cardinalityExceeds(objectCount);
     }
 
     @Override
@@ -127,22 +135,27 @@ record TableRepository(
 
     @Override
     public Set<ObjectId> findCommon(Collection<ObjectId> haves) {
-        return Negotiation.findCommon(state, haves);
+        return Negotiation.findCommon(createFetchScope(), haves);
     }
 
     @Override
     public boolean hasCommonBase(Collection<ObjectId> wants, Collection<ObjectId> haves) {
-        return Negotiation.hasCommonBase(state, wants, haves);
+        return Negotiation.hasCommonBase(createFetchScope(), wants, haves);
     }
 
     @Override
     public ShallowUpdate computeShallowUpdate(FetchRequest request) {
-        return new FetchPlanner(state, request).getShallowUpdate();
+        return new FetchPlanner(createFetchScope(), request).getShallowUpdate();
     }
 
     @Override
     public PackResponse planPack(FetchRequest request) {
-        return new FetchPlanner(state, request).planPack(trailers);
+        return new FetchPlanner(createFetchScope(), request).planPack(trailers);
+    }
+
+    @Override
+    public void preparePush() {
+        pushes.preparePush(state);
     }
 
     @Override
@@ -159,15 +172,16 @@ record TableRepository(
         if (pack != null) {
             maintenance.throttlePush(state.getPool());
         }
+        EventFeed.Notifier notifier = events.startChange();
         PushOutcome outcome;
         try {
             outcome = pushes.push(state, sourceState, request, pack, progress);
         } catch (UnknownOutcomeException e) {
             // If the push took effect, the client's retry finds nothing to send.
-            events.onChange(state);
+            notifier.onChange(state);
             throw e;
         }
-        return finishPush(outcome);
+        return finishPush(outcome, notifier);
     }
 
     @Override
@@ -183,7 +197,8 @@ record TableRepository(
                         .find(
                                 pool.getId(),
                                 ids,
-                                number -> state.getReachable().contains(number) || quarantine.isBorrowed(number)));
+                                number -> state.getReachable().contains(number)
+                                        || (quarantine.isBorrowed(number) && pool.isLive(number))));
         ids.forEach(id -> quarantine.findObject(id).ifPresent(object -> found.putIfAbsent(id, object)));
         return found;
     }
@@ -195,8 +210,8 @@ record TableRepository(
     }
 
     @Override
-    public History openHistory(Repository source, QueryBudget budget) {
-        return new GraphHistory(List.of(state, getSourceState(source)), budget);
+    public History openHistory(Repository source) {
+        return new GraphHistory(List.of(state, getSourceState(source)));
     }
 
     @Override
@@ -225,16 +240,20 @@ record TableRepository(
         }
     }
 
+    private FetchScope createFetchScope() {
+        return new FetchScope(state, maintenance.getGracePeriod());
+    }
+
     private boolean tryClearRefLog(RepositoryState current) {
         events.publishChanges(current);
         return RefLog.tryClear(current);
     }
 
-    private List<RefResult> finishPush(PushOutcome outcome) {
+    private List<RefResult> finishPush(PushOutcome outcome, EventFeed.Notifier notifier) {
         RepositoryState priorState = outcome.priorState();
         if (priorState != null) {
             maintenance.onPush(priorState, outcome.hasDroppedHistory());
-            events.onChange(priorState);
+            notifier.onChange(priorState);
         }
         return outcome.results();
     }

@@ -5,8 +5,10 @@ import dev.packtable.store.EventPage;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.MemoryPool;
 import dev.packtable.store.PoolReader;
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.PushTooLargeException;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
@@ -19,6 +21,7 @@ import dev.packtable.store.events.EventFeed;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.maintenance.Maintenance;
+import dev.packtable.store.pack.ColdPoolPrefetch;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.CacheRefill;
 import dev.packtable.store.pool.MemberId;
@@ -27,12 +30,15 @@ import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.refs.EventMarks;
 import dev.packtable.store.refs.InheritedRefs;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RefNames;
+import dev.packtable.store.refs.ReplacedTips;
 import dev.packtable.store.refs.RepositorySize;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.refs.SettingsChanges;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
@@ -45,14 +51,18 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link RepositoryStore} on a set of tables. It holds only caches, so any number of instances can share them. */
@@ -63,6 +73,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     private final StoreRuntime runtime;
     private final Pools pools;
     private final MemoryBudget memory;
+    private final StoreCaches caches;
     private final PushProcessor pushes;
     private final TrailerCache trailers;
     private final NameRegistry names;
@@ -82,8 +93,9 @@ public final class TableRepositoryStore implements RepositoryStore {
             Tables tables, StoreOptions options, StoreRuntime runtime, StoreCaches caches, ObjectHasher hasher) {
         this.tables = tables;
         this.runtime = runtime;
+        this.caches = caches;
         pools = new Pools(tables, runtime, caches, new ScratchSpace(options.scratchDirectory(), runtime), hasher);
-        memory = new MemoryBudget((runtime.getHeapBytes() - options.cacheBytes()) * 2 / 3);
+        memory = new MemoryBudget(runtime.getMemory());
         pushes = new PushProcessor(runtime, memory, options.maxPackBytes());
         trailers = new TrailerCache(tables.metadata(), caches.derived(), runtime, options.gracePeriod());
         names = new NameRegistry(pools, tables.metadata(), caches.derived(), runtime);
@@ -99,21 +111,37 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     @Override
+    public MemoryPool getMemory() {
+        return runtime.getMemory();
+    }
+
+    @Override
     public Repository open(RepositoryName name) {
-        return new TableRepository(names.getState(name), pushes, trailers, maintenance, events);
+        return toRepository(names.getState(name));
+    }
+
+    @Override
+    public <T> T prefetchDuring(
+            RepositoryName name, Collection<ObjectId> ids, boolean mayReadPrivate, Supplier<T> task) {
+        return names.findCached(name)
+                .filter(cached -> mayReadPrivate || cached.record().getIsPublic())
+                .flatMap(cached -> pools.findCached(cached.id().pool())
+                        .map(pool -> ColdPoolPrefetch.callBeside(pool, cached.record(), ids, task)))
+                .orElseGet(task);
     }
 
     @Override
     public Repository create(RepositorySettings settings, @Nullable String restoredId) {
+        EventFeed.Notifier notifier = events.startChange();
         MemberId id = MemberId.createFirst(runtime);
+        RepositoryRecord record = applySettings(startRecord(restoredId), settings);
         List<Mutation> cells = new ArrayList<>(Pool.listInitialCells());
-        cells.add(new Mutation.Put(
-                PoolCell.REPOSITORY.getKey(id.member()),
-                applySettings(startRecord(restoredId), settings).toByteString()));
+        cells.add(PoolCell.REPOSITORY.createPut(record, id.member()));
+        EventMarks.markCreation(pools, id, record).ifPresent(cells::add);
         for (Backoff backoff = new Backoff(runtime, "creating " + settings.name()); ; backoff.awaitRetry()) {
             Condition reserved = names.reserve(settings.name(), id).requireUnfenced();
             if (pools.getMetadata().write(id.pool(), List.of(reserved), cells).isApplied()) {
-                return openAfterWrite(id, settings.name(), id.toBytes());
+                return openAfterWrite(id, settings.name(), id.toBytes(), notifier);
             }
         }
     }
@@ -122,13 +150,14 @@ public final class TableRepositoryStore implements RepositoryStore {
     public Repository fork(
             RepositoryName parentName,
             RepositoryName name,
-            Consumer<RepositorySettings> parentCheck,
+            Consumer<Repository> parentCheck,
             UnaryOperator<RepositorySettings> change,
             @Nullable String restoredId) {
+        EventFeed.Notifier notifier = events.startChange();
         MemberId id = null;
         for (Backoff backoff = new Backoff(runtime, "creating " + name); ; backoff.awaitRetry()) {
             RepositoryState parent = names.getState(parentName);
-            parentCheck.accept(parent.getSettings());
+            parentCheck.accept(toRepository(parent));
             // A concurrent fork may have drawn the same member ID.
             if (id == null
                     || !id.pool().equals(parent.getId().pool())
@@ -138,33 +167,49 @@ public final class TableRepositoryStore implements RepositoryStore {
             RepositorySettings settings = change.apply(new RepositorySettings(
                     name, parent.getSettings().chosenDefaultBranch(), false, false, List.of(), List.of()));
             InheritedRefs refs = InheritedRefs.create(parent);
-            RepositoryRecord record = applySettings(startRecord(restoredId).setSharedRefs(refs.snapshot()), settings);
+            RepositoryRecord record = applySettings(
+                    startRecord(restoredId)
+                            .setSharedRefs(refs.snapshot())
+                            .addAllCopyLayers(parent.getCopies().layers()),
+                    settings);
             Condition reserved = names.reserve(settings.name(), id).requireUnfenced();
             PoolWrite write = parent.startWrite()
                     .require(reserved)
                     .require(Condition.requireAbsent(PoolCell.REPOSITORY.getKey(id.member())))
                     .rescue(parent::getReachable)
                     .add(PoolCell.REPOSITORY.createPut(record, id.member()));
+            EventMarks.markCreation(pools, id, record).ifPresent(write::add);
             new RepositorySize(parent).addToFork(write, id);
             for (RefEntry ref : refs.overlay()) {
                 write.put(
                         RepositoryState.getRefKey(id, ref.name()), ref.record().toByteString());
             }
             if (write.tryCommit()) {
-                return openAfterWrite(id, settings.name(), id.toBytes());
+                return openAfterWrite(id, settings.name(), id.toBytes(), notifier);
             }
         }
     }
 
     @Override
-    public Repository updateSettings(RepositoryName name, UnaryOperator<RepositorySettings> change) {
+    public Repository updateSettings(
+            RepositoryName name, Consumer<Repository> check, UnaryOperator<RepositorySettings> change) {
+        EventFeed.Notifier notifier = events.startChange();
         for (Backoff backoff = new Backoff(runtime, "updating " + name); ; backoff.awaitRetry()) {
             NameRegistry.ResolvedName resolved = names.resolveName(name);
+            check.accept(toRepository(resolved.state()));
             RepositoryState state = resolved.state();
             RepositorySettings settings = change.apply(state.getSettings());
-            PoolWrite write =
-                    state.startWrite().add(state.replaceRecord(applySettings(state.getRecord().toBuilder(), settings)));
+            PoolWrite write = state.startWrite();
+            if (!pools.getMetadata().writesEventMarks()) {
+                // The feed cannot tell the position of this change, and puts it before all unpublished pushes.
+                RefLog.requireUnchanged(write, state);
+            }
+            RepositoryRecord record = applySettings(state.getRecord().toBuilder(), settings);
+            SettingsChanges.addChange(write, state, record, SettingsChanges.Origin.REQUEST);
             events.publishChanges(state);
+            if (settings.isPublic() && !state.getSettings().isPublic()) {
+                write.add(ReplacedTips.createDeletion(state));
+            }
             boolean isRenamed = !settings.name().equals(name);
             if (isRenamed) {
                 write.require(names.reserve(settings.name(), state.getId()).requireUnfenced());
@@ -173,21 +218,24 @@ public final class TableRepositoryStore implements RepositoryStore {
                 if (isRenamed) {
                     names.release(resolved.reservation());
                 }
-                return openAfterWrite(state.getId(), settings.name(), state.getCreatedAs());
+                return openAfterWrite(state.getId(), settings.name(), state.getCreatedAs(), notifier);
             }
         }
     }
 
     @Override
-    public void delete(RepositoryName name) {
+    public void delete(RepositoryName name, Consumer<Repository> check) {
+        EventFeed.Notifier notifier = events.startChange();
         for (Backoff backoff = new Backoff(runtime, "deleting " + name); ; backoff.awaitRetry()) {
             NameRegistry.ResolvedName resolved = names.resolveName(name);
+            check.accept(toRepository(resolved.state()));
             events.publishChanges(resolved.state());
-            if (RefLog.requireUnchanged(resolved.state().startRemoval(), resolved.state())
-                    .tryCommit()) {
+            PoolWrite write = RefLog.requireUnchanged(resolved.state().startRemoval(), resolved.state());
+            EventMarks.markDeletion(write, resolved.state());
+            if (write.tryCommit()) {
                 names.release(resolved.reservation());
                 maintenance.scheduleGarbageCollection(resolved.state().getId().pool());
-                events.onDeletion(resolved.state());
+                notifier.onDeletion(resolved.state());
                 return;
             }
         }
@@ -195,9 +243,7 @@ public final class TableRepositoryStore implements RepositoryStore {
 
     @Override
     public List<Repository> list(String prefix, String after, int limit) {
-        return names.list(prefix, after, limit).stream()
-                .<Repository>map(state -> new TableRepository(state, pushes, trailers, maintenance, events))
-                .toList();
+        return names.list(prefix, after, limit).stream().map(this::toRepository).toList();
     }
 
     @Override
@@ -207,8 +253,18 @@ public final class TableRepositoryStore implements RepositoryStore {
 
     @Override
     public MaintenanceReport runMaintenance(
-            RepositoryName name, Set<MaintenanceTask> tasks, ProgressListener progress) {
+            RepositoryName name, Consumer<Repository> check, Set<MaintenanceTask> tasks, ProgressListener progress) {
         NameRegistry.ResolvedName resolved = names.resolveName(name);
+        check.accept(toRepository(resolved.state()));
+        try {
+            return runTasks(resolved, tasks, progress);
+        } catch (PushTooLargeException e) {
+            throw e.toMaintenanceError();
+        }
+    }
+
+    private MaintenanceReport runTasks(
+            NameRegistry.ResolvedName resolved, Set<MaintenanceTask> tasks, ProgressListener progress) {
         PoolId pool = resolved.state().getId().pool();
         if (!tasks.contains(MaintenanceTask.DETACH)) {
             return maintenance.runTasks(pool, tasks, progress);
@@ -222,17 +278,23 @@ public final class TableRepositoryStore implements RepositoryStore {
         return maintenance.runTasks(newPool, tasks, progress);
     }
 
+    /** Reads the names of the cluster, so that the first request for a repository needs no lookup of its name. */
+    public void preloadNames() {
+        names.preloadNames();
+    }
+
+    /** Runs {@link #preloadNames} in the background, now and periodically. */
+    public void startNamePreload() {
+        names.schedulePreload(Duration.ZERO);
+    }
+
     public CacheRefill createCacheRefill(Path directory) {
         return new CacheRefill(pools, directory);
     }
 
     @Override
     public PoolReader openPool(long poolId) {
-        return new TablePoolReader(
-                pools,
-                new PoolId(poolId),
-                trailers,
-                state -> new TableRepository(state, pushes, trailers, maintenance, events));
+        return new TablePoolReader(pools, new PoolId(poolId), trailers, this::toRepository);
     }
 
     public Salvager createSalvager() {
@@ -244,20 +306,31 @@ public final class TableRepositoryStore implements RepositoryStore {
         runtime.close();
     }
 
+    /** Drops all that this instance holds of any pool, its unused object numbers included. */
+    public void clearCaches() {
+        caches.clear();
+        pushes.dropNumberBlocks();
+    }
+
     Detacher createDetacher() {
         return new Detacher(pools, runtime, memory, pushes, trailers, names, maintenance);
     }
 
+    private Repository toRepository(RepositoryState state) {
+        return new TableRepository(state, pushes, trailers, maintenance, events);
+    }
+
     /** A failure here must not look like a refusal, since the write has taken effect. */
-    private Repository openAfterWrite(MemberId id, RepositoryName name, ByteString createdAs) {
+    private Repository openAfterWrite(
+            MemberId id, RepositoryName name, ByteString createdAs, EventFeed.Notifier notifier) {
         try {
             RepositoryState state = RepositoryState.read(pools, id)
                     .filter(found -> !found.hasMoved())
                     .or(() -> names.findState(name, id))
                     .filter(found -> found.getCreatedAs().equals(createdAs))
                     .orElseThrow();
-            events.onChange(state);
-            return new TableRepository(state, pushes, trailers, maintenance, events);
+            notifier.onChange(state);
+            return toRepository(state);
         } catch (UnavailableException | NoSuchElementException e) {
             throw new UnknownOutcomeException(
                     "the change was applied, but the repository could not be read afterwards", e);
@@ -265,7 +338,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     private static RepositoryRecord.Builder startRecord(@Nullable String restoredId) {
-        if (restoredId != null && !restoredId.matches("[0-9a-f]{32}")) {
+        if (restoredId != null && !Repository.isValidId(restoredId)) {
             throw new InvalidRequestException("a repository ID must be 32 lowercase hexadecimal digits");
         }
         return RepositoryRecord.newBuilder()

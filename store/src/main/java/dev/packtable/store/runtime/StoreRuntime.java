@@ -1,5 +1,6 @@
 package dev.packtable.store.runtime;
 
+import dev.packtable.store.MemoryPool;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +23,12 @@ public interface StoreRuntime extends AutoCloseable {
 
     MeterRegistry getMetrics();
 
-    long getHeapBytes();
+    /** Returns the heap that the process's requests and maintenance tasks reserve from. */
+    MemoryPool getMemory();
+
+    default long getHeapBytes() {
+        return getMemory().getLayout().heapBytes();
+    }
 
     /** Returns the number of threads in one CPU-bound loop. */
     int getWorkerCount();

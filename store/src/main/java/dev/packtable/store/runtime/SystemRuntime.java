@@ -1,5 +1,7 @@
 package dev.packtable.store.runtime;
 
+import dev.packtable.store.MemoryLayout;
+import dev.packtable.store.MemoryPool;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import java.util.random.RandomGenerator;
 public final class SystemRuntime implements StoreRuntime {
     private static final long HEAP_BYTES_PER_WORKER = 64 << 20;
     private static final int BACKGROUND_THREAD_COUNT = 4;
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
     /** Well above the core count, since these tasks also wait for the table. */
     private static final int MAX_TASK_THREAD_COUNT = 1024;
@@ -30,9 +33,8 @@ public final class SystemRuntime implements StoreRuntime {
             new ThreadPoolExecutor.CallerRunsPolicy());
 
     private final RandomGenerator random = new SecureRandom();
-    private final long heapBytes = Runtime.getRuntime().maxMemory();
-    private final int workerCount = Math.clamp(
-            heapBytes / HEAP_BYTES_PER_WORKER, 1, Runtime.getRuntime().availableProcessors());
+    private final MemoryPool memory;
+    private final int workerCount;
     private final ScheduledThreadPoolExecutor backgroundThreads = new ScheduledThreadPoolExecutor(
             BACKGROUND_THREAD_COUNT,
             Thread.ofPlatform().daemon().name("maintenance-", 0).factory(),
@@ -40,7 +42,17 @@ public final class SystemRuntime implements StoreRuntime {
     private final MeterRegistry metrics;
 
     public SystemRuntime(MeterRegistry metrics) {
+        this(metrics, MemoryLayout.forCurrentHeap());
+    }
+
+    public SystemRuntime(MeterRegistry metrics, MemoryLayout layout) {
         this.metrics = metrics;
+        memory = new MemoryPool(layout, duration -> Tasks.sleep(this, duration));
+        memory.registerMetrics(metrics);
+        workerCount = Math.clamp(
+                layout.heapBytes() / HEAP_BYTES_PER_WORKER,
+                1,
+                Runtime.getRuntime().availableProcessors());
     }
 
     @Override
@@ -64,8 +76,8 @@ public final class SystemRuntime implements StoreRuntime {
     }
 
     @Override
-    public long getHeapBytes() {
-        return heapBytes;
+    public MemoryPool getMemory() {
+        return memory;
     }
 
     @Override
@@ -105,9 +117,15 @@ public final class SystemRuntime implements StoreRuntime {
         return toLatch(future).await(timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
 
+    /** Waits for the interrupted background tasks, since the caller closes their caches and tables next. */
     @Override
     public void close() {
         backgroundThreads.shutdownNow();
+        try {
+            var _ = backgroundThreads.awaitTermination(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // the caller takes the result from the future itself

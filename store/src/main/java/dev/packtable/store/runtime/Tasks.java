@@ -2,7 +2,7 @@ package dev.packtable.store.runtime;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.packtable.store.RequestScope;
+import dev.packtable.store.RequestContext;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,20 +26,6 @@ public final class Tasks {
     /** Like {@link #start}, for a {@code task} that mostly waits. */
     public static <T> CompletableFuture<T> startIo(StoreRuntime runtime, Callable<T> task) {
         return submit(runtime::startIoTask, task);
-    }
-
-    /**
-     * Runs {@code task} to its end, even if the caller is interrupted, and throws what it threw. Unless it {@code
-     * isCpuBound}, it runs on this thread.
-     */
-    public static <T> T call(StoreRuntime runtime, boolean isCpuBound, Callable<T> task) throws IOException {
-        CompletableFuture<T> future = isCpuBound ? start(runtime, task) : submit(Runnable::run, task);
-        join(runtime, future);
-        try {
-            return getResult(runtime, future);
-        } catch (UncheckedIOException e) {
-            throw requireNonNull(e.getCause());
-        }
     }
 
     /** Runs {@code first} on this thread and {@code second} on another. Both have ended when this returns or throws. */
@@ -103,7 +89,7 @@ public final class Tasks {
 
     static <T> CompletableFuture<T> submit(Executor executor, Callable<T> task) {
         CompletableFuture<T> future = new CompletableFuture<>();
-        executor.execute(RequestScope.propagate(() -> {
+        executor.execute(RequestContext.propagate(() -> {
             try {
                 future.complete(task.call());
             } catch (Exception | Error e) {

@@ -12,6 +12,14 @@ public enum Threshold {
     REPLAYED_OBJECT_BYTES(64 << 10),
     /** The intermediate results of a larger object's delta chain are not computed for later reads. */
     CACHED_BASE_BYTES(2 << 20),
+    /** A row of consecutive data chunks ends once it has more bytes. */
+    CHUNK_ROW_BYTES(4 << 20),
+
+    /** A larger array of a push or compaction is in a scratch file. */
+    HEAP_ARRAY_BYTES(2 << 20),
+    /** The graph nodes of a segment beyond this serialized size are kept serialized. */
+    PARSED_NODE_BYTES(512 << 10),
+
     /** A larger ref log record is stored in chunks. */
     REF_LOG_CELL_BYTES(4 << 10),
     /** A push of more objects looks them up before it stores them. */
@@ -24,8 +32,16 @@ public enum Threshold {
     SERIAL_SCAN_OBJECT_COUNT(9_999),
     /** A push of more new objects is laid out for depth-1 clones. A smaller one's deltas suit the next fetches. */
     INCREMENTAL_PUSH_OBJECT_COUNT(9_999),
+    /** The trailer of a pack of more objects is cached. */
+    UNCACHED_TRAILER_OBJECT_COUNT(999),
+    /** The trailer of a larger pack is shared with the other front ends. */
+    UNSHARED_TRAILER_PACK_BYTES(8 << 20),
+    /** A response of more objects keeps the offsets of only its delta bases, which costs an intersection of bitmaps. */
+    UNFILTERED_OFFSET_COUNT(1000),
     /** More refs, in one push or in a repository's overlay, are stored as a layer. */
     OVERLAY_REF_COUNT(32),
+    /** More cells of replaced tips are not read with a repository's refs, but when a fetch needs them. */
+    REPLACED_TIPS_CELL_COUNT(8),
     /** A larger page of the ref log is full. */
     REF_LOG_PAGE_BYTES(128 << 10),
     /** The repositories that maintenance reads at one instant. */

@@ -21,6 +21,12 @@ public record DataChunkAddress(ChunkAddress data, ChunkAddress index, List<Chunk
         return index.size() / ObjectInfo.BYTES;
     }
 
+    public int getContinuationBytes() {
+        return continuations.isEmpty()
+                ? 0
+                : continuations.stream().mapToInt(ChunkAddress::size).sum();
+    }
+
     public List<CellKey> listKeys() {
         return ChunkAddress.listKeys(
                 Stream.concat(Stream.of(data, index), continuations.stream()).toList());
@@ -32,8 +38,7 @@ public record DataChunkAddress(ChunkAddress data, ChunkAddress index, List<Chunk
         if (continuations.isEmpty()) {
             return payload;
         }
-        ByteBuffer deflated = scratch.allocate(
-                continuations.stream().mapToInt(ChunkAddress::size).sum());
+        ByteBuffer deflated = scratch.allocate(getContinuationBytes());
         continuations.forEach(part -> deflated.put(chunks.read(part)));
         return new Payload(deflated.flip(), payload.inflatedSize());
     }

@@ -34,14 +34,14 @@ final class LocatorPage {
         return (int) (row >>> Integer.SIZE);
     }
 
-    static byte[] encode(long[] rows, int start, int end) {
-        boolean isConsecutive = getRowNumber(rows[end - 1]) - getRowNumber(rows[start]) == end - 1 - start;
+    static byte[] encode(long[] rows) {
+        boolean isConsecutive = getRowNumber(rows[rows.length - 1]) - getRowNumber(rows[0]) == rows.length - 1;
         RecordPage.Builder builder = new RecordPage.Builder();
-        for (int i = start; i < end; i++) {
+        for (long row : rows) {
             if (isConsecutive) {
-                builder.addRow((int) rows[i]);
+                builder.addRow((int) row);
             } else {
-                builder.addRow((int) rows[i], getRowNumber(rows[i]));
+                builder.addRow((int) row, getRowNumber(row));
             }
         }
         return builder.build();

@@ -13,12 +13,15 @@ import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.RecordPage;
+import dev.packtable.store.support.ScratchSpace;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
@@ -39,14 +42,15 @@ public final class SegmentWriter {
     private final Int2IntOpenHashMap entriesByNumber = new Int2IntOpenHashMap();
     private final IntArrayList entryOffsets = new IntArrayList();
     private final RoaringBitmap refDeltaBases = new RoaringBitmap();
-    private final long[] locatorRows;
-    private int objectCount;
+    private final ScratchSpace scratch;
+    private final LongBuffer locatorRows;
     private int inlineBytes;
     private boolean hasTipTreeObjects;
 
-    public SegmentWriter(ChunkWriter chunks, int expectedObjectCount) {
+    public SegmentWriter(ChunkWriter chunks, ScratchSpace scratch, int expectedObjectCount) {
+        this.scratch = scratch;
         this.chunks = chunks;
-        locatorRows = new long[expectedObjectCount];
+        locatorRows = scratch.allocateLongs(expectedObjectCount);
     }
 
     /** Appends an object. {@code baseId} is asked only for a delta whose base is in another chunk. */
@@ -59,13 +63,12 @@ public final class SegmentWriter {
                 || dataChunk.getRowCount() == LocatorPage.MAX_ENTRIES_PER_CHUNK) {
             finishChunk(List.of());
         }
-        locatorRows[objectCount++] =
-                LocatorPage.createRow(number, header.getDataChunksCount(), dataChunk.getRowCount(), type);
+        locatorRows.put(LocatorPage.createRow(number, header.getDataChunksCount(), dataChunk.getRowCount(), type));
         localIndex.writeBytes(info.encode());
         hasTipTreeObjects |= isInTipTree;
         addEntryHeader(number, type, entry, baseId);
         if (chunks.getRuntime().exceeds(Threshold.CHUNK_BYTES, entryBytes)) {
-            finishChunk(chunks.writeParts(payload));
+            finishChunk(chunks.writeContinuations(payload));
         } else {
             dataChunk.append(payload);
         }
@@ -82,15 +85,14 @@ public final class SegmentWriter {
     public SegmentHeader finish(List<GraphNode> nodes) {
         finishChunk(List.of());
         writeGraphPages(nodes);
-        Arrays.parallelSort(locatorRows, 0, objectCount);
-        for (int start = 0; start < objectCount; start += LocatorPage.MAX_ROW_COUNT) {
-            byte[] page =
-                    LocatorPage.encode(locatorRows, start, Math.min(objectCount, start + LocatorPage.MAX_ROW_COUNT));
-            header.addLocatorPages(storePage(LocatorPage.getRowNumber(locatorRows[start]), page));
+        scratch.sortLongs(locatorRows.flip());
+        RoaringBitmap numbers = new RoaringBitmap();
+        while (locatorRows.hasRemaining()) {
+            long[] rows = new long[Math.min(locatorRows.remaining(), LocatorPage.MAX_ROW_COUNT)];
+            locatorRows.get(rows);
+            header.addLocatorPages(storePage(LocatorPage.getRowNumber(rows[0]), LocatorPage.encode(rows)));
+            numbers.add(Arrays.stream(rows).mapToInt(LocatorPage::getRowNumber).toArray());
         }
-        RoaringBitmap numbers = RoaringBitmap.bitmapOf(Arrays.stream(locatorRows, 0, objectCount)
-                .mapToInt(LocatorPage::getRowNumber)
-                .toArray());
         return header.setNumbers(Codecs.encodeBitmap(numbers))
                 .setCrossChunkBases(Codecs.encodeBitmap(refDeltaBases))
                 .setExternalBases(Codecs.encodeBitmap(RoaringBitmap.andNot(refDeltaBases, numbers)))
@@ -127,8 +129,8 @@ public final class SegmentWriter {
                     "a segment exceeds the limit of " + LocatorPage.MAX_CHUNK_COUNT + " data chunks");
         }
         header.addDataChunks(DataChunkRecord.newBuilder()
-                .setData(storeChunk(dataChunk.build()))
-                .setIndex(storeChunk(localIndex.toByteArray()))
+                .setData(storeChunk(dataChunk.build(), chunks::writePackData))
+                .setIndex(storeChunk(localIndex.toByteArray(), chunks::write))
                 .addAllContinuations(continuations)
                 .setHasTipTreeObjects(hasTipTreeObjects));
         hasTipTreeObjects = false;
@@ -151,13 +153,13 @@ public final class SegmentWriter {
     private PageRecord storePage(int firstNumber, byte[] page) {
         return PageRecord.newBuilder()
                 .setFirstNumber(firstNumber)
-                .setPage(storeChunk(page))
+                .setPage(storeChunk(page, chunks::write))
                 .build();
     }
 
-    private ChunkPointer storeChunk(byte[] chunk) {
+    private ChunkPointer storeChunk(byte[] chunk, Function<byte[], ChunkPointer> writer) {
         if (chunks.getRuntime().exceeds(Threshold.INLINE_CHUNK_BYTES, (long) inlineBytes + chunk.length)) {
-            return chunks.write(chunk);
+            return writer.apply(chunk);
         }
         inlineBytes += chunk.length;
         return ChunkPointer.newBuilder()

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
@@ -34,6 +35,13 @@ public final class Codecs {
         byte[] bytes = new byte[optimized.serializedSizeInBytes()];
         optimized.serialize(ByteBuffer.wrap(bytes));
         return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    /** Returns a bitmap of {@code values}, without an intermediate array. */
+    public static RoaringBitmap collectBitmap(IntStream values) {
+        RoaringBitmap bitmap = new RoaringBitmap();
+        values.forEach(bitmap::add);
+        return bitmap;
     }
 
     /** Deserializes a bitmap. No bytes mean the empty bitmap. */

@@ -1,52 +1,98 @@
 package dev.packtable.store.support;
 
-import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.RequestScope;
-import dev.packtable.store.runtime.StoreRuntime;
-import dev.packtable.store.runtime.Tasks;
-import dev.packtable.table.UnavailableException;
+import dev.packtable.store.MemoryPool;
+import dev.packtable.store.MemoryUse;
+import dev.packtable.store.PushTooLargeException;
+import dev.packtable.store.runtime.Threshold;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 
-/** Limits the number of objects that all pushes and compactions of one process track at once. Thread-safe. */
+/** Limits the heap of all pushes and compactions of one process. Thread-safe. See journal/large-pushes.md. */
 public final class MemoryBudget {
     /** Admission control bounds the pushes of up to this size, so a large push cannot keep them out. */
-    public static final int UNRESERVED_OBJECT_COUNT = 1024;
+    private static final int UNRESERVED_BYTES = 320 << 10;
 
-    private static final int HEAP_BYTES_PER_OBJECT = 200;
+    /** The IDs of more objects do not fit one buffer. */
+    private static final int MAX_OBJECT_COUNT = 100_000_000;
+
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-    private final int maxObjectCount;
-    private final Semaphore permits;
+    private final MemoryPool pool;
     private final Semaphore readAheadPermits = new Semaphore(2);
 
-    public MemoryBudget(long heapBytes) {
-        maxObjectCount = (int) Math.min(100_000_000, heapBytes / HEAP_BYTES_PER_OBJECT);
-        permits = new Semaphore(maxObjectCount);
-    }
+    /** What a push or compaction keeps on the heap, with an upper bound of the bytes of each. */
+    public enum Item {
+        /**
+         * A pack entry. The higher cost of the first ones covers a small pack's arrays and delta search, or a large pack's
+         * running table writes.
+         */
+        OBJECT(12, 200, Threshold.HEAP_ARRAY_BYTES.getDefaultValue() / Integer.BYTES),
+        /** A pushed commit or tag. The first graph nodes stay parsed. */
+        NODE(128, 700, 8 << 10),
+        /** A parent or changed path of a pushed commit. */
+        LINK(4),
+        /** A byte of each worker's largest tree diff. */
+        TREE_DIFF_BYTE(1),
+        /** A pushed object that the pool has. */
+        DUPLICATE(16),
+        /** An object that the push adds to its repository's copy map. */
+        REMAPPED_OBJECT(96),
+        /** A delta that names its base by ID. */
+        REF_DELTA(96),
+        /** An object outside the pack that is looked up by ID. */
+        EXTERNAL_REFERENCE(320),
+        /** A delta base in another segment. */
+        EXTERNAL_BASE(160),
+        /** A ref that a detach copies. */
+        REF(800),
+        /** A byte of the graph nodes that a delta search holds. */
+        SEARCHED_NODE_BYTE(1);
 
-    public int getMaxObjectCount() {
-        return maxObjectCount;
-    }
+        private final int bytes;
+        private final int initialBytes;
+        private final int initialCount;
 
-    /**
-     * Returns how many objects of a typical history need as much memory as {@code objectCount} objects, of which
-     * {@code nodeCount} are commits or tags. One in eight is typical, and each costs nine times as much as a blob.
-     *
-     * @param nodeBytes the serialized size of their graph nodes, which merges can make arbitrarily large
-     */
-    public static long computeWeightedCount(long objectCount, long nodeCount, long nodeBytes) {
-        long nodeWeight = 3 * nodeCount + Math.max(nodeCount, nodeBytes / HEAP_BYTES_PER_OBJECT);
-        return Math.max(objectCount, objectCount / 2 + nodeWeight);
-    }
-
-    public void checkLimit(long objectCount) {
-        if (objectCount > maxObjectCount) {
-            throw new InvalidRequestException(
-                    objectCount + " objects, with commits and refs weighted, exceed the limit of " + maxObjectCount
-                            + " that this server's heap allows at once");
+        Item(int bytes) {
+            this(bytes, 0, 0);
         }
+
+        /** Each of the first {@code initialCount} items takes {@code initialBytes} instead of {@code bytes}. */
+        Item(int bytes, int initialBytes, int initialCount) {
+            this.bytes = bytes;
+            this.initialBytes = initialBytes;
+            this.initialCount = initialCount;
+        }
+
+        long computeBytes(long count) {
+            return Math.min(count, initialCount) * initialBytes + Math.max(0, count - initialCount) * bytes;
+        }
+    }
+
+    public MemoryBudget(MemoryPool pool) {
+        this.pool = pool;
+    }
+
+    /** Returns the largest {@link Item#OBJECT} count that fits, which is the limit of a compaction. */
+    public int getMaxObjectCount() {
+        return Search.findFirst(MAX_OBJECT_COUNT, count -> Item.OBJECT.computeBytes(count + 1L) > getLimitBytes());
+    }
+
+    /** Throws {@link PushTooLargeException} unless an idle process has the heap for {@code count} of {@code item}. */
+    public void checkLimit(Item item, long count) {
+        if (count > MAX_OBJECT_COUNT || item.computeBytes(count) > getLimitBytes()) {
+            throw createLimitError(count + (item == Item.REF ? " refs" : " objects"));
+        }
+    }
+
+    private PushTooLargeException createLimitError(String subject) {
+        return new PushTooLargeException(subject + " exceed the limit that this server's " + getLimitBytes()
+                + " bytes of ingest memory allow at once");
+    }
+
+    private long getLimitBytes() {
+        return pool.getLayout().getLimitBytes(MemoryUse.INGEST);
     }
 
     /** Bounds the packs whose blocks are searched ahead of their reader. One such pack already uses every core. */
@@ -58,41 +104,54 @@ public final class MemoryBudget {
         return new Reservation();
     }
 
-    /** The memory of one push or compaction. Not thread-safe. Close it once. */
+    /** The memory of one push or compaction: the sum, over all items, of the largest count so far. Thread-safe. */
     public final class Reservation implements AutoCloseable {
-        private int reservedCount;
+        private final MemoryPool.Reservation bytes = pool.createReservation(MemoryUse.INGEST);
+        private final Map<Item, Long> counts = new EnumMap<>(Item.class);
+        private long totalBytes;
 
         private Reservation() {}
 
-        /** Like {@link #growTo}, but first waits for memory. This reservation must be empty, or waits could form a cycle. */
-        public void awaitInitial(StoreRuntime runtime, int objectCount) {
-            for (long i = TIMEOUT.dividedBy(POLL_INTERVAL); i > 0 && !tryGrowTo(objectCount); i--) {
-                RequestScope.checkCancelled();
-                Tasks.sleep(runtime, POLL_INTERVAL);
-            }
-            growTo(objectCount);
+        /** Like {@link #growTo}, but waits for memory. This reservation must be empty, or waits could form a cycle. */
+        public void awaitInitial(int objectCount, int refDeltaCount) {
+            raiseCount(Item.OBJECT, objectCount);
+            bytes.awaitSize(raiseCount(Item.REF_DELTA, refDeltaCount), TIMEOUT);
         }
 
-        public void growTo(int objectCount) {
-            if (!tryGrowTo(objectCount)) {
-                throw new UnavailableException("other pushes hold the memory that " + objectCount + " objects need");
-            }
+        /**
+         * Covers {@code count} of {@code item}.
+         *
+         * @throws PushTooLargeException unless {@link #isWithinLimit} holds
+         */
+        public void growTo(Item item, long count) {
+            bytes.growTo(raiseCount(item, count));
         }
 
-        private boolean tryGrowTo(int objectCount) {
-            checkLimit(objectCount);
-            if (objectCount > Math.max(reservedCount, UNRESERVED_OBJECT_COUNT)) {
-                if (!permits.tryAcquire(objectCount - reservedCount)) {
-                    return false;
-                }
-                reservedCount = objectCount;
+        /** Returns whether {@link #growTo} would succeed in an otherwise idle process. */
+        public synchronized boolean isWithinLimit(Item item, long count) {
+            return computeTotalBytes(item, count) <= getLimitBytes();
+        }
+
+        private long computeTotalBytes(Item item, long count) {
+            return totalBytes
+                    + Math.max(0, item.computeBytes(count) - item.computeBytes(counts.getOrDefault(item, 0L)));
+        }
+
+        /** Returns the bytes to reserve. */
+        private synchronized long raiseCount(Item item, long count) {
+            if (!isWithinLimit(item, count)) {
+                // The other counts would tell the client how many of its objects a private sibling has.
+                throw createLimitError(
+                        counts.getOrDefault(Item.OBJECT, 0L) + " objects, with their commits and references,");
             }
-            return true;
+            totalBytes = computeTotalBytes(item, count);
+            counts.merge(item, count, Math::max);
+            return totalBytes > UNRESERVED_BYTES ? totalBytes : 0;
         }
 
         @Override
         public void close() {
-            permits.release(reservedCount);
+            bytes.close();
         }
     }
 }

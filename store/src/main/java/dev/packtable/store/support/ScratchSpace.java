@@ -1,21 +1,30 @@
 package dev.packtable.store.support;
 
-import dev.packtable.store.RequestScope;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
 
 /** Buffers of any size in bounded heap: a large one is a mapping of an unlinked file. Thread-safe. */
 public final class ScratchSpace {
     /** The largest buffer that is allocated on the heap. */
     public static final int MAX_HEAP_BUFFER_BYTES = 2 << 20;
+
+    /** Sorts a {@code long} in an even number of passes, so that the result ends in the original array. */
+    private static final int RADIX_BITS = 11;
 
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10);
     private static final long COLLECTION_INTERVAL_BYTES = 2L << 30;
@@ -43,9 +52,77 @@ public final class ScratchSpace {
     }
 
     public ByteBuffer allocate(int size) {
-        if (size <= MAX_HEAP_BUFFER_BYTES && RequestScope.tryReserveBuffers(size)) {
-            return ByteBuffer.allocate(size);
+        return size <= MAX_HEAP_BUFFER_BYTES && RequestContext.tryReserveBuffers(size)
+                ? ByteBuffer.allocate(size)
+                : mapFile(size);
+    }
+
+    /** Returns a zeroed array in native byte order. Its heap is covered by the caller's {@link MemoryBudget} reservation. */
+    public ByteBuffer allocateBytes(int count) {
+        return (isHeapArray(count) ? ByteBuffer.allocate(count) : mapFile(count)).order(ByteOrder.nativeOrder());
+    }
+
+    /** Like {@link #allocateBytes}. */
+    public IntBuffer allocateInts(int count) {
+        int size = Math.multiplyExact(count, Integer.BYTES);
+        return isHeapArray(size)
+                ? IntBuffer.allocate(count)
+                : allocateBytes(size).asIntBuffer();
+    }
+
+    /** Returns an array whose element {@code i} is {@code generator.applyAsInt(i)}. */
+    public IntBuffer allocateInts(int count, IntUnaryOperator generator) {
+        IntBuffer array = allocateInts(count);
+        for (int i = 0; i < count; i++) {
+            array.put(i, generator.applyAsInt(i));
         }
+        return array;
+    }
+
+    /** Like {@link #allocateBytes}. */
+    public LongBuffer allocateLongs(int count) {
+        int size = Math.multiplyExact(count, Long.BYTES);
+        return isHeapArray(size)
+                ? LongBuffer.allocate(count)
+                : allocateBytes(size).asLongBuffer();
+    }
+
+    /** Sorts the elements below the limit of {@code array}. A file is radix-sorted, which accesses it in sequential runs. */
+    public void sortLongs(LongBuffer array) {
+        if (array.hasArray()) {
+            Arrays.parallelSort(array.array(), array.arrayOffset(), array.arrayOffset() + array.limit());
+            return;
+        }
+        LongBuffer temporary = allocateLongs(array.limit());
+        for (int shift = 0; shift < Long.SIZE; shift += 2 * RADIX_BITS) {
+            sortByDigit(array, temporary, shift);
+            sortByDigit(temporary, array, shift + RADIX_BITS);
+        }
+    }
+
+    private static void sortByDigit(LongBuffer input, LongBuffer output, int shift) {
+        int[] offsets = new int[(1 << RADIX_BITS) + 1];
+        for (int i = 0; i < input.limit(); i++) {
+            offsets[getDigit(input.get(i), shift) + 1]++;
+        }
+        for (int digit = 1; digit < offsets.length; digit++) {
+            offsets[digit] += offsets[digit - 1];
+        }
+        for (int i = 0; i < input.limit(); i++) {
+            long element = input.get(i);
+            output.put(offsets[getDigit(element, shift)]++, element);
+        }
+    }
+
+    private static int getDigit(long element, int shift) {
+        return (int) ((element ^ Long.MIN_VALUE) >>> shift) & ((1 << RADIX_BITS) - 1);
+    }
+
+    private boolean isHeapArray(int size) {
+        return !runtime.exceeds(Threshold.HEAP_ARRAY_BYTES, size);
+    }
+
+    private ByteBuffer mapFile(int size) {
         if (mappedBytes.addAndGet(size) > COLLECTION_INTERVAL_BYTES) {
             freeUnusedBuffers();
         }
@@ -87,7 +164,7 @@ public final class ScratchSpace {
         if (buffer.hasArray() && buffer.array().length == buffer.remaining()) {
             return buffer.array();
         }
-        RequestScope.reserveBuffers(buffer.remaining());
+        RequestContext.reserveBuffers(buffer.remaining());
         byte[] bytes = new byte[buffer.remaining()];
         buffer.get(buffer.position(), bytes);
         return bytes;

@@ -14,11 +14,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OffHeapChunkCacheTest {
+    private static final int PASS_COUNT = 30;
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, PAGE_BYTES - 1, PAGE_BYTES, PAGE_BYTES + 1, MAX_CHUNK_BYTES})
     void returnsExactBytes(int size) {
@@ -26,7 +29,7 @@ class OffHeapChunkCacheTest {
             byte[] copy = new byte[size];
             assertThat(cache.tryRead(createAddress(1, size), copy)).isFalse();
 
-            cache.add(createAddress(1, size), createChunk(1, size));
+            cache.add(createAddress(1, size), createChunk(1, size), true);
 
             assertThat(cache.tryRead(createAddress(1, size), copy)).isTrue();
             assertThat(copy).isEqualTo(createChunk(1, size));
@@ -36,28 +39,31 @@ class OffHeapChunkCacheTest {
     @Test
     void refusesChunkOfAnotherSizeThanItsAddress() {
         try (OffHeapChunkCache cache = new OffHeapChunkCache(1 << 20)) {
-            cache.add(createAddress(1, 20), createChunk(1, 10));
+            cache.add(createAddress(1, 20), createChunk(1, 10), true);
 
             assertThat(cache.contains(createAddress(1, 20))).isFalse();
         }
     }
 
+    /** Caffeine admits some entries at random and takes no seed, so the limits apply to the mean of many caches. */
     @Test
     void keepsStablePartOfScanThatDoesNotFit() {
-        byte[] chunk = new byte[100];
-        try (OffHeapChunkCache cache = new OffHeapChunkCache(1_000L * PAGE_BYTES)) {
-            for (int pass = 0; pass < 30; pass++) {
-                int hitCount = 0;
-                for (int i = 0; i < 3_000; i++) {
-                    if (cache.tryRead(createAddress(i, chunk.length), chunk)) {
-                        hitCount++;
-                    } else {
-                        cache.add(createAddress(i, chunk.length), chunk);
-                    }
-                }
-                assertThat(hitCount).as("pass %d", pass).isBetween(pass == 0 ? 0 : 750, 1_000);
-            }
-        }
+        List<int[]> scans = Stream.generate(OffHeapChunkCacheTest::countHitsPerPass)
+                .limit(25)
+                .toList();
+        List<Double> meanHitCounts = IntStream.range(1, PASS_COUNT)
+                .mapToObj(pass -> scans.stream()
+                        .mapToInt(hitCounts -> hitCounts[pass])
+                        .average()
+                        .orElseThrow())
+                .toList();
+
+        assertThat(meanHitCounts).allSatisfy(hitCount -> assertThat(hitCount).isBetween(750.0, 1_000.0));
+        assertThat(meanHitCounts.stream()
+                        .mapToDouble(Double::doubleValue)
+                        .average()
+                        .orElseThrow())
+                .isGreaterThan(870);
     }
 
     @Test
@@ -82,11 +88,32 @@ class OffHeapChunkCacheTest {
     @Test
     void failsInsteadOfReadingReleasedMemory() {
         OffHeapChunkCache cache = new OffHeapChunkCache(1 << 20);
-        cache.add(createAddress(1, 10), createChunk(1, 10));
+        cache.add(createAddress(1, 10), createChunk(1, 10), true);
 
         cache.close();
 
         assertThatIllegalStateException().isThrownBy(() -> cache.tryRead(createAddress(1, 10), new byte[10]));
+    }
+
+    /** Scans 3,000 chunks repeatedly through a cache of 1,000 pages. */
+    private static int[] countHitsPerPass() {
+        byte[] chunk = new byte[100];
+        List<ChunkAddress.Stored> addresses = IntStream.range(0, 3_000)
+                .mapToObj(i -> createAddress(i, chunk.length))
+                .toList();
+        int[] hitCounts = new int[PASS_COUNT];
+        try (OffHeapChunkCache cache = new OffHeapChunkCache(1_000L * PAGE_BYTES)) {
+            for (int pass = 0; pass < PASS_COUNT; pass++) {
+                for (ChunkAddress.Stored address : addresses) {
+                    if (cache.tryRead(address, chunk)) {
+                        hitCounts[pass]++;
+                    } else {
+                        cache.add(address, chunk, true);
+                    }
+                }
+            }
+        }
+        return hitCounts;
     }
 
     private static int readAndReplaceChunks(OffHeapChunkCache cache, List<byte[]> chunks, int seed) {
@@ -97,7 +124,7 @@ class OffHeapChunkCacheTest {
             int index = random.nextInt(chunks.size());
             byte[] chunk = chunks.get(index);
             if (random.nextBoolean()) {
-                cache.add(createAddress(index, chunk.length), chunk);
+                cache.add(createAddress(index, chunk.length), chunk, true);
             } else if (cache.tryRead(createAddress(index, chunk.length), buffer)) {
                 assertThat(Arrays.mismatch(buffer, 0, chunk.length, chunk, 0, chunk.length))
                         .isEqualTo(-1);

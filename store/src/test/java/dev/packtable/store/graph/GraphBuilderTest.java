@@ -30,9 +30,11 @@ class GraphBuilderTest {
     @BeforeEach
     void createBuilder(@TempDir Path directory) {
         StoreFixture fixture = new StoreFixture(directory);
-        builder = new GraphBuilder(fixture.createPools()
-                .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
-                .pool());
+        builder = new GraphBuilder(
+                fixture.createPools()
+                        .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
+                        .pool(),
+                /* maxNodeCount= */ 300);
         graph = builder.getGraph();
     }
 

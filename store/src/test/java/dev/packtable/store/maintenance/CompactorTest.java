@@ -142,6 +142,34 @@ class CompactorTest {
         fixture.assertCloneIsExact(UPSTREAM);
     }
 
+    @Test
+    void compactionIsDiscardedIfGcRemovesItsDeltaBase() throws IOException {
+        String text = TestHistory.createRandomBytes(new Random(1), 100_000);
+        ObjectId baseId = pushBlob(text);
+        pushDelta(text, text + "1");
+        pushBlob("other");
+        Pool poolBeforeGc = readPool();
+        fixture.push(UPSTREAM, "refs/tags/" + baseId.name(), ObjectId.zeroId());
+        Pool pool = readPool();
+        RoaringBitmap baseNumbers =
+                pool.listNumbers(pool.getManifest().getSegments().subList(0, 1));
+        assertThat(new PoolWrite(pool)
+                        .putEpoch(pool.getManifest().getEpoch().toBuilder()
+                                .setDead(pool.writeValue(Codecs.encodeBitmap(baseNumbers))))
+                        .tryCommit())
+                .isTrue();
+
+        assertThat(TestMaintenance.create(fixture)
+                        .compactor()
+                        .compact(
+                                poolBeforeGc,
+                                poolBeforeGc.getManifest().getSegments().subList(1, 3),
+                                ProgressListener.NONE))
+                .isFalse();
+        assertThat(readPool().getManifest().getSegments())
+                .isEqualTo(pool.getManifest().getSegments());
+    }
+
     private void pushDelta(String baseText, String text) throws IOException {
         byte[] base = baseText.getBytes(ISO_8859_1);
         ByteBuffer delta = Deltas.create(

@@ -195,7 +195,8 @@ class SweeperTest {
         fixture.store.delete(UPSTREAM);
         StoreRuntime runtime = pools.getRuntime();
         var deletions = new DeletionQueue(fixture.chunks, Duration.ZERO, new BackgroundTasks(runtime), 1 << 20);
-        new PoolMaintenance(pools, runtime, pool, new Compactor(new MemoryBudget(1 << 20), deletions)).collectIfDue();
+        new PoolMaintenance(pools, runtime, pool, new Compactor(new MemoryBudget(runtime.getMemory()), deletions))
+                .collectIfDue(Duration.ZERO, () -> {});
         sweepTwice();
         assertThat(fixture.chunks.getValues()).isEmpty();
         assertThat(fixture.objectIndex.getValues()).isEmpty();

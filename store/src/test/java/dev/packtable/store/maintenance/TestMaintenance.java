@@ -26,7 +26,7 @@ public final class TestMaintenance {
                 pools,
                 runtime,
                 fixture.getMemberId(UPSTREAM).pool(),
-                new Compactor(new MemoryBudget(runtime.getHeapBytes()), deletions));
+                new Compactor(new MemoryBudget(runtime.getMemory()), deletions));
     }
 
     public static void compactWhileDue(StoreFixture fixture) {

@@ -11,6 +11,7 @@ import dev.packtable.store.chunk.StoreCaches;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.CacheRefill;
 import dev.packtable.store.repository.TableRepositoryStore;
+import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -55,7 +56,8 @@ class CachedCloneTest {
     @Test
     void readsOnlyWhatDoesNotFitOffHeap() throws IOException {
         for (int offHeapBytes : List.of(0, PACK_BYTES / 2, 2 * PACK_BYTES)) {
-            try (Frontend frontend = new Frontend(offHeapBytes)) {
+            // With room for two chunks, the order of concurrent reads would decide which of them stay.
+            try (Frontend frontend = new Frontend(offHeapBytes, new InlineRuntime())) {
                 assertThat(frontend.measureCloneReadBytes()).isGreaterThan(PACK_BYTES);
 
                 long uncacheableBytes = Math.max(0, PACK_BYTES - offHeapBytes);
@@ -109,11 +111,16 @@ class CachedCloneTest {
     }
 
     private final class Frontend implements AutoCloseable {
-        private final StoreRuntime runtime = new SystemRuntime(new SimpleMeterRegistry());
+        private final StoreRuntime runtime;
         private final StoreCaches caches;
         private final TableRepositoryStore store;
 
         Frontend(long offHeapBytes) {
+            this(offHeapBytes, new SystemRuntime(new SimpleMeterRegistry()));
+        }
+
+        Frontend(long offHeapBytes, StoreRuntime runtime) {
+            this.runtime = runtime;
             caches = StoreCaches.create(runtime, HEAP_CACHE_BYTES, offHeapBytes);
             store = new TableRepositoryStore(
                     fixture.tables, StoreFixture.createOptions(directory, false), runtime, caches, ObjectHasher.SHA_1);

@@ -3,6 +3,7 @@ package dev.packtable.store.pack;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.store.Deepen;
 import dev.packtable.store.FetchRequest;
@@ -12,23 +13,29 @@ import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.TestHistory;
+import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.table.CellKey;
+import dev.packtable.table.UnavailableException;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import org.awaitility.Awaitility;
 import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Responses during which compaction repeatedly replaces and deletes every chunk of the pool. */
 class RelocationTest {
@@ -54,7 +61,8 @@ class RelocationTest {
         }
         ObjectId second = fixture.history.createCommit(files, first);
         fixture.push(UPSTREAM, MAIN, second);
-        files.replaceAll((_, content) -> content + "edit");
+        // These deletions have no grace period, so the longest entry must keep its encoding.
+        files.replaceAll((_, content) -> content.length() > BYTES_PER_COMPACTION ? content : content + "edit");
         ObjectId tip = fixture.history.createCommit(files, second);
         fixture.push(UPSTREAM, MAIN, tip);
 
@@ -71,7 +79,7 @@ class RelocationTest {
                 @Override
                 public void write(byte[] bytes, int offset, int length) throws IOException {
                     if (pack.size() >= compactionCount * BYTES_PER_COMPACTION) {
-                        replaceAllChunks();
+                        fixture.chunks.delete(compactPool());
                     }
                     pack.write(bytes, offset, length);
                 }
@@ -86,7 +94,89 @@ class RelocationTest {
                 .isGreaterThanOrEqualTo(2);
     }
 
-    private void replaceAllChunks() throws IOException {
+    /** The compaction turns the whole entry that is being sent into a delta against the next version. */
+    @ParameterizedTest(name = "{0} KiB")
+    @ValueSource(ints = {300, 1024, 1900, 6000})
+    void entryThatIsReencodedWhileItIsSentIsCompleted(int fileKibibytes, @TempDir Path directory) throws IOException {
+        ObjectId tip = pushTwoVersions(directory, fileKibibytes);
+        ByteArrayOutputStream pack = new ByteArrayOutputStream();
+
+        cloneWithStall(directory, tip, pack, () -> {
+            if (fileKibibytes > 1536) {
+                Awaitility.await()
+                        .until(() -> fixture.metrics
+                                        .counter("packtable.fetch.spooled.bytes")
+                                        .count()
+                                > 0);
+            }
+        });
+
+        assertThat(Set.copyOf(fixture.history.indexPack(pack.toByteArray(), List.of())))
+                .isEqualTo(fixture.history.listReachable(List.of(tip)));
+    }
+
+    /** After the compaction, the payload follows that of the default branch in a shared row. */
+    @Test
+    void payloadThatMovesToAnotherRowIsRelocated(@TempDir Path directory) throws IOException {
+        pushTwoVersions(directory, 600);
+        ObjectId tip =
+                fixture.history.createCommit(Map.of("topic", TestHistory.createRandomBytes(new Random(2), 1900 << 10)));
+        fixture.push(UPSTREAM, "refs/heads/topic", tip);
+        ByteArrayOutputStream pack = new ByteArrayOutputStream();
+
+        cloneWithStall(directory, tip, pack, () -> {});
+
+        assertThat(Set.copyOf(fixture.history.indexPack(pack.toByteArray(), List.of())))
+                .isEqualTo(fixture.history.listReachable(List.of(tip)));
+    }
+
+    /** Chunks disappear without notice if the front end is paused for longer than the grace period. */
+    @Test
+    void responseThatCannotCompleteAnEntryWritesNothingElse(@TempDir Path directory) throws IOException {
+        ObjectId tip = pushTwoVersions(directory, 1900);
+        byte[] plannedPack = StoreFixture.fetchPack(fixture.store.open(UPSTREAM), List.of(tip), List.of());
+        ByteArrayOutputStream pack = new ByteArrayOutputStream();
+
+        assertThatThrownBy(() -> cloneWithStall(directory, tip, pack, () -> {}))
+                .isInstanceOf(UnavailableException.class);
+
+        assertThat(Arrays.mismatch(pack.toByteArray(), plannedPack)).isEqualTo(pack.size());
+    }
+
+    private ObjectId pushTwoVersions(Path directory, int fileKibibytes) throws IOException {
+        fixture = new StoreFixture(directory);
+        String content = TestHistory.createRandomBytes(new Random(1), fileKibibytes << 10);
+        ObjectId first = fixture.history.createCommit(Map.of("large", content));
+        fixture.push(UPSTREAM, MAIN, first);
+        ObjectId tip = fixture.history.createCommit(Map.of("large", content + "edit"), first);
+        fixture.push(UPSTREAM, MAIN, tip);
+        return tip;
+    }
+
+    /** Blocks the write of the first continuation chunk until all chunks have been replaced and deleted. */
+    private void cloneWithStall(Path directory, ObjectId tip, ByteArrayOutputStream pack, Runnable beforeDeletion)
+            throws IOException {
+        var request = new FetchRequest(
+                List.of(tip), List.of(), List.of(), new Deepen.None(), ObjectFilter.NONE, true, true, false);
+        var options = new StoreOptions(directory, 1 << 20, 1L << 30, false, Duration.ofHours(1), Duration.ofHours(6));
+        try (RepositoryStore store = new TableRepositoryStore(fixture.tables, options, fixture.metrics)) {
+            store.open(UPSTREAM).planPack(request).writeTo(new FilterOutputStream(pack) {
+                @Override
+                public void write(byte[] bytes, int offset, int length) throws IOException {
+                    if (length == ChunkStore.MAX_CHUNK_BYTES && compactionCount == 0) {
+                        List<CellKey> replacedKeys = compactPool();
+                        beforeDeletion.run();
+                        fixture.chunks.delete(replacedKeys);
+                    }
+                    pack.write(bytes, offset, length);
+                }
+            });
+        }
+        assertThat(compactionCount).isEqualTo(1);
+    }
+
+    /** Returns the keys of the replaced chunks. */
+    private List<CellKey> compactPool() throws IOException {
         fixture.push(UPSTREAM, MAIN + ++compactionCount, fixture.history.createCommit(Map.of("other", "content")));
         Pool pool = fixture.createPools()
                 .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
@@ -95,6 +185,6 @@ class RelocationTest {
                 .flatMap(segment -> pool.getSegment(segment).listAllKeys().stream())
                 .toList();
         fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
-        fixture.chunks.delete(keys);
+        return keys;
     }
 }

@@ -4,7 +4,10 @@ import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.Deepen;
+import dev.packtable.store.FetchRequest;
 import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ObjectFilter;
 import dev.packtable.store.StoreFixture;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,6 +50,21 @@ class ThinPackTest {
             assertThat(fetchExactPack(want, have)).hasSizeLessThan(MIN_WHOLE_FILE_BYTES);
             have = want;
         }
+    }
+
+    @Test
+    void partialCloneGetsNoDeltaAgainstABlobThatItMayLack() throws IOException {
+        ObjectId have = fixture.history.createCommit(Map.of("file", createFile(0)));
+        fixture.push(UPSTREAM, MAIN, have);
+        ObjectId want = fixture.history.createCommit(Map.of("file", createFile(0) + "edit"), have);
+        fixture.push(UPSTREAM, MAIN, want);
+        ObjectFilter filter = new ObjectFilter(1 << 20, Integer.MAX_VALUE);
+        var request =
+                new FetchRequest(List.of(want), List.of(have), List.of(), new Deepen.None(), filter, true, true, false);
+
+        byte[] pack = StoreFixture.writePack(fixture.store.open(UPSTREAM), request);
+
+        assertThat(fixture.history.indexPack(pack, /* haves= */ List.of())).hasSize(3);
     }
 
     @Test

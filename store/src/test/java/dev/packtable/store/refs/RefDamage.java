@@ -3,7 +3,6 @@ package dev.packtable.store.refs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
-import com.google.protobuf.ByteString;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.proto.RefRecord;
@@ -25,7 +24,7 @@ public final class RefDamage {
         RoaringBitmap reachable = RoaringBitmap.bitmapOfUnordered(
                 state.getReachable().stream().map(mapping).toArray());
         RefSnapshot.Builder snapshot = RefSnapshot.newBuilder()
-                .addLayers(pool.writeValue(ByteString.copyFrom(layer.getBytes())))
+                .addLayers(pool.writeValue(layer.getBytes()))
                 .setReachable(pool.writeValue(Codecs.encodeBitmap(reachable)));
         assertThat(state.startWrite()
                         .add(state.replaceRecord(state.getRecord().toBuilder()

@@ -32,7 +32,7 @@ class RefLayerTest {
     void emptyLayerFindsNothing() {
         RefLayer layer = createLayer(List.of());
         assertThat(layer.getSize()).isZero();
-        assertThat(layer.seek("refs/heads/a")).isZero();
+        assertThat(layer.createCursor().seek("refs/heads/a")).isZero();
         assertThat(layer.find("refs/heads/a")).isNull();
     }
 
@@ -47,7 +47,7 @@ class RefLayerTest {
                 .allSatisfy(entry -> assertThat(layer.find(entry.name())).isEqualTo(entry));
         assertThat(layer.find("refs/heads/")).isNull();
         assertThat(Stream.of("", "refs/heads/b", "refs/heads/c", "refs/heads/z", "refs/tags/")
-                        .map(layer::seek))
+                        .map(layer.createCursor()::seek))
                 .containsExactly(0, 1, 1, 2, 3);
     }
 
@@ -95,7 +95,7 @@ class RefLayerTest {
     }
 
     private static RefLayer createLayer(List<RefEntry> entries) {
-        return new RefLayer(RefLayer.create(entries.iterator()).getBytes());
+        return new RefLayer(RefLayer.create(entries.iterator()).getBytes().toByteArray());
     }
 
     private static RefEntry createCommitRef(String name, int number) {

@@ -2,6 +2,8 @@ package dev.packtable.store.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.MemoryLayout;
+import dev.packtable.store.MemoryPool;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -13,6 +15,8 @@ import java.util.random.RandomGenerator;
 public class InlineRuntime implements StoreRuntime {
     private final MeterRegistry metrics = new SimpleMeterRegistry();
     private final RandomGenerator random = new SplittableRandom(0);
+    private final MemoryPool memory =
+            new MemoryPool(MemoryLayout.forHeap(1L << 30), duration -> Tasks.sleep(this, duration));
 
     @Override
     public long getEpochMillis() {
@@ -35,8 +39,8 @@ public class InlineRuntime implements StoreRuntime {
     }
 
     @Override
-    public long getHeapBytes() {
-        return 1L << 30;
+    public MemoryPool getMemory() {
+        return memory;
     }
 
     @Override

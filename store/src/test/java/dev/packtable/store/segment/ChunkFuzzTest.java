@@ -20,6 +20,7 @@ import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.DataLossException;
+import dev.packtable.table.VersionRange;
 import dev.packtable.table.memory.InMemoryContentTable;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -106,7 +107,7 @@ public final class ChunkFuzzTest {
 
     private static StoredValue writeSegment(InMemoryContentTable table, List<TestObject> objects) {
         ChunkWriter chunkWriter = createChunkStore(table).createWriter(new WriteId(new PoolId(1), 1, 1));
-        SegmentWriter writer = new SegmentWriter(chunkWriter, objects.size());
+        SegmentWriter writer = new SegmentWriter(chunkWriter, SCRATCH, objects.size());
         objects.forEach(object -> writer.addObject(object.info(), false, object.entry(), ObjectId::zeroId));
         SegmentHeader header = writer.finish(objects.stream()
                 .map(TestObject::createNode)
@@ -155,6 +156,7 @@ public final class ChunkFuzzTest {
                 new SharedCache(StoreFixture.RUNTIME, 32 << 20),
                 new OffHeapChunkCache(0),
                 _ -> true,
+                VersionRange.SUPPORTED::max,
                 StoreFixture.RUNTIME);
     }
 }

@@ -16,11 +16,14 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.DataLossException;
+import dev.packtable.table.VersionRange;
 import dev.packtable.table.memory.InMemoryContentTable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntPredicate;
@@ -41,6 +44,7 @@ class SegmentTest {
             new SharedCache(StoreFixture.RUNTIME, 16 << 20),
             new OffHeapChunkCache(0),
             _ -> true,
+            VersionRange.SUPPORTED::max,
             StoreFixture.RUNTIME);
     private final Segment segment = writeSegment();
 
@@ -78,7 +82,8 @@ class SegmentTest {
 
     private Segment writeSegment() {
         ChunkWriter chunkWriter = chunks.createWriter(new WriteId(new PoolId(1), 1, 1));
-        SegmentWriter writer = new SegmentWriter(chunkWriter, OBJECT_COUNT);
+        SegmentWriter writer = new SegmentWriter(
+                chunkWriter, new ScratchSpace(Path.of("target", "scratch"), StoreFixture.RUNTIME), OBJECT_COUNT);
         DeltaSource.Entry entry = new DeltaSource.Entry(DeltaSource.NO_BASE, new Payload(ByteBuffer.allocate(100), 0));
         for (int number : IntArrays.shuffle(IntStream.range(0, OBJECT_COUNT).toArray(), new Random(1))) {
             ObjectInfo info = new ObjectInfo(ObjectId.zeroId(), number, 0, DeltaSource.NO_BASE, 0, 0, getType(number));

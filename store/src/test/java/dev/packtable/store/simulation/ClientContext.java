@@ -9,4 +9,6 @@ record ClientContext(
         ObjectGraph graph,
         PackCodec packs,
         Model model,
-        EventConsumer events) {}
+        ReplacedTipsModel replacedTips,
+        EventConsumer events,
+        RefusalChecker refusals) {}

@@ -6,30 +6,65 @@ import dev.packtable.store.Event;
 import dev.packtable.store.EventPage;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
+import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
+import dev.packtable.table.Outbox;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** Follows the event feed, and compares it with the changes that the model has observed. */
 final class EventConsumer {
-    private record Change(Event.Type type, String subject, List<RefCommand> commands) {}
+    private record Change(Event.Type type, RepositoryName name, String subject, List<RefCommand> commands) {
+        Change(Event.Type type, ModelRepository repository) {
+            this(type, repository.getName(), "", List.of());
+        }
 
-    private record ExpectedChange(Change change, Operation operation) {}
+        @Override
+        public String toString() {
+            return (subject.isEmpty() ? type.name() : subject) + " of " + name;
+        }
+    }
 
+    private record ExpectedChange(Change change, BooleanSupplier isRequired) {
+        @Override
+        public String toString() {
+            return change + (isRequired.getAsBoolean() ? "" : " (optional)");
+        }
+    }
+
+    private final boolean hasAtomicMarks;
     private final Map<String, List<ExpectedChange>> expectedByRepositoryId = new TreeMap<>();
     private final Map<String, List<Change>> actualByRepositoryId = new TreeMap<>();
     private String cursor = "";
 
+    EventConsumer(int initialClusterVersion) {
+        hasAtomicMarks = initialClusterVersion >= Outbox.CLUSTER_VERSION;
+    }
+
     void recordTransition(Transition transition, Operation operation) {
-        ModelRepository repository = transition.isDeletion() ? transition.before() : transition.after();
-        describeChange(transition)
-                .ifPresent(change -> expectedByRepositoryId
-                        .computeIfAbsent(repository.id(), _ -> new ArrayList<>())
-                        .add(new ExpectedChange(change, operation)));
+        ModelRepository before = transition.before();
+        ModelRepository after = transition.after();
+        List<ExpectedChange> expected = expectedByRepositoryId.computeIfAbsent(
+                (transition.isDeletion() ? before : after).id(), _ -> new ArrayList<>());
+        BooleanSupplier isRequired = () -> hasAtomicMarks || operation.getStatus() == Operation.Status.SUCCEEDED;
+        if (transition.isCreation()) {
+            expected.add(new ExpectedChange(new Change(Event.Type.CREATE, after), isRequired));
+        } else if (transition.isDeletion()) {
+            expected.add(new ExpectedChange(new Change(Event.Type.DELETE, before), isRequired));
+        } else if (after.refLog().size() > before.refLog().size()) {
+            RefLogEntry entry = after.refLog().getLast();
+            expected.add(new ExpectedChange(
+                    new Change(Event.Type.REF_UPDATE, after.getName(), entry.subject(), entry.commands()), isRequired));
+            if (hasNewSettings(transition)) {
+                expectChosenDefaultBranch(expected, new Change(Event.Type.UPDATE, after));
+            }
+        } else if (hasNewSettings(transition)) {
+            expected.add(new ExpectedChange(new Change(Event.Type.UPDATE, after), isRequired));
+        }
     }
 
     /** Returns whether the feed may have more events. Of two concurrent calls, the later one discards its page. */
@@ -41,74 +76,48 @@ final class EventConsumer {
             page.events()
                     .forEach(event -> actualByRepositoryId
                             .computeIfAbsent(event.repositoryId(), _ -> new ArrayList<>())
-                            .add(new Change(event.type(), event.subject(), event.commands())));
+                            .add(new Change(event.type(), event.name(), event.subject(), event.commands())));
         }
         return !page.events().isEmpty();
     }
 
-    /** The feed must have each acknowledged change once and in order, and may have the other applied ones. */
+    /** The feed must have each applied change once and in order. Cluster version 2 may omit an unacknowledged one. */
     void checkEvents() {
         checkInvariant(
                 expectedByRepositoryId.keySet().containsAll(actualByRepositoryId.keySet()),
                 "the feed has events of a repository that never existed");
         expectedByRepositoryId.forEach((id, expected) -> {
             List<Change> actual = actualByRepositoryId.getOrDefault(id, List.of());
-            List<Change> applied = expected.stream().map(ExpectedChange::change).toList();
-            List<Change> acknowledged = expected.stream()
-                    .filter(change -> change.operation().getStatus() == Operation.Status.SUCCEEDED)
-                    .map(ExpectedChange::change)
-                    .toList();
-            checkInvariant(
-                    isSubsequence(acknowledged, actual)
-                            && isSubsequence(actual, applied)
-                            && countUpdates(actual) >= countUpdates(acknowledged),
-                    "the events of %s are %s, expected %s of %s",
-                    id,
-                    formatChanges(actual),
-                    formatChanges(acknowledged),
-                    formatChanges(applied));
+            checkInvariant(isMatch(expected, actual), "the events of %s are %s, expected %s", id, actual, expected);
         });
     }
 
-    /** Ignores updates of settings, since the feed can reorder one with a concurrent push. */
-    private static boolean isSubsequence(List<Change> part, List<Change> whole) {
-        List<Change> remaining = whole;
-        for (Change change : part) {
-            if (change.type() != Event.Type.UPDATE) {
-                int index = remaining.indexOf(change);
-                if (index < 0) {
-                    return false;
-                }
-                remaining = remaining.subList(index + 1, remaining.size());
-            }
+    /** Cluster version 2 reports this side effect of a push before the unpublished pushes, or with the event before those. */
+    private void expectChosenDefaultBranch(List<ExpectedChange> expected, Change update) {
+        ExpectedChange change = new ExpectedChange(update, () -> hasAtomicMarks);
+        for (int index = expected.size() - 1;
+                !hasAtomicMarks && expected.get(index).change().type() == Event.Type.REF_UPDATE;
+                index--) {
+            expected.add(index, change);
         }
-        return true;
+        expected.add(change);
     }
 
-    private static long countUpdates(List<Change> changes) {
-        return changes.stream()
-                .filter(change -> change.type() == Event.Type.UPDATE)
-                .count();
+    private static boolean isMatch(List<ExpectedChange> expected, List<Change> actual) {
+        if (expected.isEmpty()) {
+            return actual.isEmpty();
+        }
+        ExpectedChange first = expected.getFirst();
+        List<ExpectedChange> rest = expected.subList(1, expected.size());
+        return (!actual.isEmpty()
+                        && actual.getFirst().equals(first.change())
+                        && isMatch(rest, actual.subList(1, actual.size())))
+                || (!first.isRequired().getAsBoolean() && isMatch(rest, actual));
     }
 
-    private static List<String> formatChanges(List<Change> changes) {
-        return changes.stream()
-                .map(change -> change.subject().isEmpty() ? change.type().name() : change.subject())
-                .toList();
-    }
-
-    private static Optional<Change> describeChange(Transition transition) {
-        if (transition.isCreation() || transition.isDeletion()) {
-            return Optional.of(
-                    new Change(transition.isCreation() ? Event.Type.CREATE : Event.Type.DELETE, "", List.of()));
-        }
-        if (transition.after().refLog().size() > transition.before().refLog().size()) {
-            RefLogEntry entry = transition.after().refLog().getLast();
-            return Optional.of(new Change(Event.Type.REF_UPDATE, entry.subject(), entry.commands()));
-        }
-        return Optional.of(new Change(Event.Type.UPDATE, "", List.of()))
-                .filter(_ -> !resolveDefaultBranch(transition.before().settings())
-                        .equals(resolveDefaultBranch(transition.after().settings())));
+    private static boolean hasNewSettings(Transition transition) {
+        return !resolveDefaultBranch(transition.before().settings())
+                .equals(resolveDefaultBranch(transition.after().settings()));
     }
 
     /** Choosing the branch that was already the implicit default changes nothing that a client sees. */

@@ -23,6 +23,7 @@ final class FaultInjector {
     private final double slowCallSiteFraction;
     private final Runnable cacheEvictor;
     private boolean isEnabled;
+    private boolean hasClockJumped;
     private long recoveryTimeNanos;
 
     FaultInjector(Scheduler scheduler, SeededRandom random, Coverage coverage, Runnable cacheEvictor) {
@@ -58,6 +59,10 @@ final class FaultInjector {
         return isFaultyByCallSite.computeIfAbsent(callSite, _ -> random.nextBoolean()) && shouldInject(fault);
     }
 
+    boolean hasClockJumped() {
+        return hasClockJumped;
+    }
+
     /** Delays a request to a table, and can fail it before it has any effect. */
     void simulateRequest(String callSite) {
         simulateTransfer(callSite);
@@ -76,6 +81,7 @@ final class FaultInjector {
         } else if (shouldInject(Fault.PROCESS_PAUSE)) {
             process.resumeTimeNanos = scheduler.getTimeNanos() + nextPause().toNanos();
         } else if (shouldInject(Fault.CLOCK_JUMP)) {
+            hasClockJumped = true;
             process.clockOffsetMillis = random.nextLong(-1, 2) * random.nextLogUniform(1000, Integer.MAX_VALUE);
         } else if (shouldInject(Fault.CACHE_EVICTION)) {
             cacheEvictor.run();

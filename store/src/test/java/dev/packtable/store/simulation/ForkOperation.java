@@ -31,7 +31,7 @@ final class ForkOperation extends Operation {
 
     @Override
     void execute(RepositoryStore store) {
-        checkAcknowledged(store.fork(name, forkName, settings -> approvedParentSettings = settings, change));
+        checkAcknowledged(store.fork(name, forkName, parent -> approvedParentSettings = parent.getSettings(), change));
     }
 
     @Override

@@ -55,6 +55,7 @@ final class HeldWrites {
     private static boolean affects(Mutation mutation, KeyRange range) {
         return switch (mutation) {
             case Mutation.Put put -> range.contains(put.key());
+            case Mutation.PutInOutbox _ -> false;
             case Mutation.Delete delete -> delete.range().contains(range.start());
         };
     }

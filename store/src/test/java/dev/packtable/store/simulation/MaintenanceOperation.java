@@ -18,6 +18,10 @@ final class MaintenanceOperation extends Operation {
         this.tasks = tasks;
     }
 
+    boolean isDetach() {
+        return tasks.contains(MaintenanceTask.DETACH);
+    }
+
     @Override
     boolean isAtomic() {
         return false;
@@ -26,7 +30,13 @@ final class MaintenanceOperation extends Operation {
     @Override
     void execute(RepositoryStore store) {
         recordEvent(tasks::toString);
+        if (tasks.contains(MaintenanceTask.GC)) {
+            context.replacedTips().recordCollectionStart(this);
+        }
         MaintenanceReport report = store.runMaintenance(name, tasks, ProgressListener.NONE);
+        if (tasks.contains(MaintenanceTask.GC)) {
+            context.replacedTips().recordCollectionSuccess(this);
+        }
         checkInvariant(
                 report.lostObjectCount() == 0
                         && report.affectedRepositories().isEmpty()

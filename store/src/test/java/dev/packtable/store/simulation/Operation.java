@@ -3,12 +3,14 @@ package dev.packtable.store.simulation;
 import static dev.packtable.store.simulation.Violation.checkInvariant;
 
 import dev.packtable.store.NameTakenException;
+import dev.packtable.store.PackResponse;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -29,6 +31,7 @@ abstract class Operation {
 
     private String label = "";
     private int startStateIndex;
+    private long startNanos;
     private @Nullable Transition effect;
     private boolean isCancelled;
     private Status status = Status.RUNNING;
@@ -87,6 +90,7 @@ abstract class Operation {
         label = getClass().getSimpleName().replace("Operation", "")
                 + context.scheduler().getRunningThread().id;
         startStateIndex = context.model().getStateIndex();
+        startNanos = context.scheduler().getTimeNanos();
         recordEvent(() -> "starts on " + name);
         try {
             execute(store);
@@ -94,7 +98,7 @@ abstract class Operation {
         } catch (UnknownOutcomeException _) {
             status = Status.UNKNOWN;
         } catch (UnavailableException e) {
-            recordRefusal(e, true);
+            recordRefusal(e, context.refusals().isJustified(this, e));
         } catch (RepositoryNotFoundException e) {
             recordRefusal(e, listRequiredNames().stream().anyMatch(this::wasAbsent));
         } catch (NameTakenException e) {
@@ -120,6 +124,7 @@ abstract class Operation {
                 transition);
         checkEffect(transition);
         effect = transition;
+        context.replacedTips().recordTransition(transition, this);
         if (status == Status.UNKNOWN) {
             recordOutcome(Coverage.Outcome.APPLIED_AFTER_UNKNOWN_OUTCOME);
         }
@@ -142,6 +147,10 @@ abstract class Operation {
 
     final String getLabel() {
         return label;
+    }
+
+    final long getStartNanos() {
+        return startNanos;
     }
 
     final Status getStatus() {
@@ -195,6 +204,21 @@ abstract class Operation {
                         ObjectSet::intersect);
     }
 
+    final byte[] downloadPack(PackResponse response) throws IOException {
+        context.faults().simulateTransfer("fetch response");
+        ByteArrayOutputStream output = new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] buffer, int offset, int length) {
+                if (random.nextBoolean(0.1)) {
+                    context.faults().simulateTransfer("pack download");
+                }
+                super.write(buffer, offset, length);
+            }
+        };
+        response.writeTo(output);
+        return output.toByteArray();
+    }
+
     final void recordEvent(Supplier<String> description) {
         context.scheduler().recordEvent(description);
     }
@@ -207,7 +231,8 @@ abstract class Operation {
         recordEvent(refusal::toString);
         if (!isJustified || (effect != null && isAtomic())) {
             throw new Violation(
-                    "P5: " + label + " was refused " + (isJustified ? "after it took effect" : "without a cause"),
+                    "P5: " + label + " was refused " + (isJustified ? "after it took effect" : "without a cause") + ": "
+                            + refusal.getMessage(),
                     refusal);
         }
         status = Status.REFUSED;

@@ -47,9 +47,11 @@ final class PoolChecker {
     private Set<WriteId> referencedWrites = Set.of();
     private List<SegmentEntry> segments = List.of();
     private RoaringBitmap liveNumbers = new RoaringBitmap();
+    private RoaringBitmap liveEntries = new RoaringBitmap();
     private RoaringBitmap deadNumbers = new RoaringBitmap();
     private RoaringBitmap unrescuedNumbers = new RoaringBitmap();
     private ObjectSet liveObjects = ObjectSet.EMPTY;
+    private long lastRemovalTimeNanos = Long.MIN_VALUE;
 
     PoolChecker(PoolId poolId, Pools pools, Tables storage, ObjectGraph graph, Model model) {
         this.poolId = poolId;
@@ -68,6 +70,9 @@ final class PoolChecker {
             checkEpochChunks(pool);
             checkWriteFloor(pool, previousWrites);
             checkObjects(pool);
+            if (!deadNumbers.contains(pool.getDead())) {
+                lastRemovalTimeNanos = timeNanos;
+            }
             checkGcProtocol(pool, gainedObjects);
             listMembers().forEach(this::checkMember);
         });
@@ -87,8 +92,13 @@ final class PoolChecker {
             checkEpochChunks(pool);
             segments.forEach(
                     segment -> checkChunksExist(pool.getSegment(segment).listAllKeys()));
-            checkIndexed(pool, liveNumbers);
+            checkIndexed(pool, liveEntries);
         });
+    }
+
+    /** Returns when GC last removed objects. */
+    long getLastRemovalTimeNanos() {
+        return lastRemovalTimeNanos;
     }
 
     /** Returns the live objects that no member reaches. */
@@ -139,13 +149,14 @@ final class PoolChecker {
         deadNumbers = pool.getDead();
         // A GC can condemn numbers that another has removed since its start.
         unrescuedNumbers = RoaringBitmap.and(
-                liveNumbers, pool.readBitmap(pool.getManifest().getEpoch().getCondemned()));
+                liveEntries, pool.readBitmap(pool.getManifest().getEpoch().getCondemned()));
         if (!unrescuedNumbers.isEmpty()) {
             pools.getMetadata()
                     .read(poolId, PoolCell.RESCUE.createQuery())
                     .listAll()
                     .forEach(rescue -> unrescuedNumbers.andNot(PoolCell.RESCUE.decode(rescue)));
-            ObjectSet unrescued = ObjectSet.of(listObjects(unrescuedNumbers)).intersect(gainedObjects);
+            ObjectSet unrescued = ObjectSet.of(listObjects(RoaringBitmap.and(unrescuedNumbers, liveNumbers)))
+                    .intersect(gainedObjects);
             checkInvariant(
                     unrescued.isEmpty(), "a write made the condemned objects %s reachable without a rescue", unrescued);
         }
@@ -155,21 +166,22 @@ final class PoolChecker {
         List<SegmentEntry> newSegments = new ArrayList<>(pool.getManifest().getSegments());
         newSegments.removeAll(segments);
         boolean hasReplacedSegments = !pool.getManifest().getSegments().containsAll(segments);
-        RoaringBitmap previousNumbers = liveNumbers;
+        RoaringBitmap previousNumbers = liveEntries;
         segments = pool.getManifest().getSegments();
         liveNumbers = pool.listLiveNumbers();
-        if (newSegments.isEmpty() && liveNumbers.equals(previousNumbers)) {
+        liveEntries = pool.listLiveEntries();
+        if (newSegments.isEmpty() && liveEntries.equals(previousNumbers)) {
             return;
         }
         for (SegmentEntry entry : newSegments) {
             Segment segment = pool.getSegment(entry);
             checkChunksExist(segment.listAllKeys());
             checkInvariant(
-                    liveNumbers.contains(segment.getExternalBases()),
+                    liveEntries.contains(segment.getExternalBases()),
                     "a new segment of pool %s has a delta base that is not live",
                     poolId);
         }
-        RoaringBitmap newNumbers = RoaringBitmap.andNot(liveNumbers, previousNumbers);
+        RoaringBitmap newNumbers = RoaringBitmap.andNot(liveEntries, previousNumbers);
         for (ObjectInfo info : new PoolObjects(pool).readInfos(newNumbers).values()) {
             checkInvariant(
                     objectsByNumber.put(info.number(), graph.getObject(info.id())) == null,
@@ -191,7 +203,7 @@ final class PoolChecker {
         // A compaction can drop the delta base of an object in any other segment.
         checkContent(
                 pool,
-                hasReplacedSegments ? liveNumbers : RoaringBitmap.and(liveNumbers, pool.listNumbers(newSegments)));
+                hasReplacedSegments ? liveEntries : RoaringBitmap.and(liveEntries, pool.listNumbers(newSegments)));
     }
 
     private void checkContent(Pool pool, RoaringBitmap numbers) {
@@ -203,7 +215,7 @@ final class PoolChecker {
                     reader.read(number).equals(ByteBuffer.wrap(object.content)),
                     "P3: %s is stored with other content",
                     object);
-            if (object.isCommit() || object.type == OBJ_TAG) {
+            if ((object.isCommit() || object.type == OBJ_TAG) && liveNumbers.contains(number)) {
                 checkReachable(
                         object,
                         storedGraph.computeReachable(List.of(new NumberedObject(number, object.type))),

@@ -3,6 +3,7 @@ package dev.packtable.store.simulation;
 import static dev.packtable.store.simulation.Violation.checkInvariant;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
+import dev.packtable.store.GitObject;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.PendingPush;
 import dev.packtable.store.ProgressListener;
@@ -10,12 +11,15 @@ import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.RefResult;
+import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +29,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** A push, or a call of the ref API, which is a push without a pack. */
@@ -79,7 +85,10 @@ final class PushOperation extends Operation {
         Snapshot sourceSnapshot = sourceName.equals(name) ? targetSnapshot : openSnapshot(store, sourceName);
         target = targetSnapshot.state();
         source = sourceSnapshot.state();
-        createRequest();
+        createRequest(store);
+        if (random.nextBoolean(0.3)) {
+            targetSnapshot.repository().preparePush();
+        }
         context.faults().simulateTransfer("push request");
         requestStateIndex = context.model().getStateIndex();
         try {
@@ -147,7 +156,7 @@ final class PushOperation extends Operation {
                 sourceName.equals(name) ? Coverage.Outcome.PUSH_APPLIED : Coverage.Outcome.PUSH_FROM_SOURCE_APPLIED);
     }
 
-    private void createRequest() throws IOException {
+    private void createRequest(RepositoryStore store) throws IOException {
         ObjectSet available = target.computeReachable().union(source.computeReachable());
         List<RefCommand> commands = commandFactory.createCommands(target, available);
         List<String> refNames = commands.stream().map(RefCommand::name).toList();
@@ -166,7 +175,7 @@ final class PushOperation extends Operation {
                 commands,
                 random.nextBoolean(0.3),
                 isValid || random.nextBoolean(0.7),
-                this::applyPolicy,
+                push -> applyPolicy(store, push),
                 getLabel(),
                 isValid || random.nextBoolean() ? Set.copyOf(refNames) : Set.of(),
                 /* isImport= */ false);
@@ -174,15 +183,53 @@ final class PushOperation extends Operation {
                 .formatted(refNames, tips, sourceName, pack.objects(), pack.getExternalBases()));
     }
 
-    private Map<String, String> applyPolicy(PendingPush push) {
+    private Map<String, String> applyPolicy(RepositoryStore store, PendingPush push) {
         List<RefCommand> commands = push.commands();
         checkInvariant(policyCommands == null, "the policy ran twice");
         policyCommands = commands;
         context.faults().simulateTransfer("push policy");
+        if (random.nextBoolean(0.1)) {
+            push.quarantine().get().ifPresent(quarantine -> checkQuarantine(store, quarantine));
+        }
         return commands.stream()
                 .map(RefCommand::name)
                 .filter(vetoedRefNames::contains)
                 .collect(Collectors.toMap(refName -> refName, _ -> "vetoed"));
+    }
+
+    /** Reads the pushed objects in a new request, as a pre-receive callback does. */
+    private void checkQuarantine(RepositoryStore store, PendingPush.Quarantine quarantine) {
+        Repository repository;
+        try (quarantine) {
+            repository = store.open(name);
+            List<ModelObject> objects = random.selectSubset(graph.listObjects(pack.objects()), 0.3);
+            Optional<Repository> opened = repository.openQuarantine(quarantine.getId());
+            if (opened.isEmpty()) {
+                // A front end whose clock is ahead deletes the quarantine as abandoned.
+                checkInvariant(
+                        context.faults().hasClockJumped()
+                                || wasAbsent(name)
+                                || listStates(name).stream()
+                                        .anyMatch(state -> !state.pool().equals(target.pool())),
+                        "the open quarantine of %s is absent",
+                        target);
+                return;
+            }
+            Map<ObjectId, GitObject> found = opened.get().findObjects(ModelObject.listIds(objects));
+            for (ModelObject object : objects) {
+                checkInvariant(found.containsKey(object.id), "the quarantine lacks %s", object);
+                try (InputStream content = found.get(object.id).openStream()) {
+                    checkInvariant(
+                            Arrays.equals(content.readAllBytes(), object.content),
+                            "P3: the quarantine has other content for %s",
+                            object);
+                }
+                recordOutcome(Coverage.Outcome.QUARANTINE_READ);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        checkInvariant(repository.openQuarantine(quarantine.getId()).isEmpty(), "P6: a closed quarantine is readable");
     }
 
     private InputStream openPackStream() {
@@ -256,7 +303,9 @@ final class PushOperation extends Operation {
                     .filter(_ -> command.name().equals(state.settings().getHeadTarget()));
         }
         ModelObject tip = graph.getObject(command.newId());
-        if (!available.union(pack.objects()).containsAll(tip.closure)) {
+        // As in git, every repository may use the empty tree.
+        if (graph.listObjects(tip.closure.subtract(available).subtract(pack.objects())).stream()
+                .anyMatch(object -> !object.id.equals(Constants.EMPTY_TREE_ID))) {
             return Optional.of("P6: the client has neither sent nor may read some objects");
         }
         if (command.name().startsWith(R_HEADS) && !tip.isCommit()) {

@@ -5,7 +5,6 @@ import static dev.packtable.store.simulation.Violation.checkInvariant;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.History;
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.QueryBudget;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryStore;
@@ -42,7 +41,7 @@ final class ReadOperation extends Operation {
     }
 
     private void checkHistory(Snapshot snapshot) {
-        History history = snapshot.repository().openHistory(snapshot.repository(), new UnlimitedBudget());
+        History history = snapshot.repository().openHistory(snapshot.repository());
         ModelObject tip = random.selectRecent(graph.listCommits());
         ModelObject excluded = random.selectOne(graph.listCommits());
         ObjectSet arguments = ObjectSet.of(List.of(tip, excluded));
@@ -119,13 +118,5 @@ final class ReadOperation extends Operation {
                 name,
                 cursor,
                 page);
-    }
-
-    private static final class UnlimitedBudget implements QueryBudget {
-        @Override
-        public void reserveMemory(long byteCount) {}
-
-        @Override
-        public void checkCancelled() {}
     }
 }

@@ -4,13 +4,14 @@ import com.google.protobuf.ByteString;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.Outbox;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
 import dev.packtable.table.VersionRange;
 import dev.packtable.table.WriteResult;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** Spreads partitions over tablets whose versions are unrelated, as in a cluster. */
 final class ShardedMetadataTable implements MetadataTable {
@@ -18,7 +19,9 @@ final class ShardedMetadataTable implements MetadataTable {
     private int clusterVersion;
 
     ShardedMetadataTable(int tabletCount, int clusterVersion) {
-        tablets = Stream.generate(InMemoryMetadataTable::new).limit(tabletCount).toList();
+        tablets = IntStream.range(0, tabletCount)
+                .mapToObj(InMemoryMetadataTable::new)
+                .toList();
         this.clusterVersion = clusterVersion;
     }
 
@@ -37,11 +40,17 @@ final class ShardedMetadataTable implements MetadataTable {
         return clusterVersion;
     }
 
+    @Override
+    public int getTabletCount() {
+        return tablets.size();
+    }
+
     void finalizeUpgrade() {
         clusterVersion = VersionRange.SUPPORTED.max();
     }
 
     private MetadataTable getTablet(ByteString partition) {
-        return tablets.get(Math.floorMod(partition.hashCode(), tablets.size()));
+        return tablets.get(
+                Outbox.findTabletIndex(partition).orElse(Math.floorMod(partition.hashCode(), tablets.size())));
     }
 }

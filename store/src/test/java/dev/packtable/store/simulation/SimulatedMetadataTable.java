@@ -36,8 +36,9 @@ record SimulatedMetadataTable(
 
     @Override
     public WriteResult write(ByteString partition, List<Condition> conditions, List<Mutation> mutations) {
-        List<ByteString> keys =
-                mutations.stream().map(SimulatedMetadataTable::getFirstKey).toList();
+        List<ByteString> keys = mutations.stream()
+                .flatMap(mutation -> findFirstKey(mutation).stream())
+                .toList();
         String callSite = describeCall("write", partition, keys);
         SimulatedThread writer = scheduler.getRunningThread();
         Supplier<WriteResult> write = () -> {
@@ -71,6 +72,11 @@ record SimulatedMetadataTable(
         return storage.getClusterVersion();
     }
 
+    @Override
+    public int getTabletCount() {
+        return storage.getTabletCount();
+    }
+
     static Optional<PoolId> parsePoolId(ByteString partition) {
         return partition.size() == Long.BYTES
                 ? Optional.of(new PoolId(partition.asReadOnlyByteBuffer().getLong()))
@@ -96,10 +102,11 @@ record SimulatedMetadataTable(
         return parsePoolId(partition).map(PoolId::toString).orElseGet(partition::toStringUtf8);
     }
 
-    private static ByteString getFirstKey(Mutation mutation) {
+    private static Optional<ByteString> findFirstKey(Mutation mutation) {
         return switch (mutation) {
-            case Mutation.Put put -> put.key();
-            case Mutation.Delete delete -> delete.range().start();
+            case Mutation.Put put -> Optional.of(put.key());
+            case Mutation.PutInOutbox _ -> Optional.empty();
+            case Mutation.Delete delete -> Optional.of(delete.range().start());
         };
     }
 }

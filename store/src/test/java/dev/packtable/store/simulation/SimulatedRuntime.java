@@ -1,5 +1,7 @@
 package dev.packtable.store.simulation;
 
+import dev.packtable.store.MemoryLayout;
+import dev.packtable.store.MemoryPool;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
@@ -19,10 +21,30 @@ record SimulatedRuntime(
         double zeroProbability,
         Map<Threshold, Integer> thresholds,
         Coverage coverage,
-        MeterRegistry metrics)
+        MeterRegistry metrics,
+        MemoryPool memory)
         implements StoreRuntime {
     private static final long HEAP_BYTES = 1L << 30;
     private static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
+
+    SimulatedRuntime(
+            SimulatedProcess process,
+            Scheduler scheduler,
+            SeededRandom random,
+            double zeroProbability,
+            Map<Threshold, Integer> thresholds,
+            Coverage coverage,
+            MeterRegistry metrics) {
+        this(
+                process,
+                scheduler,
+                random,
+                zeroProbability,
+                thresholds,
+                coverage,
+                metrics,
+                new MemoryPool(MemoryLayout.forHeap(HEAP_BYTES), scheduler::sleep));
+    }
 
     /** Returns values that are mostly within the sizes of the workload, so that it reaches both sides of each. */
     static Map<Threshold, Integer> createThresholds(SeededRandom random) {
@@ -69,8 +91,8 @@ record SimulatedRuntime(
     }
 
     @Override
-    public long getHeapBytes() {
-        return HEAP_BYTES;
+    public MemoryPool getMemory() {
+        return memory;
     }
 
     @Override

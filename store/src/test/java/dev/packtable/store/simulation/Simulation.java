@@ -5,7 +5,7 @@ import static dev.packtable.store.simulation.Violation.checkInvariant;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryStore;
-import dev.packtable.store.RequestBudgets;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.OffHeapChunkCache;
@@ -55,7 +55,7 @@ final class Simulation {
     private final ClientContext context;
     private final Workload workload;
     private final List<Frontend> frontends = new ArrayList<>();
-    private final RequestBudgets budgets = new RequestBudgets(1L << 30, Runnable::run);
+
     private int processCount;
 
     Simulation(long seed, Path scratchDirectory, @Nullable Consumer<String> trace, Coverage coverage) {
@@ -81,7 +81,7 @@ final class Simulation {
                 .mapToObj(i -> new RepositoryName("test/r" + i))
                 .toList();
         model = new Model(names, graph, storage, scratchDirectory);
-        EventConsumer events = new EventConsumer();
+        EventConsumer events = new EventConsumer(metadata.getClusterVersion());
         checker = new StepChecker(scheduler, model, events, graph, storage, options);
         tables = new Tables(
                 new SimulatedContentTable(
@@ -91,7 +91,17 @@ final class Simulation {
                 new SimulatedMetadataTable(
                         metadata, scheduler, faults, new HeldWrites(scheduler), checker::onMetadataWrite));
         context = new ClientContext(
-                scheduler, random, faults, coverage, graph, new PackCodec(graph, random), model, events);
+                scheduler,
+                random,
+                faults,
+                coverage,
+                graph,
+                new PackCodec(graph, random),
+                model,
+                new ReplacedTipsModel(
+                        scheduler, options.gracePeriod(), metadata::getClusterVersion, faults::hasClockJumped),
+                events,
+                new RefusalChecker(scheduler, options.gracePeriod(), checker));
         workload = new Workload(context, focus);
     }
 
@@ -109,9 +119,10 @@ final class Simulation {
                 if (random.nextBoolean(0.3)) {
                     checkAutomaticMaintenance();
                 }
+                // The pushes of checkRecovery would replace a lost mark or claim.
+                checkEvents();
                 checkRecovery();
-                runUntilSuccess(() -> new ReadEventsOperation(context, true));
-                context.events().checkEvents();
+                checkEvents();
             });
         }
     }
@@ -179,7 +190,13 @@ final class Simulation {
                 checkInvariant(unreachable.isEmpty(), "GC of %s left the unreachable objects %s", name, unreachable);
             }
             runUntilSuccess(() -> new FetchOperation(context, name, true));
+            runUntilSuccess(() -> new BackupOperation(context, name));
         }
+    }
+
+    private void checkEvents() {
+        runUntilSuccess(() -> new ReadEventsOperation(context, true));
+        context.events().checkEvents();
     }
 
     /** Without faults, only a conflict with background maintenance can make an attempt fail. */
@@ -205,7 +222,9 @@ final class Simulation {
                 frontend.process(),
                 operation,
                 Duration.ZERO,
-                () -> budgets.runRequest(operation::isCancelled, () -> operation.run(frontend.store())));
+                () -> new RequestContext(
+                                frontend.store().getMemory(), Long.MAX_VALUE, Runnable::run, operation::isCancelled)
+                        .runRequest(() -> operation.run(frontend.store())));
     }
 
     private void restartCrashedFrontends() {

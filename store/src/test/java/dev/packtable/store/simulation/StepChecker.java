@@ -3,7 +3,8 @@ package dev.packtable.store.simulation;
 import static dev.packtable.store.simulation.Violation.checkInvariant;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.RequestBudgets;
+import dev.packtable.store.MemoryPool;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
@@ -19,6 +20,7 @@ import dev.packtable.table.CellKey;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,13 +32,20 @@ import org.jspecify.annotations.Nullable;
 /** Checks all invariants after each step that can break one: an applied metadata write, or a deletion of content. */
 final class StepChecker {
     private final Scheduler scheduler;
-    private final RequestBudgets budgets = new RequestBudgets(1L << 30, Runnable::run);
+    private final MemoryPool memory = new InlineRuntime().getMemory();
     private final Model model;
     private final EventConsumer events;
     private final ContentTable chunks;
     private final Duration gracePeriod;
     private final Function<PoolId, PoolChecker> checkerFactory;
     private final Map<PoolId, PoolChecker> poolCheckers = new HashMap<>();
+    private final List<PoolWrite> poolWrites = new ArrayList<>();
+
+    private record PoolWrite(
+            long timeNanos,
+            PoolId pool,
+            List<ByteString> keys,
+            @Nullable Operation writer) {}
 
     StepChecker(
             Scheduler scheduler,
@@ -75,8 +84,27 @@ final class StepChecker {
                 .findFirst();
     }
 
+    /** Returns whether anything but {@code operation} has written to {@code pool} since that started. */
+    boolean hasCompetingWrite(Operation operation, PoolId pool) {
+        return poolWrites.reversed().stream()
+                .takeWhile(write -> write.timeNanos() >= operation.getStartNanos())
+                .anyMatch(write -> write.pool().equals(pool) && !operation.equals(write.writer()));
+    }
+
+    /** Returns whether anything else has rewritten the marker in the new pool of {@code detach}. */
+    boolean isFenced(Operation detach) {
+        List<PoolWrite> markerWrites = poolWrites.stream()
+                .filter(write -> write.keys().contains(PoolCell.DETACH_SOURCE.getKey()))
+                .toList();
+        return markerWrites.stream()
+                .filter(write -> detach.equals(write.writer()))
+                .anyMatch(ownWrite -> markerWrites.stream()
+                        .anyMatch(write -> write.pool().equals(ownWrite.pool()) && !detach.equals(write.writer())));
+    }
+
     void onMetadataWrite(ByteString partition, List<ByteString> keys, @Nullable Operation operation) {
         Optional<PoolId> pool = SimulatedMetadataTable.parsePoolId(partition);
+        pool.ifPresent(id -> poolWrites.add(new PoolWrite(scheduler.getTimeNanos(), id, keys, operation)));
         if (pool.isPresent()
                 && keys.stream()
                         .allMatch(key ->
@@ -122,7 +150,7 @@ final class StepChecker {
     /** A check runs inside a call to a table. The calling request must neither cancel it nor catch its failure. */
     private void runCheck(Runnable check) {
         try {
-            budgets.runRequest(() -> false, check);
+            new RequestContext(memory, Long.MAX_VALUE, Runnable::run, () -> false).runRequest(check);
         } catch (RuntimeException | AssertionError e) {
             scheduler.reportFailure(e);
             scheduler.throwIfKilled();

@@ -68,6 +68,7 @@ final class Workload {
         addGenerator(3, this::createRefUpdate);
         addGroupGenerator(4, this::createOverlappingPushes);
         addGenerator(6, this::createFetch);
+        addGenerator(3, this::createBackup);
         addGenerator(3, this::createRead);
         addGenerator(1, this::createListing);
         addGenerator(1, this::createCreation);
@@ -88,6 +89,7 @@ final class Workload {
         addGenerator(3, this::createTopicCopy);
         addGenerator(1, () -> createMaintenance(MaintenanceTask.COMPACT));
         addGenerator(1, this::createFetch);
+        addGenerator(1, this::createBackup);
     }
 
     private void addNameGenerators() {
@@ -228,6 +230,10 @@ final class Workload {
 
     private Operation createFetch() {
         return new FetchOperation(context, selectUsedName(), random.nextBoolean(0.1));
+    }
+
+    private Operation createBackup() {
+        return new BackupOperation(context, selectUsedName());
     }
 
     private Operation createRead() {

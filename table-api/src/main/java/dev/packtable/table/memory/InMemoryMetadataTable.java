@@ -5,8 +5,10 @@ import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.Outbox;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
+import dev.packtable.table.VersionRange;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.WriteResult;
 import java.util.ArrayList;
@@ -19,7 +21,18 @@ import java.util.TreeMap;
 /** A {@link MetadataTable} with one replica, in memory. */
 public class InMemoryMetadataTable implements MetadataTable {
     private final Map<ByteString, NavigableMap<ByteString, VersionedCell>> partitions = new HashMap<>();
+    private final ByteString outbox;
     private long version;
+    private volatile int clusterVersion = VersionRange.SUPPORTED.max();
+
+    public InMemoryMetadataTable() {
+        this(0);
+    }
+
+    /** Creates one tablet of a table that has several. */
+    public InMemoryMetadataTable(int tabletIndex) {
+        outbox = Outbox.getPartition(tabletIndex);
+    }
 
     @Override
     public synchronized ReadResult read(ByteString partition, List<RangeQuery> queries) {
@@ -45,11 +58,22 @@ public class InMemoryMetadataTable implements MetadataTable {
         for (Mutation mutation : mutations) {
             switch (mutation) {
                 case Mutation.Put put -> cells.put(put.key(), new VersionedCell(put.key(), put.value(), version));
+                case Mutation.PutInOutbox put ->
+                    getCells(outbox).put(put.key(), new VersionedCell(put.key(), put.value(), version));
                 case Mutation.Delete delete ->
                     delete.range().selectFrom(cells).values().removeIf(cell -> cell.version() <= delete.maxVersion());
             }
         }
         return new WriteResult.Applied(version);
+    }
+
+    @Override
+    public int getClusterVersion() {
+        return clusterVersion;
+    }
+
+    public void setClusterVersion(int clusterVersion) {
+        this.clusterVersion = clusterVersion;
     }
 
     /** Returns an action that loses all writes since this call, like a recovery from a stale replica. */

@@ -3,6 +3,7 @@ package dev.packtable.cluster.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.HistoryPosition;
 import dev.packtable.cluster.proto.MetadataWrite;
 import dev.packtable.cluster.proto.Request;
@@ -62,6 +63,10 @@ public final class MetadataClient {
                         map.getClusterVersion(), cluster.self.getSoftware().getMinClusterVersion()));
     }
 
+    public CompletableFuture<Integer> getTabletCount(Scheduler scheduler) {
+        return cluster.awaitMap(cluster.startDeadline(scheduler)).thenApply(TabletMap::getMetadataGroupCount);
+    }
+
     private CompletableFuture<Session> openSession(Deadline deadline, ByteString partition) {
         return cluster.awaitMap(deadline)
                 .thenApply(map -> sessions.computeIfAbsent(
@@ -96,7 +101,12 @@ public final class MetadataClient {
         MetadataWrite.Builder write =
                 MetadataCodec.encodeWrite(partition, conditions, mutations).setIdempotencyId(idempotencyId);
         Deadline deadline = cluster.startDeadline(scheduler);
-        return openSession(deadline, partition).thenCompose(session -> submit(session, write, deadline));
+        return openSession(deadline, partition).thenCompose(session -> {
+            if (mutations.stream().anyMatch(Mutation.PutInOutbox.class::isInstance)) {
+                write.setOutboxPartition(TabletMap.getOutboxPartition(session.groupId()));
+            }
+            return submit(session, write, deadline);
+        });
     }
 
     private CompletableFuture<WriteResult> submit(Session session, MetadataWrite.Builder write, Deadline deadline) {

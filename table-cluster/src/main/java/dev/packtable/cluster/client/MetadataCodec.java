@@ -61,6 +61,9 @@ final class MetadataCodec {
                     switch (mutation) {
                         case Mutation.Put(ByteString key, ByteString value) ->
                             change.setPut(MetadataCell.newBuilder().setKey(key).setValue(value));
+                        case Mutation.PutInOutbox(ByteString key, ByteString value) ->
+                            change.setPutInOutbox(
+                                    MetadataCell.newBuilder().setKey(key).setValue(value));
                         case Mutation.Delete(KeyRange range, long maxVersion) ->
                             change.setDelete(encodeRange(range, maxVersion));
                     });
@@ -73,6 +76,7 @@ final class MetadataCodec {
         for (Mutation mutation : mutations) {
             sizeBytes += switch (mutation) {
                 case Mutation.Put put -> put.key().size() + put.value().size();
+                case Mutation.PutInOutbox put -> put.key().size() + put.value().size();
                 case Mutation.Delete delete -> delete.range().start().size();
             };
         }

@@ -33,6 +33,7 @@ public final class MetadataMessages {
                     change,
                     switch (change.getKindCase()) {
                         case PUT -> change.getPut();
+                        case PUT_IN_OUTBOX -> change.getPutInOutbox();
                         case DELETE -> change.getDelete();
                         case KIND_NOT_SET ->
                             throw new IllegalArgumentException("the write has a mutation of an unknown kind");

@@ -131,16 +131,20 @@ public final class MetadataState {
                         .build();
             }
         }
-        updatePartition(write.getPartition(), partition -> {
-            for (MetadataWrite.Change change : write.getChangesList()) {
-                if (change.hasPut()) {
-                    partition.put(change.getPut().getKey(), change.getPut().getValue(), getVersion());
-                } else {
-                    partition.delete(change.getDelete());
-                }
+        for (MetadataWrite.Change change : write.getChangesList()) {
+            if (change.hasPut()) {
+                putCell(write.getPartition(), change.getPut());
+            } else if (change.hasPutInOutbox()) {
+                putCell(write.getOutboxPartition(), change.getPutInOutbox());
+            } else {
+                updatePartition(write.getPartition(), partition -> partition.delete(change.getDelete()));
             }
-        });
+        }
         return newOutcome(WriteOutcome.Kind.APPLIED).build();
+    }
+
+    private void putCell(ByteString partitionName, MetadataCell cell) {
+        updatePartition(partitionName, partition -> partition.put(cell.getKey(), cell.getValue(), getVersion()));
     }
 
     private static boolean isSatisfied(MetadataWrite.Check check, Partition partition) {

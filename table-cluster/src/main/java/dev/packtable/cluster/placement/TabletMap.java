@@ -9,6 +9,7 @@ import dev.packtable.cluster.proto.NodeState;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.TabletRecord;
 import dev.packtable.table.KeyRange;
+import dev.packtable.table.Outbox;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -131,11 +134,22 @@ public final class TabletMap {
         return requireNonNull(contentTablets.floorEntry(key)).getValue();
     }
 
+    public int getMetadataGroupCount() {
+        return tablets.size() - contentTablets.size() - 1;
+    }
+
+    public static ByteString getOutboxPartition(long metadataGroupId) {
+        return Outbox.getPartition(Math.toIntExact(metadataGroupId - 1));
+    }
+
     public long getMetadataGroupId(ByteString partition) {
+        OptionalInt outboxIndex = Outbox.findTabletIndex(partition);
+        if (outboxIndex.isPresent()) {
+            return 1L + Objects.checkIndex(outboxIndex.getAsInt(), getMetadataGroupCount());
+        }
         CRC32C hash = new CRC32C();
         hash.update(partition.toByteArray());
-        int groupCount = tablets.size() - contentTablets.size() - 1;
-        return 1 + hash.getValue() % groupCount;
+        return 1 + hash.getValue() % getMetadataGroupCount();
     }
 
     public <T> Map<Tablet, List<T>> groupByTablet(List<T> items, Function<T, ByteString> keyFunction) {

@@ -65,7 +65,7 @@ final class RaftReplica implements Transport {
         groupId = stored.record().getGroupId();
         endpoint = Endpoint.of(stored.record().getEndpoint());
         network = context.network();
-        timing = new RaftTiming(context.scheduler());
+        timing = new RaftTiming(context.scheduler(), this::getTerm);
         limits = LogLimits.forGroup(groupId);
         Consumer<Throwable> onFailure = failure -> {
             stop();

@@ -3,12 +3,14 @@ package dev.packtable.cluster.raft;
 import dev.packtable.cluster.runtime.Scheduler;
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.TransferLeadershipTask;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /**
  * Runs one MicroRaft node on the shared scheduler. MicroRaft takes its periods in whole seconds, so its clock runs at
@@ -19,13 +21,15 @@ final class RaftTiming implements RaftNodeExecutor {
     private static final int HEARTBEAT_TIMEOUT_SECONDS = 3;
 
     private final Scheduler scheduler;
+    private final IntSupplier currentTerm;
     private boolean stopped;
 
     /** MicroRaft takes the time 0 to be long ago. */
     private Instant origin = Instant.EPOCH.plus(Duration.ofDays(1));
 
-    RaftTiming(Scheduler scheduler) {
+    RaftTiming(Scheduler scheduler, IntSupplier currentTerm) {
         this.scheduler = scheduler;
+        this.currentTerm = currentTerm;
     }
 
     static RaftConfig.RaftConfigBuilder newConfig() {
@@ -68,7 +72,22 @@ final class RaftTiming implements RaftNodeExecutor {
 
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
-        scheduler.schedule(Duration.ofNanos(unit.toNanos(delay) / CLOCK_RATE), () -> runUnlessStopped(task));
+        Runnable guardedTask =
+                task.getClass().getNestHost() == TransferLeadershipTask.class ? restrictToCurrentTerm(task) : task;
+        scheduler.schedule(Duration.ofNanos(unit.toNanos(delay) / CLOCK_RATE), () -> runUnlessStopped(guardedTask));
+    }
+
+    /**
+     * A leadership transfer ends with its term, but MicroRaft does not cancel its retry. On a leader that is elected again
+     * meanwhile, the retry would log an error, or use up the attempts of a newer transfer.
+     */
+    private Runnable restrictToCurrentTerm(Runnable retry) {
+        int term = currentTerm.getAsInt();
+        return () -> {
+            if (currentTerm.getAsInt() == term) {
+                retry.run();
+            }
+        };
     }
 
     private void runUnlessStopped(Runnable task) {

@@ -1,0 +1,84 @@
+package dev.packtable.cli.backup;
+
+import dev.packtable.cli.client.ApiClient;
+import dev.packtable.cli.client.RequestException;
+import dev.packtable.cli.client.TransferRecord;
+import dev.packtable.cli.transfer.LiveRepositories;
+import dev.packtable.frontend.request.Problem;
+import dev.packtable.store.RepositoryName;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a cluster that is being restored from a live one, in which a missing repository or SSH key may have been deleted on
+ * purpose.
+ */
+record RestoreGuard(ApiClient api) {
+    /**
+     * {@code contentDigest} covers the IDs that the last restore left. Until that reaches its end, there is only {@code
+     * startCursor}, the position of the event feed at its start.
+     */
+    record Progress(
+            @Nullable String contentDigest, @Nullable String startCursor) {}
+
+    boolean isClusterLive(Snapshot snapshot) throws IOException, InterruptedException {
+        Progress progress = readProgress().findValue().orElse(null);
+        if (ClusterIdentity.findId(api)
+                .filter(id -> id.equals(snapshot.clusterId()))
+                .isPresent()) {
+            return true;
+        } else if (progress == null) {
+            return !listContentIds().isEmpty();
+        }
+        return progress.startCursor() != null
+                ? mayHaveDeletionSince(progress.startCursor())
+                : !computeContentDigest().equals(progress.contentDigest());
+    }
+
+    void recordStart() throws IOException, InterruptedException {
+        readProgress().writeValue(new Progress(null, api.readEvents("", _ -> {})));
+    }
+
+    void recordEnd() throws IOException, InterruptedException {
+        readProgress().writeValue(new Progress(computeContentDigest(), null));
+    }
+
+    private boolean mayHaveDeletionSince(String cursor) throws IOException, InterruptedException {
+        List<RepositoryName> deletedNames = new ArrayList<>();
+        try {
+            api.readEvents(cursor, event -> {
+                if (event.required("type").asText().equals("delete")) {
+                    deletedNames.add(
+                            new RepositoryName(event.required("repository").asText()));
+                }
+            });
+        } catch (RequestException e) {
+            if (!e.isProblem(Problem.BAD_REQUEST)) {
+                throw e;
+            }
+            // The cursor has expired.
+            return true;
+        }
+        return !deletedNames.stream().allMatch(RepositoryName::isStaging);
+    }
+
+    private TransferRecord<Progress> readProgress() throws IOException, InterruptedException {
+        return TransferRecord.read(api, "restore", Progress.class);
+    }
+
+    private String computeContentDigest() throws IOException, InterruptedException {
+        return DigestUtils.sha256Hex(String.join("\n", listContentIds()));
+    }
+
+    private Set<String> listContentIds() throws IOException, InterruptedException {
+        Set<String> ids =
+                new TreeSet<>(LiveRepositories.read(api, "").nameById().keySet());
+        api.listSshKeys().forEach(key -> ids.add(key.required("id").asText()));
+        return ids;
+    }
+}

@@ -1,0 +1,86 @@
+package dev.packtable.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.packtable.cli.support.Json;
+import dev.packtable.frontend.request.Problem;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A value that a command keeps in the cluster, and replaces by compare-and-swap. Not thread-safe. Until its upgrade from
+ * release 0.2.0 is finalized, a cluster has no records and stores none.
+ */
+public final class TransferRecord<T> {
+    private static final String PATH = "/transfer-records";
+
+    private final ApiClient api;
+    private final String path;
+    private long version;
+    private @Nullable T value;
+
+    private TransferRecord(ApiClient api, String path) {
+        this.api = api;
+        this.path = path;
+    }
+
+    public static <T> TransferRecord<T> read(ApiClient api, String key, Class<T> type)
+            throws IOException, InterruptedException {
+        TransferRecord<T> record = new TransferRecord<>(api, PATH + "/" + key);
+        api.callUnlessAbsent("GET", record.path).ifPresent(json -> {
+            record.version = json.required("version").asLong();
+            record.value = parseValue(json, type);
+        });
+        return record;
+    }
+
+    /** Returns, by key, the values whose key starts with one of {@code keyPrefixes}. */
+    public static <T> Map<String, T> readAll(ApiClient api, Class<T> type, String... keyPrefixes)
+            throws IOException, InterruptedException {
+        Map<String, T> valueByKey = new TreeMap<>();
+        try {
+            for (JsonNode json : api.listItems(PATH, "records")) {
+                String key = json.required("key").asText();
+                if (Stream.of(keyPrefixes).anyMatch(key::startsWith)) {
+                    valueByKey.put(key, parseValue(json, type));
+                }
+            }
+        } catch (RequestException e) {
+            throwUnlessUnsupported(e);
+        }
+        return valueByKey;
+    }
+
+    public Optional<T> findValue() {
+        return Optional.ofNullable(value);
+    }
+
+    /** Fails with 409 if another command has written the record since this instance read or wrote it. */
+    public void writeValue(T newValue) throws IOException, InterruptedException {
+        if (newValue.equals(value)) {
+            return;
+        }
+        try {
+            version = api.call("PUT", path, Map.of("version", version, "value", newValue))
+                    .required("version")
+                    .asLong();
+            value = newValue;
+        } catch (RequestException e) {
+            throwUnlessUnsupported(e);
+        }
+    }
+
+    private static <T> T parseValue(JsonNode json, Class<T> type) {
+        return Json.MAPPER.convertValue(json.required("value"), type);
+    }
+
+    private static void throwUnlessUnsupported(RequestException failure) {
+        if (!failure.isProblem(Problem.NOT_FOUND) && !failure.isProblem(HttpURLConnection.HTTP_PRECON_FAILED)) {
+            throw failure;
+        }
+    }
+}

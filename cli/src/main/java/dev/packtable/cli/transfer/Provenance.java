@@ -1,0 +1,62 @@
+package dev.packtable.cli.transfer;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.packtable.cli.client.ApiClient;
+import dev.packtable.cli.client.TransferRecord;
+import dev.packtable.store.RepositoryName;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.commons.codec.digest.DigestUtils;
+
+/**
+ * What an import last wrote under one name. It outlives a rename or deletion of the repository.
+ *
+ * @param origin as in {@link SourceRepository}
+ * @param published whether the repository is known to have received its name
+ * @param refDigests the digest of its refs; while a push is in flight, those before and after it
+ * @param settings the source's settings
+ */
+public record Provenance(
+        String origin, String repositoryId, boolean published, List<String> refDigests, JsonNode settings) {
+    public static final String KEY_PREFIX = "import-";
+
+    public static String getKey(RepositoryName name) {
+        return KEY_PREFIX + DigestUtils.sha256Hex(name.value());
+    }
+
+    static TransferRecord<Provenance> read(ApiClient api, RepositoryName name)
+            throws IOException, InterruptedException {
+        return TransferRecord.read(api, getKey(name), Provenance.class);
+    }
+
+    static String computeDigest(Map<String, String> refs) {
+        MessageDigest digest = DigestUtils.getSha256Digest();
+        new TreeMap<>(refs).forEach((name, id) -> DigestUtils.updateDigest(digest, id + " " + name + "\n"));
+        return HexFormat.of().formatHex(digest.digest());
+    }
+
+    boolean hasRefs(Map<String, String> refs) {
+        return refDigests.contains(computeDigest(refs));
+    }
+
+    boolean linksSourceTo(SourceRepository source, String liveId) {
+        return origin.equals(source.origin()) && repositoryId.equals(liveId);
+    }
+
+    Provenance withRefs(List<Map<String, String>> possibleRefs) {
+        return new Provenance(
+                origin,
+                repositoryId,
+                published,
+                possibleRefs.stream().map(Provenance::computeDigest).toList(),
+                settings);
+    }
+
+    Provenance markPublished() {
+        return new Provenance(origin, repositoryId, true, refDigests, settings);
+    }
+}

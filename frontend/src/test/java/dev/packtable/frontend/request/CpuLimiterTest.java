@@ -1,0 +1,109 @@
+package dev.packtable.frontend.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.packtable.store.MemoryLayout;
+import dev.packtable.store.MemoryPool;
+import dev.packtable.store.RequestContext;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class CpuLimiterTest {
+    private final AtomicLong nowNanos = new AtomicLong();
+    private final AtomicLong delayNanos = new AtomicLong();
+    private CpuLimiter limiter = createLimiter(4);
+
+    @Test
+    void limitFollowsRunQueueDelay() {
+        limiter = createLimiter(16);
+        RequestContext.CpuPermit permit = limiter.createPermit();
+        permit.acquire();
+
+        runIntervals(permit, CpuLimiter.ADJUSTMENT_INTERVAL_NANOS);
+        assertThat(limiter.getLimit()).isEqualTo(2);
+
+        runIntervals(permit, 0);
+        assertThat(limiter.getLimit()).isEqualTo(8);
+    }
+
+    @Test
+    void halfOfManyThreadsRunAtTheLowestLimit() throws InterruptedException {
+        limiter = createLimiter(16);
+        RequestContext.CpuPermit first = limiter.createPermit();
+        first.acquire();
+        runIntervals(first, CpuLimiter.ADJUSTMENT_INTERVAL_NANOS);
+        limiter.createPermit().acquire();
+        List<Thread> threads = new ArrayList<>();
+
+        for (int i = 0; i < 4; i++) {
+            threads.add(Thread.ofPlatform().daemon().start(limiter.createPermit()::acquire));
+        }
+
+        while (threads.stream().filter(Thread::isAlive).count() != 3 || limiter.getWaitingCount() != 3) {
+            Thread.sleep(1);
+        }
+        assertThat(limiter.getLimit()).isEqualTo(2);
+        threads.forEach(Thread::interrupt);
+    }
+
+    @Test
+    void holderThatStopsRenewingLosesItsPermit() throws InterruptedException {
+        limiter.createPermit().acquire();
+        limiter.createPermit().acquire();
+        Thread waiter = startWaiter();
+
+        nowNanos.addAndGet(CpuLimiter.MAX_HOLD_NANOS);
+
+        waiter.join();
+        assertThat(limiter.getWaitingCount()).isZero();
+    }
+
+    @Test
+    void releasesPermitWhileWaitingForClientAndOnFailure() throws InterruptedException {
+        limiter.createPermit().acquire();
+        IoTask task = () -> {
+            Thread waiter = startWaiter();
+            new ActiveRequest("id", null).waitForClient(() -> {
+                waiter.join();
+                throw new IOException("disconnected");
+            });
+        };
+
+        new RequestContext(new MemoryPool(MemoryLayout.forHeap(0), _ -> {}), 0, Runnable::run, () -> false)
+                .runRequest(
+                        () -> assertThatThrownBy(() -> limiter.runTask(task)).hasMessage("disconnected"));
+
+        Thread.ofPlatform().daemon().start(limiter.createPermit()::acquire).join();
+    }
+
+    private CpuLimiter createLimiter(int coreCount) {
+        return new CpuLimiter(coreCount, nowNanos::get, () -> new SchedulerTimes(nowNanos.get(), delayNanos.get()));
+    }
+
+    /** Returns a thread that is waiting for a permit, and ends once it has had one. */
+    private Thread startWaiter() {
+        RequestContext.CpuPermit permit = limiter.createPermit();
+        Thread thread = Thread.ofPlatform().daemon().start(() -> {
+            permit.acquire();
+            permit.release();
+        });
+        while (limiter.getWaitingCount() == 0) {
+            assertThat(thread.isAlive()).isTrue();
+        }
+        return thread;
+    }
+
+    private void runIntervals(RequestContext.CpuPermit permit, long delayNanosPerInterval) {
+        for (int i = 0; i < 20; i++) {
+            nowNanos.addAndGet(CpuLimiter.ADJUSTMENT_INTERVAL_NANOS);
+            delayNanos.addAndGet(delayNanosPerInterval);
+            permit.renewIfExpired();
+        }
+    }
+}

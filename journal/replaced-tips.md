@@ -1,0 +1,28 @@
+# Fetches that race with a force push
+
+## Problem
+
+Of 300 clones beside 3 force pushes a second, 9 failed with "not our ref" in release 0.2.0. Stock git serves any object that it
+still stores in protocol v2. We cannot, because a pool holds the objects of other forks.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Remember advertised tips on the front end | The next request can reach another front end. |
+| Search the ref log for the unknown ID | It has IDs and no numbers, an admin can clear it, and a detach copies it. A requested GC could not end the access without another record. |
+| Keep the old target in the ref's overlay cell | A second force push overwrites it, and a layer merge deletes it. |
+| One cell per repository with a list of tips | Force pushes of different branches would conflict. |
+| **One cell per force push or deletion, in the same write** | Chosen |
+
+The cells sort newest first, and the read that returns a repository's refs returns the first 9. A fetch looks at them only if it
+names an ID that the refs do not reach. It then computes what the tips reach whether or not the pool has the ID, so that its
+duration shows nothing of a sibling fork. The result is cached until the repository changes. Only a repository with over 8
+unexpired cells needs another metadata read for that.
+
+No clock decides what GC may remove. GC deletes the cells that have expired by its own clock, and marks from the others. A front
+end with a slow clock therefore never serves a removed object: it no longer finds the cell. A time that is over one grace period
+in the future counts as expired, or one push with a wrong clock would keep its garbage for years.
+
+A requested GC is the same GC with a grace period of 0. It applies to the whole pool, because its purpose is to remove an object
+from storage, and any member's replaced tip could reach that.

@@ -1,0 +1,97 @@
+package dev.packtable.store.chunk;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.support.Search;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.function.Function;
+
+/** Random access to a value, which stays in its chunks if it is large. Immutable and thread-safe. */
+public final class PagedValue {
+    /** A value of up to this many chunks is read with one round trip, and held as one array. */
+    private static final int MAX_RESIDENT_PART_COUNT = 4;
+
+    private static final int READ_AHEAD_PART_COUNT = 4;
+
+    private final List<ChunkAddress> parts;
+    private final int[] startOffsets;
+    private final Function<List<ChunkAddress>, List<byte[]>> partReader;
+
+    private PagedValue(List<ChunkAddress> parts, Function<List<ChunkAddress>, List<byte[]>> partReader) {
+        this.parts = parts;
+        this.partReader = partReader;
+        startOffsets = new int[parts.size() + 1];
+        for (int i = 0; i < parts.size(); i++) {
+            startOffsets[i + 1] = startOffsets[i] + parts.get(i).size();
+        }
+    }
+
+    public static PagedValue wrap(byte[] content) {
+        return new PagedValue(List.of(new ChunkAddress.Inline(content)), _ -> List.of(content));
+    }
+
+    public static PagedValue open(ChunkStore chunks, StoredValue value) {
+        return value.getPartsCount() <= MAX_RESIDENT_PART_COUNT
+                ? wrap(chunks.readValue(value).toByteArray())
+                : new PagedValue(ChunkAddress.listParts(value), chunks::readAll);
+    }
+
+    public int getSizeBytes() {
+        return startOffsets[parts.size()];
+    }
+
+    /** Returns the approximate size of this object, without the chunks that only the chunk cache holds. */
+    public int getHeapBytes() {
+        return parts.stream()
+                .mapToInt(part -> part instanceof ChunkAddress.Inline ? part.size() : 160)
+                .sum();
+    }
+
+    public Reader createReader() {
+        return new Reader();
+    }
+
+    /** Holds the chunk that it last read. Not thread-safe. */
+    public final class Reader {
+        private int partIndex = -1;
+        private int sequentialMoveCount;
+        private int partOffset;
+        private byte[] part = {};
+
+        private Reader() {}
+
+        /** Reads a little-endian integer. */
+        public int readInt(int offset) {
+            return readBytes(offset, Integer.BYTES)
+                    .asReadOnlyByteBuffer()
+                    .order(ByteOrder.LITTLE_ENDIAN)
+                    .getInt();
+        }
+
+        public ByteString readBytes(int offset, int length) {
+            ByteString bytes = ByteString.EMPTY;
+            while (bytes.size() < length) {
+                int position = offset + bytes.size();
+                if (position < partOffset || position >= partOffset + part.length) {
+                    loadPart(Search.findFirst(parts.size(), i -> startOffsets[i + 1] > position));
+                }
+                int count = Math.min(length - bytes.size(), partOffset + part.length - position);
+                bytes = bytes.concat(UnsafeByteOperations.unsafeWrap(part, position - partOffset, count));
+            }
+            return bytes;
+        }
+
+        /** A scan also reads the next chunks, into the cache. */
+        private void loadPart(int index) {
+            sequentialMoveCount = index == partIndex + 1 ? sequentialMoveCount + 1 : 0;
+            int count = sequentialMoveCount % READ_AHEAD_PART_COUNT == 2 ? READ_AHEAD_PART_COUNT : 1;
+            part = partReader
+                    .apply(parts.subList(index, Math.min(parts.size(), index + count)))
+                    .getFirst();
+            partIndex = index;
+            partOffset = startOffsets[index];
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package dev.packtable.store.events;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.proto.EventMark;
+import dev.packtable.store.refs.EventMarks;
+import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Tasks;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.KeyRange;
+import dev.packtable.table.MetadataTable;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.Outbox;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.UnknownOutcomeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads and removes the {@link EventMarks} of all metadata tablets. Thread-safe. */
+final class Outboxes {
+    static final int MAX_MARKS_PER_READ = 512;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Outboxes.class);
+    /** Longer than the replacement of a Raft leader. */
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
+
+    /** {@code removal} deletes the mark from {@code outbox}, unless a later change has replaced it. */
+    record StoredMark(EventMark mark, ByteString outbox, Mutation removal) {}
+
+    private final MetadataTable table;
+    private final StoreRuntime runtime;
+    private final Set<ByteString> stalledOutboxes = ConcurrentHashMap.newKeySet();
+
+    Outboxes(MetadataTable table, StoreRuntime runtime) {
+        this.table = table;
+        this.runtime = runtime;
+    }
+
+    /**
+     * Returns the marks of the tablets that answer in time, the oldest first. A tablet that does not is skipped until its
+     * read has ended, so it delays only the events of its own repositories.
+     */
+    List<StoredMark> pollMarks() {
+        Map<ByteString, CompletableFuture<List<StoredMark>>> reads = new LinkedHashMap<>();
+        for (ByteString outbox : listOutboxes()) {
+            if (!stalledOutboxes.contains(outbox)) {
+                reads.put(outbox, Tasks.startIo(runtime, () -> readMarksIfAvailable(outbox)));
+            }
+        }
+        Tasks.awaitCompletion(
+                runtime, CompletableFuture.allOf(reads.values().toArray(CompletableFuture<?>[]::new)), POLL_TIMEOUT);
+        List<StoredMark> marks = new ArrayList<>();
+        reads.forEach((outbox, read) -> {
+            if (read.isDone()) {
+                marks.addAll(Tasks.getResult(runtime, read));
+            } else if (stalledOutboxes.add(outbox)) {
+                var _ = read.whenComplete((_, _) -> stalledOutboxes.remove(outbox));
+            }
+        });
+        marks.sort(Comparator.comparingLong(stored -> stored.mark().getEpochMillis()));
+        return marks;
+    }
+
+    /** Returns the marks of the deleted repositories that had {@code repositoryId}. Needs every tablet. */
+    List<EventMark> readDeletions(String repositoryId) {
+        RangeQuery query = RangeQuery.ofRange(KeyRange.ofPrefix(EventMarks.getKeyPrefix(repositoryId)));
+        return Parallel.map(runtime, listOutboxes(), outbox -> readMarks(outbox, query)).stream()
+                .flatMap(List::stream)
+                .map(StoredMark::mark)
+                .filter(EventMark::getIsDeleted)
+                .toList();
+    }
+
+    /** A mark that cannot be removed is harmless, since publishing it again adds no event. */
+    void removeMarks(List<StoredMark> marks) {
+        Map<ByteString, List<Mutation>> removals = marks.stream()
+                .collect(Collectors.groupingBy(
+                        StoredMark::outbox,
+                        LinkedHashMap::new,
+                        Collectors.mapping(StoredMark::removal, Collectors.toList())));
+        Parallel.runAll(
+                runtime,
+                removals.entrySet().stream()
+                        .<Runnable>map(entry -> () -> tryRemove(entry.getKey(), entry.getValue()))
+                        .toArray(Runnable[]::new));
+    }
+
+    private void tryRemove(ByteString outbox, List<Mutation> removals) {
+        try {
+            table.write(outbox, List.of(), removals);
+        } catch (UnavailableException | UnknownOutcomeException e) {
+            LOG.debug("published marks stay in {}", outbox.toStringUtf8(), e);
+        }
+    }
+
+    private List<StoredMark> readMarksIfAvailable(ByteString outbox) {
+        try {
+            return readMarks(outbox, new RangeQuery(KeyRange.ALL, 0, MAX_MARKS_PER_READ));
+        } catch (UnavailableException e) {
+            LOG.warn("the events of {} are delayed: {}", outbox.toStringUtf8(), e.getMessage());
+            return List.of();
+        }
+    }
+
+    private List<StoredMark> readMarks(ByteString outbox, RangeQuery query) {
+        return table.read(outbox, List.of(query)).cells().getFirst().stream()
+                .map(cell -> new StoredMark(
+                        Codecs.parseRecord(EventMark.parser(), cell.value()),
+                        outbox,
+                        new Mutation.Delete(KeyRange.ofKey(cell.key()), cell.version())))
+                .toList();
+    }
+
+    private List<ByteString> listOutboxes() {
+        return IntStream.range(0, table.getTabletCount())
+                .mapToObj(Outbox::getPartition)
+                .toList();
+    }
+}

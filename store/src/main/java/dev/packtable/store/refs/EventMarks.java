@@ -1,0 +1,85 @@
+package dev.packtable.store.refs;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.Pools;
+import dev.packtable.store.proto.EventMark;
+import dev.packtable.store.proto.EventSource;
+import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.table.Mutation;
+import java.util.HexFormat;
+import java.util.Optional;
+
+/**
+ * Adds a repository's mark to the write that changes it. The mark goes to the outbox of the pool's tablet, where it
+ * replaces the repository's earlier mark, outlives the pool, and stays until the event feed has published the change.
+ */
+public final class EventMarks {
+    private EventMarks() {}
+
+    /** Returns the mark for the write that first stores {@code record}, unless the cluster version is too low. */
+    public static Optional<Mutation> markCreation(Pools pools, MemberId id, RepositoryRecord record) {
+        return createPut(pools, describeSource(id, record), /* isDeleted= */ false);
+    }
+
+    /** For the write that leaves a pointer to {@code copyId}. The mark then leads there without the pointer. */
+    public static void markDetach(PoolWrite write, RepositoryState source, MemberId copyId) {
+        addMark(
+                write,
+                source,
+                describeSource(source).toBuilder().setMemberId(copyId.toBytes()).build(),
+                /* isDeleted= */ false);
+    }
+
+    public static void markDeletion(PoolWrite write, RepositoryState state) {
+        addMark(write, state, describeSource(state), /* isDeleted= */ true);
+    }
+
+    static void markChange(PoolWrite write, RepositoryState state) {
+        addMark(write, state, describeSource(state), /* isDeleted= */ false);
+    }
+
+    /** Returns the start of the keys of all repositories that have had {@code repositoryId}. */
+    public static ByteString getKeyPrefix(String repositoryId) {
+        return ByteString.fromHex(repositoryId);
+    }
+
+    public static EventSource describeSource(RepositoryState state) {
+        return EventSource.newBuilder()
+                .setRepositoryId(state.getPublicId())
+                .setCreatedAs(state.getCreatedAs())
+                .setMemberId(state.getId().toBytes())
+                .setName(state.getRecord().getName())
+                .build();
+    }
+
+    private static EventSource describeSource(MemberId newId, RepositoryRecord record) {
+        return EventSource.newBuilder()
+                .setRepositoryId(
+                        record.getRestoredId().isEmpty()
+                                ? HexFormat.of().formatHex(newId.toBytes().toByteArray())
+                                : record.getRestoredId())
+                .setCreatedAs(newId.toBytes())
+                .setMemberId(newId.toBytes())
+                .setName(record.getName())
+                .build();
+    }
+
+    private static void addMark(PoolWrite write, RepositoryState state, EventSource source, boolean isDeleted) {
+        createPut(state.getPool().getPools(), source, isDeleted).ifPresent(write::add);
+    }
+
+    private static Optional<Mutation> createPut(Pools pools, EventSource source, boolean isDeleted) {
+        if (!pools.getMetadata().writesEventMarks()) {
+            return Optional.empty();
+        }
+        EventMark mark = EventMark.newBuilder()
+                .setSource(source)
+                .setEpochMillis(pools.getRuntime().getEpochMillis())
+                .setIsDeleted(isDeleted)
+                .build();
+        return Optional.of(new Mutation.PutInOutbox(
+                getKeyPrefix(source.getRepositoryId()).concat(source.getCreatedAs()), mark.toByteString()));
+    }
+}

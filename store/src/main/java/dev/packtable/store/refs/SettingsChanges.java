@@ -1,0 +1,100 @@
+package dev.packtable.store.refs;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.proto.SettingsChangeRecord;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.VersionedCell;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Records where a change of a repository's settings lies among the records of its ref log, so that the event feed
+ * publishes both in order. Only the last change of each {@link Origin} is kept.
+ */
+public final class SettingsChanges {
+    /** What changed the settings. */
+    public enum Origin {
+        /** A request, which first publishes the earlier changes. */
+        REQUEST(0),
+        /** The push that chose the default branch. There is no second one without a request in between. */
+        PUSH(1);
+
+        private final long keySuffix;
+
+        Origin(long keySuffix) {
+            this.keySuffix = keySuffix;
+        }
+    }
+
+    private SettingsChanges() {}
+
+    /** Makes {@code write} replace the record of {@code state} with {@code newRecord}, and returns {@code write}. */
+    public static PoolWrite addChange(
+            PoolWrite write, RepositoryState state, RepositoryRecord newRecord, Origin origin) {
+        ByteString formerDigest = digestSettings(state.getRecord());
+        if (!formerDigest.equals(digestSettings(newRecord))
+                && state.getPool().getMetadata().writesEventMarks()) {
+            SettingsChangeRecord change = SettingsChangeRecord.newBuilder()
+                    .setEpochMillis(state.getPool().getRuntime().getEpochMillis())
+                    .setFormerName(state.getRecord().getName())
+                    .setFormerDigest(formerDigest)
+                    .build();
+            write.add(PoolCell.SETTINGS_CHANGE.createPut(change, state.getId().member(), origin.keySuffix));
+        }
+        EventMarks.markChange(write, state);
+        return write.add(state.replaceRecord(newRecord));
+    }
+
+    /** Returns the stored changes with their sequences, the oldest first. They can be newer than {@code state}. */
+    public static List<SettingsChangeRecord> readChanges(RepositoryState state) {
+        return readCells(state).stream()
+                .map(cell -> decodeChange(state, cell))
+                .sorted(Comparator.comparingLong(SettingsChangeRecord::getSequence))
+                .toList();
+    }
+
+    /** Makes {@code write} store the changes of {@code source} for its copy in another pool. */
+    public static PoolWrite copyChanges(PoolWrite write, RepositoryState source, MemberId copyId) {
+        ByteString prefix = PoolCell.SETTINGS_CHANGE.getKey(copyId.member());
+        for (VersionedCell cell : readCells(source)) {
+            write.put(
+                    prefix.concat(cell.key().substring(prefix.size())),
+                    decodeChange(source, cell).toByteString());
+        }
+        return write;
+    }
+
+    /** Covers every field that pushes and maintenance do not change, so also the settings of later releases. */
+    public static ByteString digestSettings(RepositoryRecord record) {
+        RepositoryRecord settings = record.toBuilder()
+                .clearSharedRefs()
+                .clearPrivateRefs()
+                .clearCopyLayers()
+                .clearSequenceOffset()
+                .clearCreatedAs()
+                .clearIsDefaultBranchImplicit()
+                .build();
+        return ByteString.copyFrom(Codecs.createDigest("SHA-256").digest(settings.toByteArray()));
+    }
+
+    private static List<VersionedCell> readCells(RepositoryState state) {
+        MemberId id = state.getId();
+        return state.getPool()
+                .getMetadata()
+                .read(id.pool(), PoolCell.SETTINGS_CHANGE.createQuery(id.member()))
+                .listAll();
+    }
+
+    private static SettingsChangeRecord decodeChange(RepositoryState state, VersionedCell cell) {
+        SettingsChangeRecord change = PoolCell.SETTINGS_CHANGE.decode(cell);
+        return change.getSequence() != 0
+                ? change
+                : change.toBuilder()
+                        .setSequence(RefLog.toSequence(state, cell.version()))
+                        .build();
+    }
+}

@@ -1,0 +1,96 @@
+package dev.packtable.store;
+
+import static dev.packtable.store.Event.Type.CREATE;
+import static dev.packtable.store.Event.Type.REF_UPDATE;
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPDATED;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.table.Outbox;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.memory.InMemoryMetadataTable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class EventFeedAvailabilityTest {
+    private volatile Consumer<ByteString> readHook = _ -> {};
+    private StoreFixture fixture;
+    private RepositoryStore store;
+
+    @BeforeEach
+    void createRepository(@TempDir Path directory) {
+        fixture = new StoreFixture(directory);
+        InMemoryMetadataTable metadata = new InMemoryMetadataTable() {
+            @Override
+            @SuppressWarnings("UnsynchronizedOverridesSynchronized") // A blocked hook must not block other partitions.
+            public ReadResult read(ByteString partition, List<RangeQuery> queries) {
+                readHook.accept(partition);
+                return super.read(partition, queries);
+            }
+
+            @Override
+            public int getTabletCount() {
+                return 2;
+            }
+        };
+        store = fixture.createStore(
+                new Tables(fixture.chunks, fixture.objectIndex, metadata), false, ObjectHasher.SHA_1);
+        store.create(RepositorySettings.createDefault(UPSTREAM));
+    }
+
+    @Test
+    void pushNeedsNoShardOfTheFeed() throws IOException {
+        readHook = partition -> {
+            if (partition.toStringUtf8().startsWith("event_feed/")) {
+                throw new UnavailableException("no quorum");
+            }
+        };
+        pushCommit();
+        readHook = _ -> {};
+
+        assertThat(store.readEvents("", 10).events()).extracting(Event::type).containsExactly(CREATE, REF_UPDATE);
+    }
+
+    @Test
+    void unresponsiveTabletDelaysOnlyOnePage() throws IOException {
+        CompletableFuture<Boolean> recovery = new CompletableFuture<>();
+        AtomicInteger blockedReadCount = new AtomicInteger();
+        readHook = partition -> {
+            if (partition.equals(Outbox.getPartition(1))) {
+                blockedReadCount.incrementAndGet();
+                recovery.join();
+            }
+        };
+        try {
+            EventPage first = store.readEvents("", 10);
+            pushCommit();
+            EventPage second = store.readEvents(first.nextCursor(), 10);
+
+            assertThat(first.events()).extracting(Event::type).containsExactly(CREATE);
+            assertThat(second.events()).extracting(Event::type).containsExactly(REF_UPDATE);
+            assertThat(blockedReadCount).hasValue(1);
+        } finally {
+            recovery.complete(true);
+        }
+    }
+
+    private void pushCommit() throws IOException {
+        ObjectId tip = fixture.history.createCommit(Map.of("file", "content"));
+        byte[] pack = fixture.history.createThinPack(List.of(tip), List.of());
+        assertThat(StoreFixture.pushPack(store.open(UPSTREAM), MAIN, tip, pack)).isEqualTo(UPDATED);
+    }
+}

@@ -1,0 +1,143 @@
+package dev.packtable.store;
+
+import static dev.packtable.store.MaintenanceTask.COMPACT;
+import static dev.packtable.store.MaintenanceTask.DETACH;
+import static dev.packtable.store.MaintenanceTask.GC;
+import static dev.packtable.store.MaintenanceTask.VERIFY;
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPDATED;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.packtable.store.repository.TableRepositoryStore;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Threshold;
+import dev.packtable.table.UnavailableException;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Segments whose arrays and graph nodes are in scratch files, and segments that exceed the memory budget. */
+class LargeSegmentTest {
+    private static final int COMMIT_COUNT = 200;
+    private static final int OBJECT_COUNT = 3 * COMMIT_COUNT;
+    private static final String SECRET = "refs/heads/secret";
+
+    @TempDir
+    private Path directory;
+
+    private StoreFixture fixture;
+    private final List<ObjectId> commits = new ArrayList<>();
+    private byte[] pack;
+
+    @BeforeEach
+    void createHistory() throws IOException {
+        fixture = new StoreFixture(directory);
+        for (int i = 0; i < COMMIT_COUNT; i++) {
+            ObjectId[] parents =
+                    commits.reversed().stream().limit(i % 5 == 0 ? 2 : 1).toArray(ObjectId[]::new);
+            commits.add(fixture.history.createCommit(Map.of("file" + i % 7, TestHistory.createText(0) + i), parents));
+        }
+        pack = fixture.history.createThinPack(List.of(commits.getLast()), List.of());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2000, Integer.MAX_VALUE})
+    void pushAndMaintenanceGiveExactClones(int thresholdBytes) throws IOException {
+        RepositoryStore store = createStore(createRuntime(1 << 30, thresholdBytes));
+        assertThat(pushHistory(store)).isEqualTo(UPDATED);
+        fixture.assertCloneIsExact(UPSTREAM);
+
+        fixture.push(UPSTREAM, MAIN, commits.get(COMMIT_COUNT / 2 - 1));
+        fixture.push(UPSTREAM, SECRET, ObjectId.zeroId());
+        for (MaintenanceTask task : List.of(GC, COMPACT, DETACH, VERIFY)) {
+            store.runMaintenance(UPSTREAM, Set.of(task), ProgressListener.NONE);
+            assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(OBJECT_COUNT / 2);
+            fixture.assertCloneIsExact(UPSTREAM);
+        }
+    }
+
+    @Test
+    void pushWhoseCommitsExceedTheBudgetIsRefused() {
+        StoreRuntime runtime = createRuntime(400_000, Integer.MAX_VALUE);
+
+        assertThatThrownBy(() -> pushHistory(createStore(runtime)))
+                .isInstanceOf(PushTooLargeException.class)
+                .hasMessageContainingAll(OBJECT_COUNT + " objects, with their commits", "200000 bytes");
+        assertThat(runtime.getMemory().getReservedBytes(MemoryUse.INGEST)).isZero();
+    }
+
+    @Test
+    void garbageCollectionNeedsOnlyTheMemoryOfTheObjects() throws IOException {
+        pushHistory(fixture.store);
+        fixture.push(UPSTREAM, SECRET, commits.get(COMMIT_COUNT - 2));
+
+        assertThatThrownBy(() -> collectGarbage(200_000))
+                .isExactlyInstanceOf(InvalidRequestException.class)
+                .hasMessageEndingWith("use a front end with a larger memory_limit");
+        collectGarbage(250_000);
+
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(OBJECT_COUNT - 3);
+        fixture.assertCloneIsExact(UPSTREAM);
+    }
+
+    @Test
+    void unwritableScratchDirectoryRefusesThePush() throws IOException {
+        RepositoryStore store = createStore(createRuntime(1 << 30, 1));
+        Files.delete(getScratchDirectory());
+
+        assertThatThrownBy(() -> pushHistory(store))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("scratch directory");
+
+        Files.createDirectory(getScratchDirectory());
+        assertThat(pushHistory(store)).isEqualTo(UPDATED);
+    }
+
+    private RefResult pushHistory(RepositoryStore store) throws IOException {
+        return StoreFixture.pushPack(store.open(UPSTREAM), SECRET, commits.getLast(), pack);
+    }
+
+    private void collectGarbage(long heapBytes) {
+        createStore(createRuntime(heapBytes, Integer.MAX_VALUE))
+                .runMaintenance(UPSTREAM, Set.of(GC), ProgressListener.NONE);
+    }
+
+    private RepositoryStore createStore(StoreRuntime runtime) {
+        return new TableRepositoryStore(
+                fixture.tables, StoreFixture.createOptions(getScratchDirectory(), false), runtime);
+    }
+
+    private Path getScratchDirectory() {
+        return directory.resolve("scratch");
+    }
+
+    /** Returns a real runtime with its own memory pool and scratch thresholds. */
+    private static StoreRuntime createRuntime(long heapBytes, int thresholdBytes) {
+        MemoryPool memory = new MemoryPool(MemoryLayout.forHeap(heapBytes), _ -> {});
+        Set<Threshold> replaced = Set.of(Threshold.HEAP_ARRAY_BYTES, Threshold.PARSED_NODE_BYTES);
+        return (StoreRuntime) Proxy.newProxyInstance(
+                StoreRuntime.class.getClassLoader(),
+                new Class<?>[] {StoreRuntime.class},
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "getMemory" -> memory;
+                    case "exceeds" ->
+                        replaced.contains((Threshold) arguments[0])
+                                ? (long) arguments[1] > thresholdBytes
+                                : method.invoke(StoreFixture.RUNTIME, arguments);
+                    default -> method.invoke(StoreFixture.RUNTIME, arguments);
+                });
+    }
+}

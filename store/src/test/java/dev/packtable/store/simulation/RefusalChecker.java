@@ -1,0 +1,62 @@
+package dev.packtable.store.simulation;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+
+/** Decides whether the cause that an {@link UnavailableException} names has occurred. A front end reports one as a 503. */
+record RefusalChecker(Scheduler scheduler, Duration gracePeriod, StepChecker steps) {
+    boolean isJustified(Operation operation, Throwable refusal) {
+        String message = String.valueOf(refusal.getMessage());
+        if (message.startsWith("injected ")) {
+            return true;
+        }
+        if (message.equals("the request was cancelled")) {
+            return operation.isCancelled();
+        }
+        if (message.contains("outlasted the grace period")) {
+            return scheduler.getTimeNanos() - operation.getStartNanos() >= gracePeriod.toNanos();
+        }
+        if (message.matches(".* was renamed, detached or deleted during the request|pool \\S+ was deleted")) {
+            return hasChanged(operation, state -> List.of(state.id(), state.pool())) || hasLostCopy(operation);
+        }
+        if (message.endsWith("became private during the request")) {
+            return hasChanged(operation, state -> state.settings().isPublic());
+        }
+        if (message.startsWith("GC removed objects")) {
+            // A push also relies on the pool's copies of the objects that it sends.
+            return operation.listRequiredNames().stream()
+                    .flatMap(name -> operation.listStates(name).stream())
+                    .filter(state ->
+                            steps.getPoolChecker(state.pool()).getLastRemovalTimeNanos() >= operation.getStartNanos())
+                    .anyMatch(state -> operation instanceof PushOperation
+                            || !operation.computeAlwaysReachable(state).containsAll(state.computeReachable()));
+        }
+        if (message.startsWith("the detach lost its lease")) {
+            return hasLostCopy(operation);
+        }
+        if (message.matches(".* preempted GC|.* conflicted with other writes .*")) {
+            return operation.listStates(operation.name).stream()
+                    .anyMatch(state -> steps.hasCompetingWrite(operation, state.pool()));
+        }
+        return refusal.getCause() != null && isJustified(operation, refusal.getCause());
+    }
+
+    /** A detach pushes to a copy of the same name in a new pool, which the sweep deletes once its lease has expired. */
+    private boolean hasLostCopy(Operation operation) {
+        return operation instanceof MaintenanceOperation maintenance
+                && maintenance.isDetach()
+                && steps.isFenced(operation);
+    }
+
+    /** Returns whether a repository that {@code operation} needs has been absent, or has had two values of {@code property}. */
+    private static boolean hasChanged(Operation operation, Function<ModelRepository, Object> property) {
+        return operation.listRequiredNames().stream()
+                .anyMatch(name -> operation.wasAbsent(name)
+                        || operation.listStates(name).stream()
+                                        .map(property)
+                                        .distinct()
+                                        .count()
+                                > 1);
+    }
+}

@@ -1,0 +1,252 @@
+package dev.packtable.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.RepositoryName;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No command omits, deletes or revives data and then exits with 0. */
+class BackupGuardTest extends BackupTestBase {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void pruneKeepsNewestSnapshotOfEachCluster(int clusterVersion) throws Exception {
+        otherCluster.setClusterVersion(clusterVersion);
+        otherCluster.run("import", sourceDirectory);
+        otherCluster.run("backup", "create", outputDirectory);
+        otherCluster.run("backup", "create", outputDirectory);
+        String lastId = listSnapshotIds().getLast();
+        String clusterId = executeBackup("list").expectSuccess().replaceFirst("(?s).* ", "");
+        cluster.deleteRepository("c/tool");
+        createSnapshot();
+        String replacementId = createSnapshot();
+
+        executeBackup("prune", "--keep=1").expectSuccess();
+
+        assertThat(listSnapshotIds()).containsExactly(lastId, replacementId);
+        assertRestores(lastId, readState(otherCluster));
+        assertThat(cluster.execute("backup", "restore", outputDirectory).expectFailure())
+                .contains(lastId, "--snapshot");
+        executeBackup("prune", "--keep=1", "--forget-cluster=unknown").expectFailure();
+        executeBackup("prune", "--keep=1", "--forget-cluster", clusterId).expectSuccess();
+        assertThat(listSnapshotIds()).containsExactly(replacementId);
+    }
+
+    @Test
+    void emptySnapshotDoesNotReplaceTheLastCopy() throws Exception {
+        String fullId = createSnapshot();
+        for (String name : cluster.listNames()) {
+            cluster.deleteRepository(name);
+        }
+        String emptyId = createSnapshot();
+
+        executeBackup("prune", "--keep=1").expectSuccess();
+
+        assertThat(listSnapshotIds()).containsExactly(fullId, emptyId);
+        assertThat(otherCluster.execute("backup", "restore", outputDirectory).expectFailure())
+                .contains(fullId);
+    }
+
+    @Test
+    void restoreFailsUntilSkippedPoolIsRestored() throws Exception {
+        String fullId = createSnapshot();
+        createSnapshot("--skip-pool", cluster.getPoolId("c/tool"));
+
+        assertThat(otherCluster.execute("backup", "restore", outputDirectory).expectFailure())
+                .contains(cluster.getPoolId("c/tool"));
+        otherCluster.run("backup", "restore", outputDirectory, "--snapshot", fullId);
+
+        assertThat(readState(otherCluster)).isEqualTo(readState(cluster));
+    }
+
+    @Test
+    void recreatedNameFailsTheRestoreUnlessItGetsAnotherName() throws Exception {
+        cluster.updateRepository("a/app", Map.of("public", true));
+        createSnapshot();
+        otherCluster.getApi().createRepository(new RepositoryName("a/app"), null);
+
+        otherCluster.execute("backup", "restore", outputDirectory, "a/app").expectFailure();
+        assertThat(otherCluster.execute("backup", "restore", outputDirectory).expectFailure())
+                .contains("--allow-live-cluster");
+        otherCluster.run("backup", "restore", outputDirectory, "a/app", "--as", "a/copy");
+
+        upstream.assertMirroredBy(otherCluster.getGitUrl("a/copy"));
+        assertThat(otherCluster.getRepository("a/copy").get("public").asBoolean())
+                .isFalse();
+        assertThat(otherCluster.getRepository("a/copy").get("id"))
+                .isNotEqualTo(cluster.getRepository("a/app").get("id"));
+    }
+
+    @Test
+    void restoreOfEverythingRefusesLiveCluster() throws Exception {
+        addSshKey();
+        String keyPath = "/api/v1/ssh-keys/"
+                + cluster.getApi().listSshKeys().getFirst().get("id").asText();
+        createSnapshot();
+        otherCluster.run("backup", "restore", outputDirectory);
+        cluster.deleteRepository("c/tool");
+        Frontend replacement = otherCluster.getFrontend();
+        replacement.send(replacement.createRequest(keyPath).DELETE(), BodyHandlers.discarding());
+
+        for (InMemoryCluster target : List.of(cluster, otherCluster)) {
+            assertThat(target.execute("backup", "restore", outputDirectory).expectFailure())
+                    .contains("--allow-live-cluster");
+        }
+        assertThat(cluster.listNames()).doesNotContain("c/tool");
+        assertThat(otherCluster.getApi().listSshKeys()).isEmpty();
+
+        cluster.run("backup", "restore", outputDirectory, "--allow-live-cluster");
+        assertThat(cluster.listNames()).contains("c/tool");
+    }
+
+    @Test
+    void interruptedRestoreResumesOnlyUntilARepositoryIsDeleted() throws Exception {
+        addSshKey();
+        createSnapshot();
+        try (LoadBalancer proxy = LoadBalancer.intercept(otherCluster.getFrontend(), exchange -> {
+            String target = exchange.getRequestURI().toString();
+            return exchange.getRequestMethod().equals("POST") ? target.replace("/ssh-keys", "/absent") : target;
+        })) {
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThat(otherCluster
+                                .executeThrough(proxy, "backup", "restore", outputDirectory)
+                                .expectFailure())
+                        .contains("HTTP 404");
+            }
+        }
+        otherCluster.deleteRepository("c/tool");
+
+        assertThat(otherCluster.execute("backup", "restore", outputDirectory).expectFailure())
+                .contains("--allow-live-cluster");
+        assertThat(otherCluster.listNames()).containsExactly("a/app", "b/app");
+    }
+
+    /** The fork starts with the refs of its parent, and the import replaces them. */
+    @Test
+    void importedOrRestoredForkDoesNotServeTheTipsOfItsParent() throws Exception {
+        createSnapshot();
+        otherCluster.run("backup", "restore", outputDirectory);
+
+        for (InMemoryCluster target : List.of(cluster, otherCluster)) {
+            GitClient client = GitClient.initBare(Files.createTempDirectory(directory, "client-"), Protocol.V2);
+            assertThat(client.execute("fetch", target.getGitUrl("b/app"), upstream.run("rev-parse", MAIN))
+                            .expectFailure())
+                    .contains("not our ref");
+        }
+    }
+
+    @Test
+    void backsUpUsersRepositoryOfTheStagingOwner() throws Exception {
+        cluster.updateRepository("c/tool", Map.of("name", "_import/mine"));
+
+        assertRestores(createSnapshot(), readState(cluster));
+    }
+
+    @Test
+    void backsUpRepositoryThatTwoListingsMiss() throws Exception {
+        cluster.getApi().createRepository(new RepositoryName("d/last"), null);
+        AtomicInteger pageCount = new AtomicInteger();
+        try (LoadBalancer proxy = LoadBalancer.intercept(cluster.getFrontend(), exchange -> {
+            String target = exchange.getRequestURI().toString();
+            if (!target.startsWith("/api/v1/repositories?")) {
+                return target;
+            }
+            // During the first two listings, the repository is always on the other page.
+            switch (pageCount.incrementAndGet()) {
+                case 2, 4 -> cluster.updateRepository("c/tool", Map.of("name", "a/a"));
+                case 3 -> cluster.updateRepository("a/a", Map.of("name", "c/tool"));
+                default -> {}
+            }
+            return target.replace("page_size=1000", "page_size=2");
+        })) {
+            cluster.executeThrough(proxy, "backup", "create", outputDirectory).expectSuccess();
+        }
+
+        assertThat(cluster.listNames()).contains("a/a");
+        assertRestores(listSnapshotIds().getLast(), readState(cluster));
+    }
+
+    @Test
+    void buildsOnNoCorruptPack() throws Exception {
+        createSnapshot();
+        for (Path pack : listFiles(".pack")) {
+            Files.write(pack, new byte[(int) Files.size(pack)]);
+        }
+
+        assertRestores(createSnapshot(), readState(cluster));
+    }
+
+    @Test
+    void restoresForkWhateverBranchesUpstreamHas() throws Exception {
+        upstream.run("push", cluster.getGitUrl("a/app"), "main:packtable-import");
+
+        assertRestores(createSnapshot(), readState(cluster));
+    }
+
+    @Test
+    void upstreamDoesNotJoinPoolOfDetachedFork() throws Exception {
+        createSnapshot();
+        otherCluster.run("backup", "restore", outputDirectory);
+
+        for (InMemoryCluster target : List.of(cluster, otherCluster)) {
+            target.getFrontend().runMaintenance(new RepositoryName("b/app"), MaintenanceTask.DETACH);
+            target.deleteRepository("a/app");
+            target.run("backup", "restore", outputDirectory, "a/app");
+
+            assertThat(target.getPoolId("a/app")).isNotEqualTo(target.getPoolId("b/app"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text/html", "application/problem+json"})
+    void proxys404RetiresNoCopyAndOmitsNoRepository(String contentType) throws Exception {
+        Path exportDirectory = directory.resolve("export");
+        cluster.run("export", exportDirectory);
+        try (LoadBalancer proxy = LoadBalancer.intercept(cluster.getFrontend(), exchange -> {
+            if (!exchange.getRequestURI().getPath().startsWith("/api/v1/repositories/")) {
+                return exchange.getRequestURI().toString();
+            }
+            exchange.getResponseHeaders().set("Content-Type", contentType);
+            exchange.sendResponseHeaders(404, 0);
+            exchange.getResponseBody().write(new byte[] {'{', '}'});
+            return null;
+        })) {
+            cluster.executeThrough(proxy, "export", exportDirectory).expectFailure();
+            cluster.executeThrough(proxy, "backup", "create", outputDirectory).expectFailure();
+        }
+
+        assertThat(exportDirectory.resolve("@retired")).doesNotExist();
+    }
+
+    @Test
+    void transferRecordsNeedClusterAdminAndTheCurrentVersion() throws Exception {
+        String creation = "{\"version\": 0, \"value\": {}}";
+        Frontend owner = cluster.connectAsAdminOf("a/*");
+
+        assertThat(callRecords(owner, "PUT", "/key", creation)).isEqualTo(403);
+        assertThat(callRecords(owner, "GET", "/key", "")).isEqualTo(403);
+        assertThat(callRecords(owner, "GET", "", "")).isEqualTo(403);
+        assertThat(callRecords(cluster.getFrontend(), "PUT", "/key", "{\"version\": 0}"))
+                .isEqualTo(400);
+        assertThat(callRecords(cluster.getFrontend(), "PUT", "/KEY", creation)).isEqualTo(400);
+        assertThat(callRecords(cluster.getFrontend(), "PUT", "/key", creation)).isEqualTo(200);
+        assertThat(callRecords(cluster.getFrontend(), "PUT", "/key", creation)).isEqualTo(409);
+    }
+
+    private static int callRecords(Frontend frontend, String method, String path, String body) throws Exception {
+        return frontend.send(
+                        frontend.createRequest("/api/v1/transfer-records" + path)
+                                .method(method, BodyPublishers.ofString(body)),
+                        BodyHandlers.discarding())
+                .statusCode();
+    }
+}

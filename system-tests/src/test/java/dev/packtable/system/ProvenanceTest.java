@@ -1,0 +1,205 @@
+package dev.packtable.system;
+
+import static dev.packtable.system.GitObjects.createBlob;
+import static dev.packtable.system.GitObjects.createCommit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.store.RepositoryName;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code import --update} changes only what an import from the same source wrote. */
+class ProvenanceTest extends TransferTestBase {
+    private GitClient source;
+
+    @BeforeEach
+    void importSource() throws Exception {
+        source = createSource("a/app", Map.of(MAIN, history.get(1), "refs/heads/next", history.get(2)));
+        source.run("config", "receive.hideRefs", "refs/review");
+        cluster.run("import", sourceDirectory);
+    }
+
+    @Test
+    void refusesUnrelatedPublicForkUnlessAdoptedAsPrivate() throws Exception {
+        cluster.getApi()
+                .createRepository(new RepositoryName("b/secret"), new RepositoryName("a/app"), Map.of("public", true));
+        GitClient secret = createSource("b/secret", Map.of(MAIN, createCommit(createBlob("secret"))));
+
+        assertUpdateFails(cluster, "--adopt");
+        cluster.execute("import", sourceDirectory, "--overwrite").expectFailure();
+        source.assertMirroredBy(cluster.getGitUrl("b/secret"));
+
+        cluster.run("import", sourceDirectory, "--adopt");
+        assertThat(cluster.getRepository("b/secret").get("public").asBoolean()).isFalse();
+        secret.setRef(MAIN, history.get(0));
+        cluster.run("import", sourceDirectory, "--update");
+        secret.assertMirroredBy(cluster.getGitUrl("b/secret"));
+    }
+
+    @Test
+    void forkDoesNotJoinPoolOfUnrelatedRepositoryWithUpstreamsName() throws Exception {
+        createFork("b/app", source, Map.of(MAIN, history.get(3)));
+        otherCluster.getApi().createRepository(new RepositoryName("a/app"), null);
+
+        otherCluster.run("import", sourceDirectory, "--only=b/app");
+
+        assertThat(otherCluster.getPoolId("b/app")).isNotEqualTo(otherCluster.getPoolId("a/app"));
+    }
+
+    @Test
+    void refusesAnotherSourceOfTheSameName() throws Exception {
+        sourceDirectory = directory.resolve("other-sources");
+        createSource("a/app", Map.of(MAIN, history.get(4)));
+
+        assertUpdateFails(cluster, "--adopt");
+
+        source.assertMirroredBy(cluster.getGitUrl("a/app"));
+    }
+
+    @Test
+    void backupKeepsProvenance() throws Exception {
+        GitClient tool = createSource("c/tool", Map.of(MAIN, history.get(0)));
+        createSource("d/deleted", Map.of(MAIN, history.get(0)));
+        cluster.run("import", sourceDirectory);
+        cluster.deleteRepository("d/deleted");
+        source.run("push", cluster.getGitUrl("a/app"), "next:main");
+        cluster.run("backup", "create", outputDirectory);
+        otherCluster.run("backup", "restore", outputDirectory);
+        tool.setRef(MAIN, history.get(1));
+        createFork("e/tool", tool, Map.of(MAIN, history.get(2)));
+
+        assertUpdateFails(otherCluster, "a/app: failed: it has taken pushes");
+
+        assertThat(otherCluster.listRefs("a/app")).isEqualTo(cluster.listRefs("a/app"));
+        assertThat(otherCluster.listNames()).doesNotContain("d/deleted");
+        assertThat(otherCluster.getPoolId("e/tool")).isEqualTo(otherCluster.getPoolId("c/tool"));
+        tool.assertMirroredBy(otherCluster.getGitUrl("c/tool"));
+    }
+
+    @Test
+    void keepsPushWhateverTheRefLogSays() throws Exception {
+        // The ref log's subject of this push starts with "import:".
+        source.run("push", "-o", "packtable.import", cluster.getGitUrl("a/app"), "next:main");
+        assertUpdateFails(cluster, "has taken pushes");
+        cluster.getApi().clearRefLog(new RepositoryName("a/app"));
+        assertUpdateFails(cluster, "has taken pushes");
+        cluster.execute("import", sourceDirectory, "--adopt").expectFailure();
+
+        assertThat(cluster.listRefs("a/app")).containsEntry(MAIN, history.get(2).getId());
+    }
+
+    @Test
+    void followsRenameOnlyOnceTheManifestHasIt() throws Exception {
+        cluster.updateRepository("a/app", Map.of("name", "a/renamed"));
+        source.setRef(MAIN, history.get(3));
+
+        assertUpdateFails(cluster, "renamed to a/renamed");
+        cluster.run(
+                "import",
+                sourceDirectory,
+                "--update",
+                "--manifest",
+                Files.writeString(directory.resolve("manifest"), "{\"path\": \"a/app.git\", \"name\": \"a/renamed\"}"));
+
+        assertThat(cluster.listNames()).containsExactly("a/renamed");
+        source.assertMirroredBy(cluster.getGitUrl("a/renamed"));
+    }
+
+    @Test
+    void doesNotReviveDeletedRepository() throws Exception {
+        cluster.deleteRepository("a/app");
+
+        assertUpdateFails(cluster, "deleted after its import");
+
+        assertThat(cluster.listNames()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/git-upload-pack", "/repositories/a/app", "/git-receive-pack"})
+    void leavesRepositoryThatTakesTheNameDuringTheUpdate(String pathSuffix) throws Exception {
+        Map<String, String> expectedRefs = cluster.listRefs("a/app");
+        source.setRef(MAIN, createCommit(createBlob("secret")));
+        source.run("symbolic-ref", "HEAD", "refs/heads/next");
+
+        try (LoadBalancer proxy = LoadBalancer.intercept(cluster.getFrontend(), exchange -> {
+            String target = exchange.getRequestURI().toString();
+            RepositoryName renamed = new RepositoryName("a/renamed");
+            if (!exchange.getRequestMethod().equals("GET")
+                    && target.endsWith(pathSuffix)
+                    && !cluster.getApi().hasRepository(renamed)) {
+                cluster.updateRepository("a/app", Map.of("name", renamed.value()));
+                cluster.getApi()
+                        .createRepository(
+                                new RepositoryName("a/app"), renamed, Map.of("public", true, "default_branch", "main"));
+            }
+            return target;
+        })) {
+            cluster.executeThrough(proxy, "import", sourceDirectory, "--update").expectFailure();
+        }
+
+        assertThat(cluster.listNames()).containsExactly("a/app", "a/renamed");
+        assertThat(cluster.listRefs("a/app")).isEqualTo(expectedRefs);
+        assertThat(cluster.getRepository("a/app").get("default_branch").asText())
+                .isEqualTo("main");
+    }
+
+    @Test
+    void keepsSettingsThatChangedInTheCluster() throws Exception {
+        cluster.updateRepository("a/app", Map.of("default_branch", "next", "protected_ref_prefixes", List.of()));
+        var expected = cluster.getApi().describeRepositories("");
+        source.setRefs(Map.of(MAIN, history.get(3), "refs/heads/third", history.get(4)));
+
+        cluster.run("import", sourceDirectory, "--update");
+        assertThat(cluster.getApi().describeRepositories("")).isEqualTo(expected);
+        source.assertMirroredBy(cluster.getGitUrl("a/app"));
+
+        source.run("symbolic-ref", "HEAD", "refs/heads/third");
+        assertUpdateFails(cluster, "default branch has changed in both");
+        cluster.run("import", sourceDirectory, "--overwrite");
+        assertThat(cluster.getRepository("a/app").get("default_branch").asText())
+                .isEqualTo("third");
+    }
+
+    @Test
+    void resumesUpdateThatFailedBeforeOrAfterItsPush() throws Exception {
+        for (String methodName : List.of("push", "planPack")) {
+            source.setRef(MAIN, createCommit(createBlob(methodName)));
+            cluster.runBefore(methodName, () -> {
+                throw new IllegalStateException("injected failure of " + methodName);
+            });
+            assertUpdateFails(cluster, "a/app: failed");
+            source.setRef(MAIN, history.get(4));
+
+            cluster.run("import", sourceDirectory, "--update");
+
+            assertThat(cluster.listRefs("a/app"))
+                    .containsEntry(MAIN, history.get(4).getId());
+        }
+    }
+
+    @Test
+    void adoptsWhatClusterVersion2Imported() throws Exception {
+        otherCluster.setClusterVersion(2);
+        otherCluster.run("import", sourceDirectory);
+        otherCluster.setClusterVersion(3);
+        source.setRef(MAIN, history.get(3));
+        assertUpdateFails(otherCluster, "--adopt");
+        createFork("b/app", source, Map.of(MAIN, history.get(4)));
+
+        otherCluster.run("import", sourceDirectory, "--adopt");
+
+        source.assertMirroredBy(otherCluster.getGitUrl("a/app"));
+        assertThat(otherCluster.getPoolId("b/app")).isEqualTo(otherCluster.getPoolId("a/app"));
+    }
+
+    private void assertUpdateFails(InMemoryCluster target, String expectedOutput) {
+        Execution update = target.execute("import", sourceDirectory, "--update");
+        update.expectFailure();
+        assertThat(update.output()).contains(expectedOutput);
+    }
+}

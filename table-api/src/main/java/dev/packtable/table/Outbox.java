@@ -1,0 +1,31 @@
+package dev.packtable.table;
+
+import com.google.protobuf.ByteString;
+import java.util.OptionalInt;
+
+/**
+ * Names the one partition of each metadata tablet that every write to the tablet can add cells to, with {@link
+ * Mutation.PutInOutbox}. A reader that polls the outboxes thus learns of writes to any number of partitions. In all other
+ * respects an outbox is an ordinary partition.
+ */
+public final class Outbox {
+    /** The cluster version that introduced {@link Mutation.PutInOutbox}. */
+    public static final int CLUSTER_VERSION = 3;
+
+    private static final ByteString PREFIX = ByteString.copyFromUtf8("tablet_outbox/");
+
+    private Outbox() {}
+
+    /** {@code tabletIndex} must be less than {@link MetadataTable#getTabletCount}. */
+    public static ByteString getPartition(int tabletIndex) {
+        return PREFIX.concat(ByteString.copyFromUtf8(Integer.toString(tabletIndex)));
+    }
+
+    /** Returns nothing if {@code partition} is no outbox. */
+    public static OptionalInt findTabletIndex(ByteString partition) {
+        return partition.startsWith(PREFIX)
+                ? OptionalInt.of(
+                        Integer.parseInt(partition.substring(PREFIX.size()).toStringUtf8()))
+                : OptionalInt.empty();
+    }
+}
