@@ -37,9 +37,7 @@ The first version could lose data. It skipped the search while any segment was s
 segments' deltas against the replacement do, and a new delta then closed a cycle. A review found it, and `CompactorTest` has
 the case.
 
-## Not solved in 0.2.0: duplicates of a private sibling
-
-[private-duplicates.md](private-duplicates.md) has the later solution.
+## Not solved: duplicates of a private sibling
 
 | Option | Why it was not built |
 | --- | --- |

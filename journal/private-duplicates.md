@@ -1,5 +1,8 @@
 # Duplicates of a private sibling
 
+**This design was built and then removed.** It twice left an acknowledged push unreadable: a copy outlived its object, and
+a copy was stale after a salvage. That is worse than the leak, which remains open. The text below describes the removed design.
+
 A private fork has a file with a 4-digit secret. A sibling pushes all 10,000 candidates and fetches them. In release 0.2.0 one
 entry came back with another encoding and position, because an object had one entry for the whole pool.
 

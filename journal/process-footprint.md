@@ -62,10 +62,3 @@ Yes, one: do 200 front ends with a core and a real cache each sustain 8.3 units 
 shows that the storage nodes, the metadata and the connection count allow it, and that three such front ends suffice. It cannot
 show network latency, or 60 Gbit/s between machines. The smallest useful test is about 260 cores with that much bandwidth.
 It was not run.
-
-## The same test before release 0.3.0
-
-At 2114fd1 with the preparation of pushes, a unit cost 20.8 CPU s at 0.83 per second and 17.2 at 1.66. After a restart and two
-minutes of load, a profile of 25 small front ends had 52% JIT compilation, 6% garbage collection and 2% SHA. Each of them gets one
-request in two seconds, so it compiles for the whole run. Without compilation the unit would cost about 12 s. But 0.1.0 compiled too,
-so that does not explain the rise from its 11.4, and no function has over 2% of the samples. A run that is long enough to finish compiling was not made.

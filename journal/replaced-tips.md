@@ -1,5 +1,8 @@
 # Fetches that race with a force push
 
+**This design was built and then removed.** It served objects that no ref reaches, and so weakened P6 instead of fixing the
+failure, which remains open. The text below describes the removed design.
+
 ## Problem
 
 Of 300 clones beside 3 force pushes a second, 9 failed with "not our ref" in release 0.2.0. Stock git serves any object that it

@@ -3,7 +3,6 @@ package dev.packtable.chaos;
 import dev.packtable.chaos.check.Coverage;
 import dev.packtable.chaos.check.HistoryChecker;
 import dev.packtable.chaos.check.Violation;
-import dev.packtable.chaos.fault.ChaosCluster;
 import dev.packtable.chaos.fault.Fault;
 import dev.packtable.chaos.record.HistoryFile;
 import dev.packtable.chaos.record.Operation;
@@ -13,7 +12,6 @@ import dev.packtable.testkit.process.Parallel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,7 +23,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -108,9 +105,6 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--jvm-option", description = "An extra JVM option for every node.")
     private List<String> jvmOptions = List.of();
 
-    @Mixin
-    private final RemoteRun remoteRun = new RemoteRun();
-
     @Override
     public Integer call() throws IOException {
         checkOptions();
@@ -178,8 +172,7 @@ public final class ChaosCommand implements Callable<Integer> {
 
     private void checkOptions() {
         checkExistence(getExecutable(), true);
-        remoteRun.checkOptions(spec.commandLine(), scenario == ChaosScenario.REMOTE);
-        checkRange("--seed-count", seedCount, 1, scenario == ChaosScenario.REMOTE ? 1 : 100);
+        checkRange("--seed-count", seedCount, 1, 100);
         checkRange("--parallel", parallelSeedCount, 1, 100);
         checkRange("--storage-nodes", Objects.requireNonNullElse(storageNodeCount, 3), 3, 9);
         checkRange("--frontends", frontendCount, 1, 8);
@@ -224,11 +217,7 @@ public final class ChaosCommand implements Callable<Integer> {
         if (scenario != ChaosScenario.CHECK) {
             Files.createDirectories(getHistoryFile(seed).getParent());
             try {
-                if (scenario == ChaosScenario.REMOTE) {
-                    remoteRun.recordHistory(this, seed);
-                } else {
-                    ChaosRun.recordHistory(this, seed);
-                }
+                ChaosRun.recordHistory(this, seed);
             } catch (IOException | RuntimeException e) {
                 LoggerFactory.getLogger(ChaosCommand.class).error("seed {} was aborted", seed, e);
                 problems.add("the run was aborted: " + e);
@@ -236,7 +225,7 @@ public final class ChaosCommand implements Callable<Integer> {
         }
         List<Operation> history = HistoryFile.readOperations(getHistoryFile(seed));
         Coverage coverage = Coverage.measureHistory(history);
-        if ((scenario == ChaosScenario.REMOTE || !scenario.listDefaultFaults().isEmpty())
+        if (!scenario.listDefaultFaults().isEmpty()
                 && Math.min(coverage.pushCount(), 10 * Math.min(coverage.raceCount(), coverage.cloneCount()))
                         < minPushCount) {
             problems.add("too few pushes, races or clones for --min-pushes " + minPushCount);
@@ -244,11 +233,7 @@ public final class ChaosCommand implements Callable<Integer> {
         if (scenario == ChaosScenario.ACCESS && coverage.accessCheckCount() < minPushCount) {
             problems.add("too few access checks for --min-pushes " + minPushCount);
         }
-        // The grace period of an attached or remote cluster is unknown.
-        Duration gracePeriod = scenario == ChaosScenario.ATTACH || scenario == ChaosScenario.REMOTE
-                ? Duration.ofDays(1)
-                : ChaosCluster.GRACE_PERIOD;
-        problems.addAll(describeViolations(HistoryChecker.findViolations(history, gracePeriod)));
+        problems.addAll(describeViolations(HistoryChecker.findViolations(history)));
         String report = "seed " + seed + (problems.isEmpty() ? " passed: " : " FAILED: ") + coverage + "\n"
                 + problems.stream().map(problem -> problem.indent(2)).collect(Collectors.joining());
         System.out.print(report);

@@ -28,8 +28,7 @@ enum ChaosScenario {
     LOAD,
     /** Restarts the cluster of a killed run, and continues its history with the audit. */
     RESUME,
-    /** Runs clients on a cluster that it reaches only by URL, while something else injects the faults. */
-    REMOTE,
+
     /** Only checks an existing history. */
     CHECK;
 
@@ -60,7 +59,7 @@ enum ChaosScenario {
 
     /** Returns whether the run creates its cluster. Any other may be of any size, so it is not backed up. */
     boolean ownsCluster() {
-        return this != ATTACH && this != REMOTE;
+        return this != ATTACH;
     }
 
     int getDefaultStorageNodeCount(long seed) {

@@ -115,7 +115,7 @@ final class TestFrontend implements AutoCloseable {
                         limits),
                 new FrontendServices(
                         interceptor.wrap(RepositoryStore.class, store),
-                        store::clearCaches,
+                        caches::clear,
                         interceptor.wrap(MetadataTable.class, tables.metadata()),
                         registry,
                         () -> isReady,

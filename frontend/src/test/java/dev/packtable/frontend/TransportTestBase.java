@@ -85,22 +85,6 @@ abstract class TransportTestBase extends FrontendTestBase {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
-    void fetchesAdvertisedTipAfterItsBranchIsDeleted(int version) throws Exception {
-        initialize(version);
-        commitFile("file", "base");
-        String tipId = commitFile("file", "topic");
-        runGit("-C work push origin main~:refs/heads/main main:topic");
-        runGit("-C work push origin :topic");
-        runGit("init -q copy");
-
-        runGit("-C copy fetch " + getUrl("acme/app") + " " + tipId);
-
-        assertThat(runGit("-C copy show FETCH_HEAD:file")).isEqualTo("topic");
-        frontend.callApi("GET", APP + "/-/objects/" + tipId, "").assertStatus(404);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 2})
     void printsWhyFetchFailed(int version) throws Exception {
         initialize(version);
         commitFile("file", "content");

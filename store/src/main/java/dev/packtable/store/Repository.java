@@ -68,12 +68,6 @@ public interface Repository {
     PackResponse planPack(FetchRequest request);
 
     /**
-     * Hints that an authorized client is about to push. Returns at once, and may reserve object numbers and load the data of
-     * the default branch in the background.
-     */
-    void preparePush();
-
-    /**
      * Stores a pack and updates refs. The push is durable on return.
      *
      * @param pack the pack, or null if none follows the commands; it is closed once its trailer has been read

@@ -1,12 +1,9 @@
 package dev.packtable.store;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** All repositories of a cluster. Thread-safe. Each change is visible to every instance once its method returns. */
@@ -17,9 +14,6 @@ public interface RepositoryStore extends AutoCloseable {
      * @throws RepositoryNotFoundException here and in every other method, if the repository does not exist
      */
     Repository open(RepositoryName name);
-
-    /** Runs {@code task}, which opens the repository. If an earlier request opened it but read nothing of its pool, the first reads of a request for {@code ids} run meanwhile. In a private repository, that needs {@code mayReadPrivate}. */
-    <T> T prefetchDuring(RepositoryName name, Collection<ObjectId> ids, boolean mayReadPrivate, Supplier<T> task);
 
     /**
      * Creates an empty repository in a new pool.

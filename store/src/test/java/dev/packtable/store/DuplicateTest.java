@@ -11,7 +11,6 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.layout.TestPack;
-import dev.packtable.store.pool.Pool;
 import dev.packtable.table.DataLossException;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
@@ -32,9 +31,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DuplicateTest {
-    /** Makes the duplicates of a private repository large enough to be linked. It compresses to little. */
-    private static final String LARGE_CONTENT = "x".repeat(1 << 20);
-
     private StoreFixture fixture;
     private TestHistory history;
 
@@ -47,7 +43,7 @@ class DuplicateTest {
 
     @Test
     void resentObjectsAreNotStoredAgain() throws IOException {
-        ObjectId tip = history.createCommit(Map.of("large", LARGE_CONTENT), createLinearHistory(30));
+        ObjectId tip = createLinearHistory(30);
         fixture.push(UPSTREAM, MAIN, tip);
         PoolStatistics before = fixture.store.open(FORK).getPoolStatistics();
         fixture.push(FORK, MAIN, tip);
@@ -95,10 +91,7 @@ class DuplicateTest {
         fixture.push(FORK, MAIN, tip);
 
         fixture.assertCloneIsExact(FORK);
-        Pool pool = fixture.createPools()
-                .readOrThrow(fixture.getMemberId(FORK).pool())
-                .pool();
-        assertThat(pool.listLiveNumbers()).as("one number per object").hasSize(ObjectIndex.BATCH_SIZE + 3);
+        assertThat(fixture.objectIndex.getValues()).as("one number per object").hasSize(ObjectIndex.BATCH_SIZE + 3);
         fixture.createColdStore().runMaintenance(FORK, Set.of(MaintenanceTask.COMPACT), ProgressListener.NONE);
         fixture.assertCloneIsExact(FORK);
     }
@@ -199,7 +192,7 @@ class DuplicateTest {
     private ObjectId createCommitForPoolScan() throws IOException {
         return history.createCommit(IntStream.rangeClosed(0, ObjectIndex.BATCH_SIZE)
                 .boxed()
-                .collect(Collectors.toMap(i -> "f" + i, i -> i == 0 ? LARGE_CONTENT : String.valueOf(i))));
+                .collect(Collectors.toMap(i -> "f" + i, String::valueOf)));
     }
 
     /** Each call gives the same trees under new commits. */

@@ -11,10 +11,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -27,10 +24,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomOperationsTest {
     private final List<ObjectId> commits = new ArrayList<>();
     private final List<RepositoryName> names = new ArrayList<>(List.of(UPSTREAM));
-
-    /** The tips since the last GC or detach, which a fetch may still name. */
-    private final Map<RepositoryName, Set<ObjectId>> formerTips = new HashMap<>();
-
     private StoreFixture fixture;
     private Random random;
 
@@ -45,12 +38,12 @@ class RandomOperationsTest {
             switch (random.nextInt(16)) {
                 case 0 -> createFork(name, step);
                 case 1 -> deleteRepository(name);
-                case 2 -> runMaintenance(name, pickRandom(List.of(MaintenanceTask.values())));
-                case 3 -> pushRef(name, "refs/heads/b" + random.nextInt(3), ObjectId.zeroId());
-                case 4 -> pushRef(name, "refs/tags/t" + random.nextInt(4), createTagTarget());
-                case 5 -> pushRef(name, "refs/pull/" + random.nextInt(3), pickRandom(commits));
+                case 2 -> fixture.runMaintenance(name, pickRandom(List.of(MaintenanceTask.values())));
+                case 3 -> fixture.push(name, "refs/heads/b" + random.nextInt(3), ObjectId.zeroId());
+                case 4 -> fixture.push(name, "refs/tags/t" + random.nextInt(4), createTagTarget());
+                case 5 -> fixture.push(name, "refs/pull/" + random.nextInt(3), pickRandom(commits));
                 default ->
-                    pushRef(
+                    fixture.push(
                             name,
                             random.nextBoolean() ? MAIN : "refs/heads/b" + random.nextInt(3),
                             commits.get(step + random.nextInt(20)));
@@ -78,25 +71,6 @@ class RandomOperationsTest {
             commits.add(
                     fixture.history.createRandomCommit(random, random.nextInt(40) == 0 ? new ObjectId[0] : parents));
         }
-    }
-
-    private void pushRef(RepositoryName name, String refName, ObjectId target) throws IOException {
-        formerTips.computeIfAbsent(name, _ -> new HashSet<>()).addAll(StoreFixture.listTips(fixture.store.open(name)));
-        fixture.push(name, refName, target);
-    }
-
-    private void runMaintenance(RepositoryName name, MaintenanceTask task) {
-        String poolId = getPoolId(name);
-        fixture.runMaintenance(name, task);
-        if (task == MaintenanceTask.GC) {
-            names.stream().filter(member -> getPoolId(member).equals(poolId)).forEach(formerTips::remove);
-        } else if (task == MaintenanceTask.DETACH) {
-            formerTips.remove(name);
-        }
-    }
-
-    private String getPoolId(RepositoryName name) {
-        return fixture.store.open(name).getPoolStatistics().id();
     }
 
     private void createFork(RepositoryName parent, int step) {
@@ -140,8 +114,6 @@ class RandomOperationsTest {
                 .limit(random.nextInt(3))
                 .toList();
         Set<ObjectId> expected = fixture.history.listReachable(wants);
-        reachable.addAll(fixture.history.listReachable(
-                List.copyOf(formerTips.getOrDefault(repository.getSettings().name(), Set.of()))));
         expected.removeAll(fixture.history.listReachable(
                 haves.stream().filter(reachable::contains).toList()));
         boolean isThin = random.nextBoolean();
@@ -161,7 +133,7 @@ class RandomOperationsTest {
     }
 
     private Set<ObjectId> listPoolObjects(RepositoryName member) throws IOException {
-        String poolId = getPoolId(member);
+        String poolId = fixture.store.open(member).getPoolStatistics().id();
         return fixture.history.listReachable(names.stream()
                 .map(fixture.store::open)
                 .filter(repository -> repository.getPoolStatistics().id().equals(poolId))

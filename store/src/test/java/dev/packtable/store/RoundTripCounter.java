@@ -35,22 +35,9 @@ public final class RoundTripCounter {
         return roundTripCount;
     }
 
-    /** Waits until the tasks that the calling thread has left running have ended. */
-    public synchronized void awaitBackgroundTasks() throws InterruptedException {
-        addRunningThreads(-1);
-        while (runningThreadCount > 0) {
-            wait();
-        }
-        addRunningThreads(1);
-    }
-
     private <T> T wrapTable(Class<T> type, T table) {
         return createProxy(type, (_, method, arguments) -> {
-            // The client answers these from its cached tablet map.
-            if (!method.getName().equals("getClusterVersion")
-                    && !method.getName().equals("getGeneration")) {
-                awaitRoundTrip();
-            }
+            awaitRoundTrip();
             return method.invoke(table, arguments);
         });
     }
@@ -100,8 +87,8 @@ public final class RoundTripCounter {
             roundTripCount++;
             runningThreadCount = blockedCallCount;
             blockedCallCount = 0;
+            notifyAll();
         }
-        notifyAll();
     }
 
     private static <T> T createProxy(Class<T> type, InvocationHandler handler) {

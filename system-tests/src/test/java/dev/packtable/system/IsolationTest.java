@@ -182,20 +182,15 @@ class IsolationTest {
     }
 
     @Test
-    void deletedBranchIsServedOnlyByItsRepositoryAndUntilGc() throws Exception {
+    void becomesUnreachableWhenItsBranchIsDeleted() throws Exception {
         git.run("push", frontend.getGitUrl(sibling), ":refs/heads/private");
 
-        assertThat(connectTo(frontend.createFork(sibling))
-                        .fetch("want " + privateBlob.getId(), "done")
+        assertThat(connectTo(sibling)
+                        .fetch("want " + privateCommit.getId(), "done")
                         .pack())
                 .isEmpty();
-        assertThat(connectTo(sibling)
-                        .fetch("want " + privateCommit.getId(), "done")
-                        .pack())
-                .isNotEmpty();
-        frontend.runMaintenance(sibling, MaintenanceTask.GC);
-        assertThat(connectTo(sibling)
-                        .fetch("want " + privateCommit.getId(), "done")
+        assertThat(connectTo(frontend.createFork(sibling))
+                        .fetch("want " + privateBlob.getId(), "done")
                         .pack())
                 .isEmpty();
     }

@@ -5,7 +5,6 @@ import dev.packtable.chaos.record.Operation;
 import dev.packtable.chaos.record.Outcome;
 import dev.packtable.chaos.record.RefChange;
 import dev.packtable.chaos.record.Request;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -31,16 +30,15 @@ public final class HistoryChecker {
         writes = new RefWrites(history);
     }
 
-    /** Returns the violations, earliest first. {@code gracePeriod} is at least that of every front end. */
-    public static List<Violation> findViolations(List<Operation> recordedHistory, Duration gracePeriod) {
+    /** Returns the violations, earliest first.  */
+    public static List<Violation> findViolations(List<Operation> recordedHistory) {
         List<Operation> history = ApiCommits.convertToUpdates(recordedHistory);
         HistoryChecker checker = new HistoryChecker(history);
         for (Operation operation : history) {
             checker.checkOutcome(operation);
             checker.checkResponse(operation);
         }
-        for (List<Step> steps : SequentialModel.listSteps(
-                history, checker.graph, new ReplacedTips(history, checker.graph, gracePeriod))) {
+        for (List<Step> steps : SequentialModel.listSteps(history, checker.graph)) {
             checker.violations.addAll(new LinearizationSearch(steps).findViolations());
         }
         checker.violations.addAll(FeedChecker.findViolations(history));

@@ -15,23 +15,20 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /** The specification of a repository on a single, reliable server. It translates operations to {@link Step}s. */
 final class SequentialModel {
     private final CommitGraph graph;
-    private final ReplacedTips replacedTips;
     private final Map<String, Operation> firstListings = new HashMap<>();
     private final SortedMap<String, List<Step>> stepsByRepository = new TreeMap<>();
 
-    private SequentialModel(CommitGraph graph, ReplacedTips replacedTips) {
+    private SequentialModel(CommitGraph graph) {
         this.graph = graph;
-        this.replacedTips = replacedTips;
     }
 
     /** Returns the steps of each repository name. Linearizability is local, so each list can be checked alone. */
-    static Collection<List<Step>> listSteps(List<Operation> history, CommitGraph graph, ReplacedTips replacedTips) {
-        SequentialModel model = new SequentialModel(graph, replacedTips);
+    static Collection<List<Step>> listSteps(List<Operation> history, CommitGraph graph) {
+        SequentialModel model = new SequentialModel(graph);
         for (Operation operation : history) {
             if (operation.request() instanceof Request.ListRefs(String name)
                     && operation.response().hasSucceeded()) {
@@ -101,15 +98,11 @@ final class SequentialModel {
                     new RepositoryState(true, operation.response().refs());
             addRead(name, operation, Invariant.REFS_LINEARIZABLE, listed::equals);
         } else if (outcome == Outcome.OK && !getRequiredIds(request).isEmpty()) {
-            List<String> replacedIds = replacedTips.listTipIds(operation);
             addRead(
                     name,
                     operation,
                     Invariant.FORKS_ISOLATED,
-                    state -> graph.reachesAll(
-                            Stream.concat(state.refs().values().stream(), replacedIds.stream())
-                                    .toList(),
-                            getRequiredIds(request)));
+                    state -> graph.reachesAll(state.refs().values(), getRequiredIds(request)));
         }
         if (outcome.mayHaveEffect()) {
             addEffect(operation, request);

@@ -23,9 +23,6 @@ import java.util.stream.Stream;
 
 /** The local cluster under test. Its nodes reach each other through a {@link ProxyNetwork}, unless it is attached. */
 public final class ChaosCluster implements Closeable {
-    /** The grace period of the front ends, unless the cluster is attached. */
-    public static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
-
     /** What a storage node logs when a disk fault hits it. */
     private static final String DISK_FAILURE_MESSAGE = "has failed and will reopen its stores";
 

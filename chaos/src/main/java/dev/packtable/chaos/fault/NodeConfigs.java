@@ -50,8 +50,7 @@ record NodeConfigs(Path directory) {
                         .put("tablet_split_size", "4MiB");
                 return;
             }
-            config.put("grace_period", ChaosCluster.GRACE_PERIOD.toSeconds() + "s")
-                    .put("sweep_interval", SWEEP_INTERVAL.toSeconds() + "s");
+            config.put("grace_period", "5s").put("sweep_interval", SWEEP_INTERVAL.toSeconds() + "s");
             if (!id.equals(DEFAULT_FRONTEND_ID)) {
                 config.put("cache_size", "1MiB").withObjectProperty("cluster").put("request_timeout", "3s");
             }

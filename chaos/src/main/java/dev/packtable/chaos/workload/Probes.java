@@ -77,10 +77,16 @@ public final class Probes {
     public void pushThroughEachFrontend() throws IOException {
         Parallel.forEach(Workload.groupFrontends(clients), group -> {
             for (RecordingClient client : group) {
-                sendUntilAnswered(
+                Function<RecordingClient, Response> push =
                         _ -> preparePush(client, R_HEADS + group.getFirst().getFrontendId())
-                                .get(),
-                        Outcome.CONFLICT);
+                                .get();
+                // A client can delete the branch, and with it the push's parent. The history checker requires that
+                // cause.
+                if (sendUntilAnswered(push, Outcome.CONFLICT, Outcome.UNREACHABLE)
+                                .outcome()
+                        == Outcome.UNREACHABLE) {
+                    sendUntilAnswered(push, Outcome.CONFLICT);
+                }
             }
         });
     }

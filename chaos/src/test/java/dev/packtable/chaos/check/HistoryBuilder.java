@@ -8,7 +8,6 @@ import dev.packtable.chaos.record.Outcome;
 import dev.packtable.chaos.record.RefChange;
 import dev.packtable.chaos.record.Request;
 import dev.packtable.chaos.record.Response;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,6 @@ import java.util.Set;
 final class HistoryBuilder {
     static final String NAME = "owner/name";
     static final String MAIN = "refs/heads/main";
-    static final Duration GRACE_PERIOD = Duration.ofNanos(100);
 
     final List<Operation> operations = new ArrayList<>();
 
@@ -60,9 +58,7 @@ final class HistoryBuilder {
     }
 
     HistoryBuilder addFetch(long start, long end, String repository, String commitId, Outcome outcome) {
-        Request request = new Request.ReadObjects(repository, Set.of(commitId), true);
-        operations.add(new Operation(operations.size(), start, end, "test fetch", request, Response.of(outcome, "")));
-        return this;
+        return addOperation(start, end, new Request.ReadObjects(repository, Set.of(commitId), true), outcome);
     }
 
     HistoryBuilder addOperation(long start, long end, Request request, Outcome outcome) {
@@ -76,7 +72,7 @@ final class HistoryBuilder {
 
     /** Asserts that exactly the {@code expected} invariants are violated. */
     void assertViolations(Invariant... expected) {
-        assertThat(HistoryChecker.findViolations(operations, GRACE_PERIOD).stream()
+        assertThat(HistoryChecker.findViolations(operations).stream()
                         .map(Violation::invariant)
                         .distinct())
                 .containsExactlyInAnyOrder(expected);

@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -189,47 +188,6 @@ class HistoryCheckerTest {
                 .addFetch(16, 17, COPY, "b", Outcome.UNREACHABLE)
                 .assertViolations();
         history.addFetch(18, 19, COPY, "b", OK).assertViolations(Invariant.FORKS_ISOLATED);
-    }
-
-    @Test
-    void fetchOfDeletedTipIsAllowedOnlyWithinTheGracePeriod() {
-        addDeletedBranch().addFetch(110, 111, NAME, "b", OK).assertViolations();
-        history.addFetch(114, 115, NAME, "b", OK).assertViolations(Invariant.FORKS_ISOLATED);
-    }
-
-    @Test
-    void restServesDeletedTip() {
-        addDeletedBranch()
-                .addOperation(20, 21, new Request.ReadObjects(NAME, Set.of("b"), false), OK)
-                .assertViolations(Invariant.FORKS_ISOLATED);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true", "false"})
-    void deletedTipSurvivesRenameButNotFork(boolean isRename) {
-        addDeletedBranch()
-                .addOperation(20, 21, new Request.CopyRepository(COPY, NAME, isRename), OK)
-                .addListing(22, 23, COPY, Map.of(MAIN, "a"))
-                .addFetch(24, 25, COPY, "b", OK)
-                .assertViolations(isRename ? new Invariant[0] : new Invariant[] {Invariant.FORKS_ISOLATED});
-    }
-
-    @ParameterizedTest
-    @CsvSource({"gc", "detach", "public"})
-    void deletedTipIsServedAfterRevocation(String kind) {
-        Request revocation = kind.equals("public")
-                ? new Request.UpdateSettings(NAME, Map.of("public", true))
-                : new Request.RunMaintenance(NAME, List.of(kind));
-        addDeletedBranch()
-                .addOperation(20, 30, revocation, OK)
-                .addFetch(25, 35, NAME, "b", OK)
-                .assertViolations();
-        history.addFetch(31, 35, NAME, "b", OK).assertViolations(Invariant.FORKS_ISOLATED);
-    }
-
-    private HistoryBuilder addDeletedBranch() {
-        return history.addUpdate(10, 11, new RefChange(TOPIC, ZERO_ID, "b"), "a", OK)
-                .addUpdate(12, 13, new RefChange(TOPIC, "b", ZERO_ID), ZERO_ID, OK);
     }
 
     @Test

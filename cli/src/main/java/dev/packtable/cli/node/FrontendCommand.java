@@ -67,7 +67,6 @@ public final class FrontendCommand implements Callable<Integer> {
         registry.gauge("packtable.cache.off.heap.max.bytes", caches, StoreCaches::offHeapBytes);
         TableRepositoryStore store =
                 new TableRepositoryStore(tables, storeOptions, runtime, caches, ObjectHasher.SHA_1);
-        store.startNamePreload();
         CacheRefill cacheRefill = store.createCacheRefill(storeOptions.scratchDirectory());
         Future<?> refill = CompletableFuture.runAsync(cacheRefill::refillCache, runtime::startCpuTask)
                 .orTimeout(MAX_REFILL_WAIT.toSeconds(), TimeUnit.SECONDS);
@@ -76,7 +75,7 @@ public final class FrontendCommand implements Callable<Integer> {
                 serverConfig,
                 new FrontendServices(
                         store,
-                        store::clearCaches,
+                        caches::clear,
                         tables.metadata(),
                         registry,
                         () -> client.isReady() && refill.isDone() && warmUp.isDone(),

@@ -61,14 +61,14 @@ final class WarmUp {
                 var server = FrontendServer.start(
                         config,
                         new FrontendServices(
-                                store, store::clearCaches, tables.metadata(), registry, () -> true, List::of))) {
+                                store, caches::clear, tables.metadata(), registry, () -> true, List::of))) {
             WarmUpClient client = new WarmUpClient(server.getHttpPort(), secret);
             client.createRepositories();
             int roundCount = 0;
             do {
                 client.runRound();
                 if (++roundCount % ROUNDS_PER_COLD_ROUND == 0) {
-                    store.clearCaches();
+                    caches.clear();
                 }
             } while (roundCount < 2
                     || (roundCount < MAX_ROUND_COUNT && System.nanoTime() - startNanos < maxTime.toNanos()));

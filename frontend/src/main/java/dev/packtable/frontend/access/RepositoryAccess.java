@@ -4,8 +4,6 @@ import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.RepositoryStore;
-import java.util.Collection;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Opens repositories on behalf of callers. Thread-safe. */
 public final class RepositoryAccess {
@@ -27,11 +25,6 @@ public final class RepositoryAccess {
         }
         grant.requireAuthenticated();
         throw new RepositoryNotFoundException(name);
-    }
-
-    /** Like {@link #openReadable}, and prefetches for a fetch with {@code haves}. */
-    public Repository openForFetch(Grant grant, RepositoryName name, Collection<ObjectId> haves) {
-        return store.prefetchDuring(name, haves, grant.allows(Permission.READ, name), () -> openReadable(grant, name));
     }
 
     /** Opens a repository on which {@code grant} has {@code permission}. Being public does not count as one. */

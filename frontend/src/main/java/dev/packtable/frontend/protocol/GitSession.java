@@ -14,9 +14,6 @@ import dev.packtable.store.RequestContext;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Collection;
-import java.util.function.Supplier;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** One HTTP request or SSH command of a Git client. Not thread-safe. Closing it releases its admission slot. */
 public final class GitSession implements AutoCloseable {
@@ -50,9 +47,7 @@ public final class GitSession implements AutoCloseable {
             UploadPackV2.writeCapabilities(writer);
         } else {
             Repository repository = openRepository(Workload.SMALL);
-            if (call.service() == GitService.RECEIVE_PACK) {
-                repository.preparePush();
-            }
+
             if (call.isStateless()) {
                 writer.writeLine("# service=" + call.service().getProgramName());
                 writer.writeFlushPacket();
@@ -92,22 +87,12 @@ public final class GitSession implements AutoCloseable {
 
     /** Waits for a slot, and then reads the current grant and repository: a client can idle between commands. */
     Repository openRepository(Workload workload) {
-        return openRepository(
-                workload,
-                () -> call.service() == GitService.RECEIVE_PACK
-                        ? protocol.getAccess().openAuthorized(grant, call.repositoryName(), Permission.WRITE)
-                        : protocol.getAccess().openReadable(grant, call.repositoryName()));
-    }
 
-    Repository openForFetch(Collection<ObjectId> haves) {
-        return openRepository(
-                Workload.SMALL, () -> protocol.getAccess().openForFetch(grant, call.repositoryName(), haves));
-    }
-
-    private Repository openRepository(Workload workload, Supplier<Repository> opener) {
         permit.acquireSlot(workload);
         grant = call.authorize();
-        Repository repository = opener.get();
+        Repository repository = call.service() == GitService.RECEIVE_PACK
+                ? protocol.getAccess().openAuthorized(grant, call.repositoryName(), Permission.WRITE)
+                : protocol.getAccess().openReadable(grant, call.repositoryName());
         permit.recordPool(repository.getVersion().poolId());
         return repository;
     }

@@ -76,7 +76,7 @@ final class UploadPackV2 {
         if (arguments.getWants().isEmpty() && !isWaitingForDone) {
             return;
         }
-        Repository repository = session.openForFetch(haves);
+        Repository repository = session.openRepository(Workload.SMALL);
         boolean isNegotiating = isWaitingForDone || (!isDone && !haves.isEmpty());
         if (!isNegotiating || acknowledgeHaves(repository, isWaitingForDone)) {
             sendPack(repository);

@@ -14,17 +14,9 @@ public sealed interface ChunkAddress {
     int size();
 
     static ChunkAddress of(ByteString writeId, ChunkPointer pointer) {
-        if (!pointer.hasId()) {
-            return new Inline(pointer.getInlineContent().toByteArray());
-        }
-        return new Stored(createKey(writeId, pointer), pointer.getSize(), pointer.getFastDigest());
-    }
-
-    /** Returns the cell of a chunk that is not inline. */
-    static CellKey createKey(ByteString writeId, ChunkPointer pointer) {
-        return pointer.getRow().isEmpty()
-                ? new CellKey(pointer.getId(), writeId)
-                : new CellKey(pointer.getRow(), writeId.concat(pointer.getId()));
+        return pointer.hasId()
+                ? new Stored(new CellKey(pointer.getId(), writeId), pointer.getSize())
+                : new Inline(pointer.getInlineContent().toByteArray());
     }
 
     static List<ChunkAddress> listParts(StoredValue value) {
@@ -45,30 +37,8 @@ public sealed interface ChunkAddress {
                 .toList();
     }
 
-    /** A cell of the chunk table. {@code fastDigest} is empty if it is unknown, and does not count for equality. */
-    record Stored(CellKey key, int size, ByteString fastDigest) implements ChunkAddress, SharedCache.Key<byte[]> {
-        public Stored(CellKey key, int size) {
-            this(key, size, ByteString.EMPTY);
-        }
-
-        public ByteString getId() {
-            return ChunkDigests.parseId(key);
-        }
-
-        public ByteString getWriteId() {
-            return key.column().substring(0, WriteId.BYTES);
-        }
-
-        @Override
-        public boolean equals(Object other) {
-            return other instanceof Stored stored && size == stored.size && key.equals(stored.key);
-        }
-
-        @Override
-        public int hashCode() {
-            return key.hashCode();
-        }
-
+    /** A cell of the chunk table. */
+    record Stored(CellKey key, int size) implements ChunkAddress, SharedCache.Key<byte[]> {
         public PoolId getPool() {
             return WriteId.parse(key.column()).pool();
         }

@@ -6,9 +6,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.CellKey;
-import dev.packtable.table.CellVerifier;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.MissingCellException;
@@ -23,10 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
-/** Reads chunks, and verifies each against {@link ChunkDigests a digest} before any byte is used or cached. Thread-safe. */
+/** Reads chunks, and verifies each against its ID before any byte is used or cached. Thread-safe. */
 public final class ChunkStore {
     public static final int MAX_CHUNK_BYTES = 256 << 10;
 
@@ -35,7 +34,6 @@ public final class ChunkStore {
     private final SharedCache cache;
     private final OffHeapChunkCache offHeapCache;
     private final Predicate<WriteId> isReferenced;
-    private final IntSupplier clusterVersion;
     private final Counter readBytes;
     private final Counter writtenBytes;
 
@@ -45,9 +43,7 @@ public final class ChunkStore {
             SharedCache cache,
             OffHeapChunkCache offHeapCache,
             Predicate<WriteId> isReferenced,
-            IntSupplier clusterVersion,
             StoreRuntime runtime) {
-        this.clusterVersion = clusterVersion;
         this.runtime = runtime;
         this.isReferenced = isReferenced;
         this.table = table;
@@ -57,8 +53,12 @@ public final class ChunkStore {
         writtenBytes = runtime.getMetrics().counter("packtable.chunk.written.bytes");
     }
 
+    static ByteString computeId(byte[] chunk) {
+        return UnsafeByteOperations.unsafeWrap(Codecs.createDigest("SHA-256").digest(chunk));
+    }
+
     public ChunkWriter createWriter(WriteId writeId) {
-        return new ChunkWriter(table, runtime, clusterVersion, writeId, writtenBytes);
+        return new ChunkWriter(table, runtime, writeId, writtenBytes);
     }
 
     public byte[] read(ChunkAddress address) {
@@ -74,12 +74,9 @@ public final class ChunkStore {
         return resolveAll(addresses, stored -> cache.getAll(stored, this::readThroughOffHeapCache));
     }
 
-    /** Like {@link #readAll}, for a response only. It caches only off the heap, and accepts the fast digest. */
+    /** Like {@link #readAll}, but caches only off the heap. */
     public List<byte[]> readAllForStreaming(List<ChunkAddress> addresses) {
-        return resolveAll(
-                addresses,
-                stored -> cache.getAllWithoutCaching(
-                        stored, uncached -> readThroughOffHeapCache(uncached, /* needsIdCheck= */ false)));
+        return resolveAll(addresses, stored -> cache.getAllWithoutCaching(stored, this::readThroughOffHeapCache));
     }
 
     /**
@@ -106,7 +103,8 @@ public final class ChunkStore {
 
     /** Removes from the off-heap cache the chunks of {@code pool} that are not of {@code writeIds}. */
     public void evictOtherWrites(PoolId pool, Set<ByteString> writeIds) {
-        offHeapCache.removeIf(address -> address.getPool().equals(pool) && !writeIds.contains(address.getWriteId()));
+        offHeapCache.removeIf(address -> address.getPool().equals(pool)
+                && !writeIds.contains(address.key().column()));
     }
 
     /** Rewrites the missing and corrupt copies of chunks. */
@@ -118,20 +116,17 @@ public final class ChunkStore {
         }
     }
 
-    /** Returns the lost chunks, once each other one is intact on a write quorum. Throws like a read if one was deleted. */
-    public List<CellKey> findLost(List<CellKey> keys) {
+    /** Returns once each chunk is intact on a write quorum, and throws like a read if one is lost. */
+    public void confirmDurable(List<CellKey> keys) {
         List<CellKey> lostKeys = repair(keys).lostKeys();
-        for (CellKey key : lostKeys) {
-            if (classifyAbsence(key, new DataLossException(key)) instanceof UnavailableException deletion) {
-                throw deletion;
-            }
+        if (!lostKeys.isEmpty()) {
+            throw classifyAbsence(lostKeys.getFirst(), new DataLossException(lostKeys.getFirst()));
         }
-        return lostKeys;
     }
 
     /** Reads chunks that will not be needed again, bypassing the cache. */
     public List<byte[]> readOnce(List<ChunkAddress> addresses) {
-        return resolveAll(addresses, stored -> readCells(stored, ChunkDigests::matchesId));
+        return resolveAll(addresses, this::readCells);
     }
 
     /** Reads a value, bypassing the cache, for a caller that caches its parsed form. */
@@ -174,28 +169,19 @@ public final class ChunkStore {
     }
 
     private List<byte[]> readThroughOffHeapCache(List<ChunkAddress.Stored> addresses) {
-        return readThroughOffHeapCache(addresses, /* needsIdCheck= */ true);
-    }
-
-    private List<byte[]> readThroughOffHeapCache(List<ChunkAddress.Stored> addresses, boolean needsIdCheck) {
         Map<ChunkAddress.Stored, byte[]> chunks = new HashMap<>();
         List<ChunkAddress.Stored> missing = new ArrayList<>();
         for (ChunkAddress.Stored address : addresses) {
-            byte[] copy = offHeapCache.findCopy(address, needsIdCheck);
-            if (copy != null) {
+            byte[] copy = offHeapCache.contains(address) ? new byte[address.size()] : null;
+            if (copy != null && offHeapCache.tryRead(address, copy)) {
                 chunks.put(address, copy);
             } else {
                 missing.add(address);
             }
         }
-        List<byte[]> cells = missing.isEmpty()
-                ? List.of()
-                : readCells(missing, needsIdCheck ? ChunkDigests::matchesId : createFastVerifier(missing));
+        List<byte[]> cells = missing.isEmpty() ? List.of() : readCells(missing);
         for (int i = 0; i < cells.size(); i++) {
-            offHeapCache.add(
-                    missing.get(i),
-                    cells.get(i),
-                    needsIdCheck || missing.get(i).fastDigest().isEmpty());
+            offHeapCache.add(missing.get(i), cells.get(i));
             chunks.put(missing.get(i), cells.get(i));
         }
         return addresses.stream()
@@ -203,22 +189,11 @@ public final class ChunkStore {
                 .toList();
     }
 
-    private static CellVerifier createFastVerifier(List<ChunkAddress.Stored> addresses) {
-        Map<CellKey, ByteString> digests = new HashMap<>();
-        addresses.forEach(address -> digests.put(address.key(), address.fastDigest()));
-        return (key, value) -> {
-            ByteString digest = requireNonNull(digests.get(key));
-            return digest.isEmpty()
-                    ? ChunkDigests.matchesId(key, value)
-                    : ChunkDigests.computeFastDigest(value).equals(digest);
-        };
-    }
-
-    private List<byte[]> readCells(List<ChunkAddress.Stored> addresses, CellVerifier verifier) {
+    private List<byte[]> readCells(List<ChunkAddress.Stored> addresses) {
         readBytes.increment(addresses.stream().mapToDouble(ChunkAddress::size).sum());
         List<CellKey> keys = addresses.stream().map(ChunkAddress.Stored::key).toList();
         try {
-            return table.read(keys, verifier);
+            return table.read(keys, (key, value) -> computeId(value).equals(key.row()));
         } catch (DataLossException e) {
             throw classifyAbsence(e.getKey(), e);
         } catch (MissingCellException e) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Verified chunks, kept where the garbage collector neither copies them nor needs headroom for them. Thread-safe.
@@ -49,31 +48,12 @@ public final class OffHeapChunkCache implements AutoCloseable {
         return entry != null && entry.tryRead(destination, address.size());
     }
 
-    /** Returns a copy of a chunk, or null. With {@code needsIdCheck}, it is one that has been compared with its ID. */
-    byte @Nullable [] findCopy(ChunkAddress.Stored address, boolean needsIdCheck) {
-        Entry entry = entries.getIfPresent(address);
-        if (entry == null) {
-            return null;
-        }
-        byte[] copy = new byte[address.size()];
-        if (!entry.tryRead(copy, copy.length)) {
-            return null;
-        }
-        if (needsIdCheck && !entry.isIdChecked) {
-            if (!ChunkDigests.matchesId(address.key(), copy)) {
-                return null;
-            }
-            entry.isIdChecked = true;
-        }
-        return copy;
-    }
-
-    /** Offers a chunk that matches its ID or, unless {@code isIdChecked}, its fast digest. The cache may refuse it. */
-    void add(ChunkAddress.Stored address, byte[] chunk, boolean isIdChecked) {
+    /** Offers a verified chunk. The cache may refuse it. */
+    void add(ChunkAddress.Stored address, byte[] chunk) {
         // A read trusts the address's size, so a longer one would return bytes of the page's previous chunk.
         int[] pages = chunk.length == address.size() ? memory.tryWrite(chunk) : null;
         if (pages != null) {
-            entries.put(address, new Entry(pages, isIdChecked));
+            entries.put(address, new Entry(pages));
         }
     }
 
@@ -110,10 +90,8 @@ public final class OffHeapChunkCache implements AutoCloseable {
         private final int[] pages;
         private final StampedLock lock = new StampedLock();
         private boolean isFreed;
-        private volatile boolean isIdChecked;
 
-        Entry(int[] pages, boolean isIdChecked) {
-            this.isIdChecked = isIdChecked;
+        Entry(int[] pages) {
             this.pages = pages;
         }
 

@@ -11,7 +11,6 @@ import java.nio.ByteBuffer;
  * @param startVersion a version of the pool's metadata that the writer read before it stored anything
  */
 public record WriteId(PoolId pool, long startVersion, long nonce) {
-    static final int BYTES = 3 * Long.BYTES;
 
     public static WriteId parse(ByteString bytes) {
         ByteBuffer input = bytes.asReadOnlyByteBuffer();

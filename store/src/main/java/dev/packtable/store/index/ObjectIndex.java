@@ -78,15 +78,6 @@ public final class ObjectIndex {
         return found;
     }
 
-    /** Caches the numbers of up to one batch of {@code ids}. {@link #find} tests them before it uses them. */
-    public void prefetchNumbers(PoolId pool, Collection<ObjectId> ids) {
-        List<ObjectId> batch =
-                ids.stream().limit(BATCH_SIZE).distinct().sorted().toList();
-        if (!batch.isEmpty()) {
-            readCells(pool, batch, table::readRowsFromAny, (cell, i) -> addToCache(pool, batch.get(i), cell.object()));
-        }
-    }
-
     /** Like {@link #find}, for all IDs that start with {@code prefix}. */
     public Map<ObjectId, NumberedObject> findByPrefix(PoolId pool, AbbreviatedObjectId prefix, IntPredicate isValid) {
         ByteString wholeBytes = ByteString.fromHex(prefix.name().substring(0, prefix.length() / 2 * 2));

@@ -32,14 +32,12 @@ import org.eclipse.jgit.lib.ObjectId;
 final class DeltaResolver {
 
     private static final int ROOT_BATCH_SIZE = 8;
-    private static final int MAX_PREFETCHED_BASE_COUNT = 1024;
 
     private final RepositoryState state;
     private final SpooledPack pack;
     private final DeltaChildren children;
     private final PushDefects defects;
     private final ProgressCounter progress;
-    private final ParentPrefetch parents;
 
     DeltaResolver(
             RepositoryState state,
@@ -51,7 +49,6 @@ final class DeltaResolver {
         this.state = state;
         this.pack = pack;
         this.children = children;
-        parents = new ParentPrefetch(state);
         progress = new ProgressCounter(listener, "Resolving objects", pack.getEntryCount());
     }
 
@@ -60,31 +57,20 @@ final class DeltaResolver {
                 .filter(entry -> pack.getType(entry) != 0)
                 .toArray();
         resolveFromRoots(wholeEntries.length, (pending, i) -> pending.push(wholeEntries[i]));
-        parents.runBeside(this::resolveThinDeltas);
-        defects.refuseNewDefects();
-    }
 
-    private void resolveThinDeltas() {
         // A thin pack's base must be reachable from this repository. Being in the pool is not enough.
         var bases = List.copyOf(new ColdPoolPrefetch(state)
                 .findReachable(children.listMissingBases())
                 .entrySet());
-        if (!bases.isEmpty()) {
+        if (!isParallel() && !bases.isEmpty()) {
             state.getPool().prefetchRecentPushes(state.getReachable());
             new PoolObjects(state.getPool())
-                    .prefetch(bases.stream()
-                            .limit(MAX_PREFETCHED_BASE_COUNT)
-                            .map(base ->
-                                    state.getCopies().toEntry(base.getValue().number()))
-                            .toList());
+                    .prefetch(
+                            bases.stream().map(base -> base.getValue().number()).toList());
         }
         resolveFromRoots(bases.size(), (pending, i) -> {
             NumberedObject base = bases.get(i).getValue();
-            pushChildren(
-                    SpooledPack.toPoolKey(state.getCopies().toEntry(base.number())),
-                    bases.get(i).getKey(),
-                    base.type(),
-                    pending);
+            pushChildren(SpooledPack.toPoolKey(base.number()), bases.get(i).getKey(), base.type(), pending);
         });
         List<ObjectId> missingBases = children.listMissingBases();
         if (!missingBases.isEmpty()) {
@@ -92,6 +78,7 @@ final class DeltaResolver {
             throw new InvalidRequestException("the pack has unresolved deltas: base "
                     + Collections.min(missingBases).name() + " is missing");
         }
+        defects.refuseNewDefects();
     }
 
     private boolean isParallel() {
@@ -123,13 +110,7 @@ final class DeltaResolver {
         ObjectId id = state.getPool().getHasher().computeId(type, content);
         switch (type) {
             case OBJ_TREE -> rules.checkTree(ScratchSpace.toArray(content), defects.forObject(type, id));
-            case OBJ_COMMIT -> {
-                byte[] commit = ScratchSpace.toArray(content);
-                HeaderRules.checkCommit(commit, defects.forObject(type, id));
-                if (!isParallel()) {
-                    parents.addCommit(id, commit);
-                }
-            }
+            case OBJ_COMMIT -> HeaderRules.checkCommit(ScratchSpace.toArray(content), defects.forObject(type, id));
             case OBJ_TAG -> HeaderRules.checkTag(ScratchSpace.toArray(content), defects.forObject(type, id));
             default -> {}
         }

@@ -11,19 +11,19 @@ import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.segment.DataChunkAddress;
 import dev.packtable.store.segment.ObjectLocation;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.DataLossException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -31,16 +31,15 @@ import org.jspecify.annotations.Nullable;
 /** Compares pushed objects with the pool's copies of the same IDs, in parallel and in bounded memory. */
 final class DuplicateChecker {
     private static final int BATCH_SIZE = 512;
-    private static final int KEYS_PER_CONFIRMATION = 32;
 
     private final Pool pool;
     private final PoolObjects stored;
     private final SpooledPack pack;
     private final int[] numbers;
 
-    private final Set<CellKey> usedKeys = new LinkedHashSet<>();
-    private final Set<CellKey> lostKeys = ConcurrentHashMap.newKeySet();
-    private int confirmedKeyCount;
+    /** Whether each chunk that a comparison has used is durable on a write quorum. */
+    private final Map<DataChunkAddress, CompletableFuture<Boolean>> confirmations =
+            Collections.synchronizedMap(new IdentityHashMap<>());
 
     DuplicateChecker(Pool pool, SpooledPack pack, int[] numbers) {
         this.pool = pool;
@@ -59,39 +58,6 @@ final class DuplicateChecker {
      * @throws InvalidRequestException if a stored copy is intact and differs
      */
     int[] findLinkable(int[] entries) {
-        if (entries.length <= BATCH_SIZE) {
-            prefetchChains(entries);
-        }
-        int[] equalEntries;
-        do {
-            equalEntries = findEqual(entries);
-        } while (!confirmUsedChunks());
-        return equalEntries;
-    }
-
-    private void prefetchChains(int[] entries) {
-        try {
-            stored.prefetchContent(
-                    Arrays.stream(entries).mapToObj(entry -> numbers[entry]).toList());
-        } catch (DataLossException _) {
-            // The comparison finds out which objects are lost.
-        }
-    }
-
-    /** Returns whether each chunk that was first used since the last call is durable on a write quorum. */
-    private boolean confirmUsedChunks() {
-        List<CellKey> keys = usedKeys.stream().skip(confirmedKeyCount).toList();
-        confirmedKeyCount = usedKeys.size();
-        int lostKeyCount = lostKeys.size();
-        Parallel.forEachBatch(
-                pool.getRuntime(),
-                keys.size(),
-                KEYS_PER_CONFIRMATION,
-                (start, end) -> lostKeys.addAll(pool.getChunks().findLost(keys.subList(start, end))));
-        return lostKeys.size() == lostKeyCount;
-    }
-
-    private int[] findEqual(int[] entries) {
         boolean[] isLinkable = new boolean[entries.length];
         Parallel.forEachIndex(pool.getRuntime(), entries.length, BATCH_SIZE, () -> {
             Comparer comparer = new Comparer();
@@ -106,11 +72,11 @@ final class DuplicateChecker {
         return linkable.filter(new Comparer()::hasEqualContent).toArray();
     }
 
-    /** Records the chunks that it reads, and refuses a cached copy of a lost one. Not thread-safe. */
+    /** Reads stored entries only from confirmed chunks, so a cached copy of a lost chunk is never trusted. Not thread-safe. */
     private final class Comparer implements DeltaSource {
         private final ContentReader pushedReader = pack.createReader();
         private final ContentReader storedReader = new ContentReader(this, pool.getScratch());
-        private final Set<DataChunkAddress> usedChunks = Collections.newSetFromMap(new IdentityHashMap<>());
+        private final Set<DataChunkAddress> confirmedChunks = Collections.newSetFromMap(new IdentityHashMap<>());
 
         boolean isLinkable(int entry) {
             return hasEqualPayload(entry) || hasEqualContent(entry);
@@ -152,9 +118,9 @@ final class DuplicateChecker {
         @Override
         public Entry getEntry(int number) {
             ObjectLocation location = pool.locate(number);
-            if (!usedChunks.contains(location.chunk())) {
-                recordUse(location.chunk(), number);
-                usedChunks.add(location.chunk());
+            if (!confirmedChunks.contains(location.chunk())) {
+                confirmChunk(location.chunk(), number);
+                confirmedChunks.add(location.chunk());
             }
             return stored.readEntry(location);
         }
@@ -164,19 +130,24 @@ final class DuplicateChecker {
             return null;
         }
 
-        private void recordUse(DataChunkAddress chunk, int number) {
-            List<CellKey> keys = new ArrayList<>(chunk.listKeys());
-            if (chunk.data() instanceof ChunkAddress.Inline) {
-                keys.addAll(ChunkAddress.listKeys(ChunkAddress.listParts(
-                        pool.getSegmentOrThrow(number).record().getHeader())));
+        private void confirmChunk(DataChunkAddress chunk, int number) {
+            CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
+            CompletableFuture<Boolean> running = confirmations.putIfAbsent(chunk, confirmation);
+            if (running != null) {
+                Tasks.getResult(pool.getRuntime(), running);
+                return;
             }
-            for (CellKey key : keys) {
-                if (lostKeys.contains(key)) {
-                    throw new DataLossException(key);
+            try {
+                List<CellKey> keys = new ArrayList<>(chunk.listKeys());
+                if (chunk.data() instanceof ChunkAddress.Inline) {
+                    keys.addAll(ChunkAddress.listKeys(ChunkAddress.listParts(
+                            pool.getSegmentOrThrow(number).record().getHeader())));
                 }
-            }
-            synchronized (usedKeys) {
-                usedKeys.addAll(keys);
+                pool.getChunks().confirmDurable(keys);
+                confirmation.complete(true);
+            } catch (RuntimeException | Error e) {
+                confirmation.completeExceptionally(e);
+                throw e;
             }
         }
     }

@@ -6,13 +6,11 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import dev.packtable.store.graph.GraphBuilder;
-import dev.packtable.store.graph.TreeWalker;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.EntryEncoding;
 import dev.packtable.store.layout.ExpansionBudget;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.pool.CopyMap;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.RefRecord;
@@ -20,9 +18,6 @@ import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
-import dev.packtable.store.support.MemoryBudget.Item;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectFunction;
 import java.nio.IntBuffer;
 import java.util.Arrays;
@@ -43,10 +38,8 @@ final class NumberedHistory {
     private final PushedHistory history;
     private final int[] tips;
     private final IntBuffer numbers;
-    private final IntBuffer entryNumbers;
     private final BitSet numberedEntries = new BitSet();
-    private final BitSet copiedEntries = new BitSet();
-    private final PoolMatch match;
+    private final BitSet newEntries;
     private final int[] supersedingEntries;
     private final List<PushedNode> order;
     private final GraphBuilder graph;
@@ -77,8 +70,7 @@ final class NumberedHistory {
         this.history = history;
         tips = history.getTipHandles(tipIds);
         numbers = pack.getScratch().allocateInts(match.numbers().length).put(0, match.numbers());
-        entryNumbers = pack.getScratch().allocateInts(numbers.limit()).put(0, match.entryNumbers());
-        this.match = match;
+        newEntries = match.newEntries();
         supersedingEntries = match.listSupersedingEntries()
                 .filter(entry -> history.findNode(entry) == null || history.isConnected(entry))
                 .toArray();
@@ -91,50 +83,6 @@ final class NumberedHistory {
     /** Returns the entries that are new to the pool, and so need index cells. */
     BitSet getNumberedEntries() {
         return numberedEntries;
-    }
-
-    /** Returns the duplicates of which the repository keeps a copy. */
-    BitSet getCopiedEntries() {
-        return copiedEntries;
-    }
-
-    NumberedObject getStoredEntry(int entry) {
-        return new NumberedObject(entryNumbers.get(entry), pack.getType(entry));
-    }
-
-    /** Returns, by object number, the entries that differ from those of the repository's {@link CopyMap}. */
-    Int2IntMap listRemappedObjects(PushSnapshot snapshot) {
-        Int2IntMap entriesByObject = new Int2IntOpenHashMap();
-        CopyMap copies = state.getCopies();
-        for (int entry = 0; entry < numbers.limit(); entry++) {
-            if (entryNumbers.get(entry) != SegmentContent.NO_NUMBER
-                    && entryNumbers.get(entry) != copies.toEntry(numbers.get(entry))) {
-                entriesByObject.put(numbers.get(entry), entryNumbers.get(entry));
-                reserveRemappedObjects(entriesByObject);
-            }
-        }
-        RepositoryState source = snapshot.source();
-        // For an object that the repository no longer reaches, its map can name a copy that a salvage has removed.
-        if (source != null
-                && !(source.getCopies().layers().isEmpty() && copies.layers().isEmpty())) {
-            RoaringBitmap borrowed = RoaringBitmap.andNot(computeReachable(Arrays.stream(tips)), state.getReachable());
-            RoaringBitmap.and(borrowed, source.getReachable()).stream()
-                    .filter(object -> snapshot.toEntry(object) != copies.toEntry(object))
-                    .forEach(object -> {
-                        entriesByObject.putIfAbsent(object, snapshot.toEntry(object));
-                        reserveRemappedObjects(entriesByObject);
-                    });
-        }
-        return entriesByObject;
-    }
-
-    private void reserveRemappedObjects(Int2IntMap entriesByObject) {
-        pack.getReservation().growTo(Item.REMAPPED_OBJECT, entriesByObject.size());
-    }
-
-    private RoaringBitmap computeReachable(IntStream handles) {
-        return graph.getGraph()
-                .computeReachable(handles.mapToObj(this::getObject).toList());
     }
 
     /** Returns the number of each entry, or {@link SegmentContent#NO_NUMBER}. The caller must not modify it. */
@@ -182,55 +130,35 @@ final class NumberedHistory {
     }
 
     /** Returns what to store, or nothing if the pool has every object. */
-    Optional<SegmentContent> createSegmentContent(Int2IntMap remappedObjects, boolean isPublic) {
+    Optional<SegmentContent> createSegmentContent() {
         BitSet storedEntries = (BitSet) numberedEntries.clone();
-        storedEntries.or(copiedEntries);
         Arrays.stream(supersedingEntries).forEach(storedEntries::set);
         if (storedEntries.isEmpty()) {
             return Optional.empty();
         }
-        RoaringBitmap tipTree = Codecs.collectBitmap(computeTipTree().stream()
-                .map(object ->
-                        remappedObjects.getOrDefault(object, state.getCopies().toEntry(object))));
         int group = state.getId().getLayoutGroup();
         return Optional.of(new SegmentContent(
                 pack,
                 storedEntries,
-                entryNumbers,
+                numbers,
                 EntryEncoding.ofPush(pack),
                 _ -> group,
                 group,
-                tipTree,
+                computeTipTree(),
                 listSuperseded(),
-                toEntryNumbers(copiedEntries),
-                isPublic ? toEntryNumbers(storedEntries) : new RoaringBitmap(),
                 graph.listStoredNodes()));
     }
 
-    private RoaringBitmap toEntryNumbers(BitSet entries) {
-        return Codecs.collectBitmap(entries.stream().map(entryNumbers::get));
-    }
-
     private RoaringBitmap computeTipTree() {
+        PushedNode tip = tips.length == 0 ? null : history.findNode(tips[0]);
         boolean isImport = state.getPool().getManifest().getSegments().isEmpty()
-                || pack.getRuntime()
-                        .exceeds(
-                                Threshold.INCREMENTAL_PUSH_OBJECT_COUNT,
-                                (long) numberedEntries.cardinality() + copiedEntries.cardinality());
-        if (!isImport || tips.length == 0 || tips[0] < 0 || pack.getType(tips[0]) != OBJ_COMMIT) {
-            return new RoaringBitmap();
-        }
-        if (copiedEntries.get(tips[0])) {
-            return new TreeWalker(state.getPool())
-                    .getClosure(graph.getGraph().getNode(numbers.get(tips[0])).getRoot());
-        }
-        PushedNode tip = history.findNode(tips[0]);
+                || pack.getRuntime().exceeds(Threshold.INCREMENTAL_PUSH_OBJECT_COUNT, numberedEntries.cardinality());
         // An attempt that assumes all objects to be new has no number for a resent one that its commits only inherit.
-        return tip == null
-                ? new RoaringBitmap()
-                : toBitmap(Arrays.stream(history.listTreeClosure(tip.root))
+        return isImport && tip != null && tip.type == OBJ_COMMIT
+                ? toBitmap(Arrays.stream(history.listTreeClosure(tip.root))
                         .filter(handle -> handle < 0 || numbers.get(handle) != SegmentContent.NO_NUMBER)
-                        .toArray());
+                        .toArray())
+                : new RoaringBitmap();
     }
 
     RoaringBitmap listSuperseded() {
@@ -240,8 +168,8 @@ final class NumberedHistory {
     private void assignNumbers(IntUnaryOperator allocator) {
         IntBuffer entries = pack.getScratch().allocateInts(numbers.limit());
         IntConsumer addIfNew = handle -> {
-            if (needsNumber(handle)) {
-                (numbers.get(handle) == SegmentContent.NO_NUMBER ? numberedEntries : copiedEntries).set(handle);
+            if (handle >= 0 && numbers.get(handle) == SegmentContent.NO_NUMBER && !numberedEntries.get(handle)) {
+                numberedEntries.set(handle);
                 entries.put(handle);
             }
         };
@@ -252,7 +180,6 @@ final class NumberedHistory {
             addIfNew.accept(node.handle);
         }
         Arrays.stream(tips).forEach(addIfNew);
-        listCopiesBelowDuplicates().forEach(addIfNew);
         if (!new ExpansionBudget(pack)
                 .tryCharge(IntStream.range(0, entries.position())
                         .map(entries::get)
@@ -268,41 +195,14 @@ final class NumberedHistory {
         }
         int firstNumber = allocator.applyAsInt(entries.position());
         for (int i = 0; i < entries.position(); i++) {
-            entryNumbers.put(entries.get(i), firstNumber + i);
+            numbers.put(entries.get(i), firstNumber + i);
         }
-        numberedEntries.stream().forEach(entry -> numbers.put(entry, entryNumbers.get(entry)));
-    }
-
-    private boolean needsNumber(int handle) {
-        return handle >= 0
-                && entryNumbers.get(handle) == SegmentContent.NO_NUMBER
-                && !numberedEntries.get(handle)
-                && !copiedEntries.get(handle);
-    }
-
-    /** A duplicate commit or tag has no node in {@code order}, so the pool's graph tells which entries it reaches. */
-    private IntStream listCopiesBelowDuplicates() {
-        BitSet candidates = new BitSet();
-        IntStream.range(0, numbers.limit())
-                .filter(entry -> numbers.get(entry) != SegmentContent.NO_NUMBER && needsNumber(entry))
-                .forEach(candidates::set);
-        if (candidates.isEmpty()) {
-            return IntStream.empty();
-        }
-        RoaringBitmap reached = computeReachable(
-                IntStream.concat(Arrays.stream(tips), order.stream().flatMapToInt(node -> Arrays.stream(node.parents)))
-                        .filter(handle -> handle >= 0
-                                && history.findNode(handle) == null
-                                && !match.newEntries().get(handle)));
-        return candidates.stream().filter(entry -> reached.contains(numbers.get(entry)));
     }
 
     /** Only a blob can be stored without a referrer: the pool must hold all that any other object refers to. */
     private boolean hasUnreferencedBase(int entry) {
         int base = pack.getBaseKey(entry);
-        return pack.getType(entry) == OBJ_BLOB
-                && needsNumber(base)
-                && (match.newEntries().get(base) || numbers.get(base) != SegmentContent.NO_NUMBER);
+        return pack.getType(entry) == OBJ_BLOB && base >= 0 && newEntries.get(base) && !numberedEntries.get(base);
     }
 
     private void addGraphNode(PushedNode node) {

@@ -2,7 +2,6 @@ package dev.packtable.store.ingest;
 
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.pool.CopyMap;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
@@ -16,12 +15,10 @@ import org.roaringbitmap.RoaringBitmap;
  * How the objects of a pack relate to a pool.
  *
  * @param numbers by entry, the number that the pool has for the object, or {@code NO_NUMBER}
- * @param entryNumbers by entry, the number of the stored entry that the repository will be sent, or {@code NO_NUMBER} if the
- *     push must store one; for a duplicate, that is a {@link CopyMap copy}
  * @param newEntries the entries of which the pool has no good copy; those that have a number replace a lost copy
  * @param duplicates the numbers of the pool's objects that the client has proved to have
  */
-record PoolMatch(int[] numbers, int[] entryNumbers, BitSet newEntries, RoaringBitmap duplicates) {
+record PoolMatch(int[] numbers, BitSet newEntries, RoaringBitmap duplicates) {
 
     /** Returns whether the pack is small, and none of its objects is known to be in the pool. Reads nothing. */
     static boolean isLikelyAllNew(Pool pool, SpooledPack pack) {
@@ -33,36 +30,24 @@ record PoolMatch(int[] numbers, int[] entryNumbers, BitSet newEntries, RoaringBi
     static PoolMatch assumeAllNew(PackIndex packIndex) {
         int[] numbers = new int[packIndex.getPack().getEntryCount()];
         Arrays.fill(numbers, SegmentContent.NO_NUMBER);
-        return new PoolMatch(numbers, numbers, packIndex.getDistinctEntries(), new RoaringBitmap());
+        return new PoolMatch(numbers, packIndex.getDistinctEntries(), new RoaringBitmap());
     }
 
     /** Looks up every object, and checks each duplicate against its stored copy. */
-    static PoolMatch compute(PushSnapshot snapshot, PackIndex packIndex) {
-        Pool pool = snapshot.getPool();
-        RoaringBitmap copies = new RoaringBitmap();
+    static PoolMatch compute(Pool pool, PackIndex packIndex) {
         PoolMatch allNew = assumeAllNew(packIndex);
         int[] numbers = allNew.numbers();
         BitSet newEntries = allNew.newEntries();
-        PoolScan.Visitor addNumber = (entry, number) -> {
-            if (pool.isLive(number)) {
-                numbers[entry] = number;
-            } else if (pool.isLiveEntry(number)) {
-                synchronized (copies) {
-                    copies.add(number);
-                }
-            }
-        };
         boolean isScanned = PoolScan.isCheaperThanLookups(pool, newEntries.cardinality())
-                && PoolScan.tryFindNumbers(pool, packIndex, addNumber);
+                && PoolScan.tryFindNumbers(pool, packIndex, numbers);
         if (!isScanned && !pool.getManifest().getSegments().isEmpty()) {
             packIndex.forEachIdBatch(
                     newEntries,
-                    (entries, ids) -> pool.getIndex()
-                            .readCells(
-                                    pool.getId(),
-                                    ids,
-                                    (cell, i) -> addNumber.visit(
-                                            entries[i], cell.object().number())));
+                    (entries, ids) -> pool.getIndex().readCells(pool.getId(), ids, (cell, i) -> {
+                        if (pool.isLive(cell.object().number())) {
+                            numbers[entries[i]] = cell.object().number();
+                        }
+                    }));
         }
         BitSet matched = new BitSet();
         newEntries.stream()
@@ -75,10 +60,7 @@ record PoolMatch(int[] numbers, int[] entryNumbers, BitSet newEntries, RoaringBi
                 : new DuplicateChecker(pool, packIndex.getPack(), numbers).findLinkable(matchedEntries);
         Arrays.stream(linkedEntries).forEach(newEntries::clear);
         return new PoolMatch(
-                numbers,
-                EntryLinker.chooseEntries(snapshot, packIndex, numbers, newEntries, copies),
-                newEntries,
-                Codecs.collectBitmap(matched.stream().map(entry -> numbers[entry])));
+                numbers, newEntries, Codecs.collectBitmap(matched.stream().map(entry -> numbers[entry])));
     }
 
     IntStream listSupersedingEntries() {

@@ -7,6 +7,7 @@ import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.table.DataLossException;
 import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Finds the objects of a large pack in a pool by reading all the pool's local indexes. These are chunks, so all storage
@@ -20,11 +21,6 @@ final class PoolScan {
 
     private PoolScan() {}
 
-    /** Called from several threads. */
-    interface Visitor {
-        void visit(int entry, int number);
-    }
-
     static boolean isCheaperThanLookups(Pool pool, int packObjectCount) {
         long poolObjectCount = pool.getManifest().getSegments().stream()
                 .mapToLong(segment -> segment.record().getObjectCount())
@@ -34,12 +30,13 @@ final class PoolScan {
     }
 
     /**
-     * Visits each number that {@code pool} stores for an entry, live or not. Returns false if a local index is lost,
+     * Sets {@code numbers[entry]} for each entry that is live in {@code pool}. Returns false if a local index is lost,
      * since the result may then lack entries.
      */
-    static boolean tryFindNumbers(Pool pool, PackIndex packIndex, Visitor visitor) {
+    static boolean tryFindNumbers(Pool pool, PackIndex packIndex, int[] numbers) {
         try {
             pool.loadSegments(pool.getManifest().getSegments());
+            RoaringBitmap live = pool.listLiveNumbers();
             List<ChunkAddress> localIndexes = pool.getManifest().getSegments().stream()
                     .flatMap(segment -> pool.getSegment(segment).listLocalIndexes().stream())
                     .toList();
@@ -51,8 +48,8 @@ final class PoolScan {
                             .flatMap(ObjectInfo::parseAll)
                             .forEach(object -> {
                                 int entry = packIndex.findEntry(object.id());
-                                if (entry != PackIndex.NOT_FOUND) {
-                                    visitor.visit(entry, object.number());
+                                if (entry != PackIndex.NOT_FOUND && live.contains(object.number())) {
+                                    numbers[entry] = object.number();
                                 }
                             }));
             return true;

@@ -45,9 +45,7 @@ record PushAttempt(
         if (earlier != null) {
             commands.rejectNonFastForwards(state, earlier.nonFastForwardRefs());
             new SizeLimit(state, packIndex.getPack()).check(commands, earlier);
-            if (commands.getPending().equals(earlier.commands())
-                    && earlier.isPublishable(pool)
-                    && !earlier.remapsReachableObject(state)) {
+            if (commands.getPending().equals(earlier.commands()) && earlier.isPublishable(pool)) {
                 pool.getRuntime().recordPath(RarePath.PUSH_REUSES_STAGED_WORK);
                 return commit(commands, earlier, retry.refs());
             }
@@ -64,7 +62,7 @@ record PushAttempt(
                 && !hasOldTip(commands)
                 && !SizeLimit.isSet(state)
                 && PoolMatch.isLikelyAllNew(pool, packIndex.getPack());
-        PoolMatch match = assumesAllNew ? PoolMatch.assumeAllNew(packIndex) : PoolMatch.compute(snapshot, packIndex);
+        PoolMatch match = assumesAllNew ? PoolMatch.assumeAllNew(packIndex) : PoolMatch.compute(pool, packIndex);
         // Counts of new objects would tell the client which of its objects a sibling fork has.
         ProgressListener progress = pool.getManifest().getSegments().isEmpty() ? listener : ProgressListener.NONE;
         PushValidator validator = new PushValidator(snapshot, packIndex, match, commands);

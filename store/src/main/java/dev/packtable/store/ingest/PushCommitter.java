@@ -11,7 +11,6 @@ import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RefOverlay;
 import dev.packtable.store.refs.RefTargetCheck;
-import dev.packtable.store.refs.ReplacedTips;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.SettingsChanges;
 import dev.packtable.store.refs.StagedRefs;
@@ -53,14 +52,12 @@ record PushCommitter(RepositoryState state, StagedPush push, String subject) {
         if (refs != null || SizeLimit.isSet(state)) {
             write.requireNoneNewer(PoolCell.REF.getRange(state.getId().member()));
         }
-        RepositoryRecord record = addCopyLayer(refs == null ? state.getRecord() : refs.record(), write);
-        chooseDefaultBranch(record)
+        chooseDefaultBranch(refs == null ? state.getRecord() : refs.record())
                 .ifPresent(changed -> SettingsChanges.addChange(write, state, changed, SettingsChanges.Origin.PUSH));
         RefLog.append(write, state, push.commands(), subject);
         push.segment().ifPresent(segment -> segment.addTo(write, pool));
         if (push.hasDroppedHistory()) {
             write.put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY);
-            ReplacedTips.addCell(write, state, push.listReplacedRefs());
         }
         checkPublishedRefs(refs);
         if (!write.tryCommit()) {
@@ -68,19 +65,6 @@ record PushCommitter(RepositoryState state, StagedPush push, String subject) {
         }
         push.segment().ifPresent(segment -> segment.onPublished(pool));
         return true;
-    }
-
-    /** Returns {@code record} with the push's copies, and adds that to {@code write} if it has any. */
-    private RepositoryRecord addCopyLayer(RepositoryRecord record, PoolWrite write) {
-        if (push.entriesByObject().isEmpty()) {
-            return record;
-        }
-        RepositoryRecord changed = record.toBuilder()
-                .clearCopyLayers()
-                .addAllCopyLayers(state.getCopies().writeLayer(push.entriesByObject()))
-                .build();
-        write.add(state.replaceRecord(changed));
-        return changed;
     }
 
     /** Returns {@code record} with a pushed branch as its default, if nobody has chosen one. */

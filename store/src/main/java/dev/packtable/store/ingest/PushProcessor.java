@@ -27,7 +27,6 @@ public final class PushProcessor {
     private final MemoryBudget memory;
     private final long maxPackBytes;
     private final SegmentStager stager;
-    private final PushPreparer preparer;
 
     public PushProcessor(StoreRuntime runtime, MemoryBudget memory, long maxPackBytes) {
         this(runtime, memory, maxPackBytes, new SegmentStager(new NumberAllocator(), /* needsCollisionCheck= */ true));
@@ -38,16 +37,6 @@ public final class PushProcessor {
         this.memory = memory;
         this.maxPackBytes = maxPackBytes;
         this.stager = stager;
-        preparer = new PushPreparer(runtime, stager.numbers());
-    }
-
-    /** See {@link PushPreparer#startPreparation}. */
-    public void preparePush(RepositoryState state) {
-        preparer.startPreparation(state);
-    }
-
-    public void dropNumberBlocks() {
-        stager.numbers().dropBlocks();
     }
 
     /** Returns a processor of packs that were read from another pool, and so need no collision detection and may have any defect. */

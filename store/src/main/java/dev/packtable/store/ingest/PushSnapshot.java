@@ -27,13 +27,6 @@ record PushSnapshot(RepositoryState state, @Nullable RepositoryState source) {
                 || (source != null && source.getReachable().contains(number));
     }
 
-    /** Returns the stored entry of an object for which {@link #isReachable} holds. */
-    int toEntry(int number) {
-        return (source == null || state.getReachable().contains(number) ? state : source)
-                .getCopies()
-                .toEntry(number);
-    }
-
     Map<ObjectId, NumberedObject> findReachable(Collection<ObjectId> ids) {
         // In a repository that verify has yet to repair, a number can be reachable without being live.
 

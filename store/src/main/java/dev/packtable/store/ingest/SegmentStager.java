@@ -1,7 +1,6 @@
 package dev.packtable.store.ingest;
 
 import dev.packtable.store.ProgressListener;
-import dev.packtable.store.RefCommand;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.CollisionDetector;
 import dev.packtable.store.index.IndexCell;
@@ -11,10 +10,8 @@ import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.NumberAllocator;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.refs.RefEntry;
-import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.Tasks;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,22 +34,13 @@ record SegmentStager(NumberAllocator numbers, boolean needsCollisionCheck) {
                         ? RefEntry.ofDeletion(command.name())
                         : new RefEntry(command.name(), history.createRefRecord(command.newId())))
                 .toList();
-        Int2IntMap entriesByObject = history.listRemappedObjects(push.snapshot());
         return new StagedPush(
                 push.commands(),
                 push.nonFastForwardRefs(),
                 updates,
                 history.getNodes(),
                 history.listSuperseded(),
-                entriesByObject,
-                history.createSegmentContent(entriesByObject, isPublic(push))
-                        .map(content -> writeSegment(push, history, content, progress)));
-    }
-
-    private static boolean isPublic(ValidatedPush push) {
-        RepositoryState state = push.snapshot().state();
-        return state.getRecord().getIsPublic()
-                && push.commands().stream().map(RefCommand::name).noneMatch(state.getSettings()::isHidden);
+                history.createSegmentContent().map(content -> writeSegment(push, history, content, progress)));
     }
 
     private StagedSegment writeSegment(
@@ -88,14 +76,6 @@ record SegmentStager(NumberAllocator numbers, boolean needsCollisionCheck) {
 
     private static void writeIndexCells(
             ValidatedPush push, WriteId writeId, NumberedHistory history, Map<WriteId, RoaringBitmap> competitors) {
-        // A copy competes with no other cell. Its own lets a later push share it.
-        push.packIndex()
-                .forEachIdBatch(
-                        history.getCopiedEntries(),
-                        (entries, ids) -> push.snapshot()
-                                .getPool()
-                                .getIndex()
-                                .writeCells(writeId, ids, i -> history.getStoredEntry(entries[i])));
         push.packIndex().forEachIdBatch(history.getNumberedEntries(), (entries, ids) -> {
             List<IndexCell> otherCells =
                     push.snapshot().getPool().getIndex().writeCells(writeId, ids, i -> history.getObject(entries[i]));

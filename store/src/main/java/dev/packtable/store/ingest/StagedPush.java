@@ -6,8 +6,6 @@ import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.refs.RefEntry;
-import dev.packtable.store.refs.RepositoryState;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectFunction;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +19,6 @@ import org.roaringbitmap.RoaringBitmap;
  * @param updates the new value of each ref of {@code commands}
  * @param nodes the new graph nodes by number
  * @param superseded the pool's lost objects that {@code segment} replaces
- * @param entriesByObject what the push adds to the repository's {@link dev.packtable.store.pool.CopyMap}
  * @param segment empty if the pool has every object
  */
 record StagedPush(
@@ -30,7 +27,6 @@ record StagedPush(
         List<RefEntry> updates,
         Int2ObjectFunction<GraphNode> nodes,
         RoaringBitmap superseded,
-        Int2IntMap entriesByObject,
         Optional<StagedSegment> segment) {
     Graph getGraph(Pool pool) {
         return new Graph(pool, nodes);
@@ -44,34 +40,17 @@ record StagedPush(
                         .map(RefEntry::getTarget)
                         .toList());
         reachable.or(superseded);
-        reachable.add(entriesByObject.values().toIntArray());
         return reachable;
     }
 
     boolean hasDroppedHistory() {
-        return !listReplacedRefs().isEmpty();
-    }
-
-    /** Returns the names of the refs that the push deletes, or updates without a fast-forward. */
-    List<String> listReplacedRefs() {
-        return commands.stream()
-                .filter(command -> command.isDelete() || nonFastForwardRefs.contains(command.name()))
-                .map(RefCommand::name)
-                .toList();
+        return commands.stream().anyMatch(command -> command.isDelete() || nonFastForwardRefs.contains(command.name()));
     }
 
     /** Returns whether the numbering is still valid in {@code pool}, and GC has removed nothing that it needs. */
     boolean isPublishable(Pool pool) {
         return (pool.getDead().isEmpty() || !reachesDeadObject(pool))
                 && segment.stream().allMatch(staged -> staged.isPublishable(pool));
-    }
-
-    /** Returns whether a concurrent push has given {@code state} its entry for one of the duplicates. */
-    boolean remapsReachableObject(RepositoryState state) {
-        return entriesByObject
-                .keySet()
-                .intStream()
-                .anyMatch(object -> state.getReachable().contains(object));
     }
 
     private boolean reachesDeadObject(Pool pool) {

@@ -71,8 +71,7 @@ record StagedSegment(
         write.require(Condition.requireAbsent(PoolCell.SEGMENT_FENCE.getKey(writeId.nonce())))
                 .add(PoolCell.PUSHED_SEGMENT.createPut(stored.record(), writeId.nonce()));
         competitors.forEach((competitor, numbers) -> {
-            // A published competitor that is not live has stored copies.
-            if (RoaringBitmap.andNot(numbers, pool.getDead()).stream().anyMatch(number -> !pool.isStored(number))) {
+            if (!RoaringBitmap.andNot(numbers, pool.getDead()).isEmpty()) {
                 pool.getRuntime().recordPath(RarePath.PUSH_FENCES_COMPETITOR);
                 write.require(Condition.requireAbsent(PoolCell.PUSHED_SEGMENT.getKey(competitor.nonce())))
                         .requireNoneNewer(PoolCell.COMPACTED_SEGMENT.getRange())
@@ -87,8 +86,6 @@ record StagedSegment(
                 stored.record().getStoredBytes());
         if (isSmall(content)) {
             content.storedEntries().stream()
-                    .filter(entry ->
-                            !content.copies().contains(content.numbers().get(entry)))
                     .forEach(entry -> pool.getIndex()
                             .addToCache(
                                     pool.getId(),

@@ -147,7 +147,7 @@ final class DeltaPlan {
                 .filter(entry -> baseKeys.get(entry) == NO_BASE
                         && baseHints.get(entry) != NO_BASE
                         && !content.isInTipTree(entry)
-                        && pool.isLiveEntry(baseHints.get(entry)))
+                        && pool.isLive(baseHints.get(entry)))
                 .forEach(hintedEntries::set);
         RoaringBitmap hints = Codecs.collectBitmap(hintedEntries.stream().map(baseHints::get));
         ScratchIntMap entriesByNumber = new ScratchIntMap(pool.getScratch(), hints.getCardinality());

@@ -8,7 +8,6 @@ import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.Payload;
-import dev.packtable.store.pool.CopyMap;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.SegmentHeader;
@@ -187,20 +186,9 @@ public final class SegmentBuilder {
                 () -> deltas.getBaseId(entry));
     }
 
-    private SegmentHeader addEntrySets(SegmentHeader header) {
-        if (content.copies().isEmpty() && (content.publicEntries().isEmpty() || !CopyMap.isWritable(pool))) {
-            return header;
-        }
-        RoaringBitmap numbers = Codecs.decodeBitmap(header.getNumbers());
-        return header.toBuilder()
-                .setCopies(Codecs.encodeBitmap(RoaringBitmap.and(content.copies(), numbers)))
-                .setPublicEntries(Codecs.encodeBitmap(RoaringBitmap.and(content.publicEntries(), numbers)))
-                .build();
-    }
-
     private Result finish() {
         pack.getSpool().verifyChecksum();
-        SegmentHeader header = addEntrySets(writer.finish(content.nodes()));
+        SegmentHeader header = writer.finish(content.nodes());
         StoredValue storedHeader = chunks.writeValue(header.toByteString());
         chunks.flush();
         RoaringBitmap numbers = Codecs.decodeBitmap(header.getNumbers());
@@ -209,7 +197,6 @@ public final class SegmentBuilder {
                 .setMinNumber(numbers.isEmpty() ? 0 : numbers.first())
                 .setMaxNumber(numbers.isEmpty() ? 0 : numbers.last())
                 .setObjectCount(numbers.getCardinality())
-                .setCopyCount(Codecs.decodeBitmap(header.getCopies()).getCardinality())
                 .setNodeCount(content.nodes().size())
                 .setNodeBytes(content.nodes().stream()
                         .mapToLong(GraphNode::getSerializedSize)

@@ -18,8 +18,6 @@ import org.roaringbitmap.RoaringBitmap;
  * @param tipTree the objects that a depth-1 clone should be able to copy: they are kept together, and are deltas only
  *     against each other
  * @param superseded the objects that replace lost copies
- * @param copies the numbers of the entries that are copies of objects with other numbers
- * @param publicEntries the numbers of the entries that a public repository has held
  */
 public record SegmentContent(
         SpooledPack pack,
@@ -30,24 +28,12 @@ public record SegmentContent(
         int firstGroup,
         RoaringBitmap tipTree,
         RoaringBitmap superseded,
-        RoaringBitmap copies,
-        RoaringBitmap publicEntries,
         List<GraphNode> nodes) {
     public static final int NO_NUMBER = DeltaSource.NO_BASE;
 
     public SegmentContent withEncoding(EntryEncoding newEncoding) {
         return new SegmentContent(
-                pack,
-                storedEntries,
-                numbers,
-                newEncoding,
-                groups,
-                firstGroup,
-                tipTree,
-                superseded,
-                copies,
-                publicEntries,
-                nodes);
+                pack, storedEntries, numbers, newEncoding, groups, firstGroup, tipTree, superseded, nodes);
     }
 
     int getNumber(int key) {

@@ -10,7 +10,6 @@ import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.layout.Upstream;
 import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
@@ -69,8 +68,7 @@ final class CompactionInput {
     }
 
     /** Lays out what {@code upstream} reaches for it, and the other objects as they were. */
-    SegmentContent toContent(
-            List<SegmentEntry> inputs, Upstream upstream, RoaringBitmap superseded, List<GraphNode> nodes) {
+    SegmentContent toContent(Upstream upstream, RoaringBitmap superseded, List<GraphNode> nodes) {
         BitSet allEntries = new BitSet();
         allEntries.set(0, pack.getEntryCount());
         return new SegmentContent(
@@ -82,10 +80,6 @@ final class CompactionInput {
                 upstream.group(),
                 upstream.tipTree(),
                 superseded,
-                pool.listCopies(inputs),
-                RoaringBitmap.or(
-                        pool.listPublicEntries(inputs),
-                        upstream.isPublic() ? upstream.defaultBranch() : new RoaringBitmap()),
                 nodes);
     }
 

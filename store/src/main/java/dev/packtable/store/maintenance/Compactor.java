@@ -11,7 +11,6 @@ import dev.packtable.store.layout.SegmentBuilder;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.layout.Upstream;
-import dev.packtable.store.pool.CopyMap;
 import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
@@ -148,7 +147,7 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
                         ? RoaringBitmap.and(kept, pool.listNumbers(olderSegments))
                         : new RoaringBitmap();
         if (!isLarge(pool, inputs)) {
-            return input.toContent(inputs, Upstream.createEmpty(), superseded, nodes);
+            return input.toContent(Upstream.createEmpty(), superseded, nodes);
         }
         // A newer segment pays for its tip tree with whole copies. A searchable pool is soon merged as a whole instead.
         boolean needsTipTree = olderSegments.isEmpty() || !CompactionPolicy.isSearchable(pool.getRuntime(), segments);
@@ -156,7 +155,7 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
                 .findOldest()
                 .map(state -> readUpstream(state, needsTipTree))
                 .orElseGet(Upstream::createEmpty);
-        SegmentContent content = input.toContent(inputs, upstream, superseded, nodes);
+        SegmentContent content = input.toContent(upstream, superseded, nodes);
         // An older segment can have deltas against a superseding one, so a new delta could close a cycle.
         boolean mayCloseCycle = inputs.size() < segments.size()
                 && segments.stream().anyMatch(segment -> segment.record().getIsSuperseding());
@@ -197,17 +196,13 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         Graph graph = new Graph(state.getPool());
         Optional<NumberedObject> tip =
                 state.getRefs().find(state.getSettings().getHeadTarget()).map(RefEntry::getTarget);
-        CopyMap copies = state.getCopies();
         return new Upstream(
                 state.getId().getLayoutGroup(),
-                state.getRecord().getIsPublic()
-                        && !state.getSettings().isHidden(state.getSettings().getHeadTarget()),
-                copies.toEntries(state.getReachable()),
-                copies.toEntries(graph.computeReachable(tip.stream().toList())),
+                state.getReachable(),
+                graph.computeReachable(tip.stream().toList()),
                 tip.filter(_ -> needsTipTree)
                         .map(commit -> new TreeWalker(state.getPool())
                                 .getClosure(graph.getNode(commit.number()).getRoot()))
-                        .map(copies::toEntries)
                         .orElseGet(RoaringBitmap::new));
     }
 

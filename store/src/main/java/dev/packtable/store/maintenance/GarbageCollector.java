@@ -13,21 +13,18 @@ import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.EpochRecord;
 import dev.packtable.store.proto.StoredValue;
-import dev.packtable.store.refs.ReplacedTips;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Declares dead the objects that no ref or {@link ReplacedTips replaced tip} of a pool's members reaches, while pushes and
- * forks go on. Not thread-safe.
+ * Declares dead the objects that no member of a pool reaches, while pushes and forks go on. Not thread-safe.
  *
  * <p>An object goes from live to condemned, and from there back to live or to dead. Only a repair by verify undoes that: if the object is
  * pushed again it gets a new number. A compaction later drops its bytes.
@@ -47,17 +44,7 @@ final class GarbageCollector {
     private final RoaringBitmap marked = new RoaringBitmap();
     private final Set<RepositoryVersion> markedVersions = new HashSet<>();
 
-    private final Duration gracePeriod;
-    private boolean hasDeferredGarbage;
-
-    /** Keeps no replaced tips. */
     GarbageCollector(Pool pool) {
-        this(pool, Duration.ZERO);
-    }
-
-    /** Keeps the tips that were replaced within {@code gracePeriod}. */
-    GarbageCollector(Pool pool, Duration gracePeriod) {
-        this.gracePeriod = gracePeriod;
         pools = pool.getPools();
         initialPool = pool;
         consistency = new ConsistencyCheck(pool);
@@ -65,7 +52,7 @@ final class GarbageCollector {
 
     /** Returns the number of objects that died. */
     int collect() {
-        RoaringBitmap initialObjects = initialPool.listLiveEntries();
+        RoaringBitmap initialObjects = initialPool.listLiveNumbers();
         markMembers();
         RoaringBitmap garbage = RoaringBitmap.andNot(initialObjects, marked);
         if (!garbage.isEmpty() || initialPool.getManifest().getEpoch().hasCondemned()) {
@@ -77,11 +64,9 @@ final class GarbageCollector {
             garbage.andNot(marked);
             declareDead(condemned, garbage);
         }
-        if (!hasDeferredGarbage) {
-            Mutation clearFlag = new Mutation.Delete(
-                    PoolCell.GARBAGE.getRange(), initialPool.getManifest().getVersion());
-            pools.getMetadata().write(initialPool.getId(), List.of(), List.of(clearFlag));
-        }
+        Mutation clearFlag = new Mutation.Delete(
+                PoolCell.GARBAGE.getRange(), initialPool.getManifest().getVersion());
+        pools.getMetadata().write(initialPool.getId(), List.of(), List.of(clearFlag));
         initialPool
                 .getRuntime()
                 .getMetrics()
@@ -90,23 +75,11 @@ final class GarbageCollector {
         return garbage.getCardinality();
     }
 
-    /** Returns whether {@link #collect} kept replaced tips, so that another GC is due once they have expired. */
-    boolean hasDeferredGarbage() {
-        return hasDeferredGarbage;
-    }
-
     private void markMembers() {
         new PoolMembers(pools, initialPool.getId()).forEach(member -> {
             if (markedVersions.add(member.getVersion())) {
                 consistency.checkMember(member);
                 marked.or(member.getReachable());
-                ReplacedTips replacedTips = new ReplacedTips(member, gracePeriod);
-                replacedTips.deleteExpiredCells();
-                RoaringBitmap replacedObjects = replacedTips.getReachable();
-                hasDeferredGarbage |= !replacedObjects.isEmpty();
-                marked.or(replacedObjects);
-                marked.or(member.getCopies().toEntries(member.getReachable()));
-                marked.or(member.getCopies().toEntries(replacedObjects));
             }
         });
     }

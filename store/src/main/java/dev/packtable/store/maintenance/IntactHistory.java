@@ -33,13 +33,6 @@ final class IntactHistory {
         return reachable.isPresent();
     }
 
-    /** Returns whether the copies that {@code member} uses are intact. */
-    boolean hasIntactCopies(RepositoryState member) {
-        return tryRead(() -> member.getCopies().toEntries(member.getReachable()))
-                .filter(this::isVerified)
-                .isPresent();
-    }
-
     /** Returns the verified objects that no member reached when it was found intact. */
     RoaringBitmap listUnreferenced() {
         return RoaringBitmap.andNot(verified, referenced);

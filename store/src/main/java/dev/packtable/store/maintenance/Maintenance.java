@@ -80,11 +80,6 @@ public final class Maintenance {
         }
     }
 
-    /** Returns how long automatic GC keeps replaced tips. */
-    public Duration getGracePeriod() {
-        return options.gracePeriod();
-    }
-
     /** Delays or refuses a push into a pool whose compaction is far behind. */
     public void throttlePush(Pool pool) {
         int segmentCount = pool.getManifest().getSegments().size();
@@ -131,7 +126,11 @@ public final class Maintenance {
 
     /** Schedules one GC for all the deletions of a grace period. */
     public void scheduleGarbageCollection(PoolId pool) {
-        scheduleAutomatic("gc", pool, options.gracePeriod(), () -> collectIfDue(pool));
+        scheduleAutomatic(
+                "gc",
+                pool,
+                options.gracePeriod(),
+                () -> createPoolMaintenance(pool).collectIfDue());
     }
 
     /** Runs {@code requested}, except {@link MaintenanceTask#DETACH}, after any running maintenance of the pool. */
@@ -178,10 +177,6 @@ public final class Maintenance {
         }
     }
 
-    private void collectIfDue(PoolId pool) {
-        createPoolMaintenance(pool).collectIfDue(options.gracePeriod(), () -> scheduleGarbageCollection(pool));
-    }
-
     private void compactIfDue(PoolId pool) {
         if (compactingPools.add(pool)) {
             try {
@@ -211,7 +206,7 @@ public final class Maintenance {
             // Repeats what a crashed front end had scheduled.
             pools.forEach(pool -> tasks.runNow("catch up", pool, () -> {
                 interruptedWorkResolver.accept(pool);
-                collectIfDue(pool);
+                createPoolMaintenance(pool).collectIfDue();
                 compactIfDue(pool);
             }));
         }

@@ -66,22 +66,7 @@ final class MemberSalvage {
 
     /** Returns the next repair, or nothing if the repository is intact. The ref log is first, since refs need it. */
     Optional<Repair> planRepair() {
-        return planRefLogRepair()
-                .or(() -> planCopyRemovalIf(state.getCopies().layers().stream().anyMatch(isSnapshotValueLost)))
-                .or(this::planRefRepair)
-                .or(() -> planCopyRemovalIf(!history.hasIntactCopies(state)));
-    }
-
-    /** Without its copies, a repository is sent the entries under the numbers of its objects. */
-    private Optional<Repair> planCopyRemovalIf(boolean isNeeded) {
-        if (!isNeeded) {
-            return Optional.empty();
-        }
-        PoolWrite write = state.startWrite()
-                .add(state.replaceRecord(
-                        state.getRecord().toBuilder().clearCopyLayers().build()))
-                .put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY);
-        return createRepair(write, Set.of(Loss.OBJECT_NUMBERS), List.of());
+        return planRefLogRepair().or(this::planRefRepair);
     }
 
     private Optional<Repair> planRefLogRepair() {
@@ -163,7 +148,7 @@ final class MemberSalvage {
                 .build();
         ByteString key = PoolCell.REPOSITORY.getKey(state.getId().member());
         return new RepositoryState(
-                pool, new VersionedCell(key, record.toByteString(), state.getRecordVersion()), List.of(), List.of());
+                pool, new VersionedCell(key, record.toByteString(), state.getRecordVersion()), List.of());
     }
 
     /** Returns the values that each ref has had since it was last created, the oldest first. */

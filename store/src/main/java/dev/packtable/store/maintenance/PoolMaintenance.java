@@ -16,7 +16,6 @@ import dev.packtable.table.DataLossException;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -60,11 +59,8 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
         });
     }
 
-    /**
-     * Runs GC if refs have lost history or a GC was interrupted. Deletes a pool that has no members. Runs {@code
-     * rescheduler} if GC kept tips that were replaced within {@code gracePeriod}.
-     */
-    void collectIfDue(Duration gracePeriod, Runnable rescheduler) {
+    /** Runs GC if refs have lost history or a GC was interrupted. Deletes a pool that has no members. */
+    void collectIfDue() {
         RangeQuery anyMember = new RangeQuery(PoolCell.REPOSITORY.getRange(), 0, 1);
         pools.read(poolId, anyMember, PoolCell.GARBAGE.createQuery()).ifPresent(read -> {
             if (read.cells().list(PoolCell.REPOSITORY).isEmpty()) {
@@ -74,11 +70,7 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                 Lease.tryAcquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MAJOR)
                         .ifPresent(lease -> {
                             try (lease) {
-                                GarbageCollector collector = new GarbageCollector(readPool(), gracePeriod);
-                                collector.collect();
-                                if (collector.hasDeferredGarbage()) {
-                                    rescheduler.run();
-                                }
+                                new GarbageCollector(readPool()).collect();
                                 dropDeadObjects(lease, AUTOMATIC_GARBAGE_FRACTION, ProgressListener.NONE);
                             }
                         });

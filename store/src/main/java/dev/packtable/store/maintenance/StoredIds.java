@@ -59,10 +59,9 @@ final class StoredIds {
         if (!found.isEmpty()) {
             pool.getManifest().getSegments().stream()
                     .flatMap(entry -> tryRead(() -> pool.getSegment(entry)).stream())
-                    .flatMap(segment -> segment.selectEntries(segment.getNumbers()).stream()
-                            .flatMap(selection -> tryRead(() -> new PoolObjects(pool).readInfos(selection)).stream())
-                            .flatMap(List::stream)
-                            .filter(object -> !segment.getCopies().contains(object.number())))
+                    .flatMap(segment -> segment.selectEntries(segment.getNumbers()).stream())
+                    .flatMap(selection -> tryRead(() -> new PoolObjects(pool).readInfos(selection)).stream())
+                    .flatMap(List::stream)
                     .forEach(object -> {
                         List<NumberedObject> copies = found.get(object.id());
                         if (copies != null) {

@@ -129,7 +129,7 @@ final class Sweeper {
         writes.removeIf(writeId -> writeId.startVersion() >= floor);
         if (!writes.isEmpty()) {
             pool.ifPresent(found -> new PoolMembers(pools, poolId).forEach(new ConsistencyCheck(found)::checkMember));
-            RoaringBitmap live = pool.map(Pool::listLiveEntries).orElseGet(RoaringBitmap::new);
+            RoaringBitmap live = pool.map(Pool::listLiveNumbers).orElseGet(RoaringBitmap::new);
             garbageIndexCells.put(
                     poolId,
                     cell -> cell.writeId().startVersion() < floor

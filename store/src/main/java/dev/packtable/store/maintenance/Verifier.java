@@ -86,9 +86,7 @@ final class Verifier {
                 .filter(repairedSnapshots::add)
                 .forEach(this::repairValue);
         Optional<RoaringBitmap> missing = tryRead(() -> {
-            RoaringBitmap numbers = RoaringBitmap.andNot(
-                    RoaringBitmap.or(member.getReachable(), member.getCopies().toEntries(member.getReachable())),
-                    verified);
+            RoaringBitmap numbers = RoaringBitmap.andNot(member.getReachable(), verified);
             // Until its last dangling ref is gone, a bitmap keeps the wrong numbers of the repaired ones.
             return danglingRefs.isEmpty() ? numbers : RoaringBitmap.and(numbers, pool.listLiveNumbers());
         });
@@ -194,7 +192,7 @@ final class Verifier {
     }
 
     private static boolean isIntact(Pool pool, ObjectInfo object, ContentReader reader) {
-        boolean hasNode = (object.type() == OBJ_COMMIT || object.type() == OBJ_TAG) && pool.isLive(object.number());
+        boolean hasNode = object.type() == OBJ_COMMIT || object.type() == OBJ_TAG;
         return ObjectHasher.SHA_1
                         .computeId(object.type(), reader.read(object.number()))
                         .equals(object.id())
@@ -256,8 +254,7 @@ final class Verifier {
             int number = cell.object().number();
             if (number == object.number()) {
                 visitor.accept(object, cell);
-            } else if (tryRead(() -> pool.isLive(number) && pool.isLive(object.number()))
-                    .orElse(false)) {
+            } else if (tryRead(() -> pool.isLive(number)).orElse(false)) {
                 duplicates.addPair(object.number(), number);
             }
         });

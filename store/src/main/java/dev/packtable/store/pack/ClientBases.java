@@ -2,63 +2,46 @@ package dev.packtable.store.pack;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
-import com.google.protobuf.ByteString;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.graph.PathMatcher;
-import dev.packtable.store.pool.CopyMap;
 import dev.packtable.store.pool.Pool;
-import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.runtime.Mutex;
 import dev.packtable.store.support.Codecs;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.security.MessageDigest;
-import java.util.Comparator;
-import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The objects that a thin pack does not send, but may use as delta bases. Thread-safe. */
 final class ClientBases {
-    /** Does not use object numbers, whose order would show that a sibling pushed a commit first. */
-    static final Comparator<GraphNode> OLDEST_COMMIT_FIRST = Comparator.comparingInt(GraphNode::getGeneration)
-            .thenComparing(GraphNode::getId, ByteString.unsignedLexicographicalComparator());
-
     /** Larger packs are not matched by path, which bounds the memory of a request. */
     private static final int MAX_MATCHED_OBJECT_COUNT = 100_000;
 
     private final Pool pool;
-    private final CopyMap copies;
     private final Mutex mutex;
     private final RoaringBitmap selected;
-    private final RoaringBitmap objects;
     private final RoaringBitmap numbers;
     private final int closestCommit;
-    private @Nullable Int2ObjectMap<Origin> origins;
+    private @Nullable Int2IntMap introducingCommits;
 
-    /**
-     * Takes object numbers, whereas the methods take and return those of the repository's stored entries.
-     *
-     * @param closestCommit the client's commit to compare paths with, or {@link DeltaSource#NO_BASE}
-     */
-    ClientBases(CopyMap copies, RoaringBitmap selected, RoaringBitmap objects, int closestCommit) {
-        this.copies = copies;
-        pool = copies.pool();
+    /** {@code closestCommit} is the client's commit to compare paths with, or {@link DeltaSource#NO_BASE}. */
+    ClientBases(Pool pool, RoaringBitmap selected, RoaringBitmap numbers, int closestCommit) {
+        this.pool = pool;
         mutex = new Mutex(pool.getRuntime());
         this.selected = selected;
-        this.objects = objects;
-        numbers = copies.toEntries(objects);
+        this.numbers = numbers;
         this.closestCommit = closestCommit;
     }
 
-    /** Returns the same bases in {@code current}, a later state of the pool. */
-    ClientBases forLaterPool(Pool current) {
+    /** Returns the same bases for {@code subset} of the selected objects in {@code current}, a later state of the pool. */
+    ClientBases forSubset(Pool current, RoaringBitmap subset) {
         boolean hasClosestCommit = closestCommit != DeltaSource.NO_BASE && current.isLive(closestCommit);
         return new ClientBases(
-                new CopyMap(current, copies.layers()),
-                RoaringBitmap.andNot(selected, current.getDead()),
-                RoaringBitmap.andNot(objects, current.getDead()),
+                current,
+                subset,
+                RoaringBitmap.andNot(numbers, current.getDead()),
                 hasClosestCommit ? closestCommit : DeltaSource.NO_BASE);
     }
 
@@ -79,37 +62,30 @@ final class ClientBases {
     int findAtSamePath(int number) {
         if (closestCommit == DeltaSource.NO_BASE
                 || selected.getCardinality() > MAX_MATCHED_OBJECT_COUNT
-                || !getOrigins().containsKey(number)) {
+                || !getIntroducingCommits().containsKey(number)) {
             return DeltaSource.NO_BASE;
         }
-        Origin origin = getOrigins().get(number);
-        int match = copies.toEntry(new PathMatcher(pool)
-                .matchIntroduced(origin.commit().getNumber(), closestCommit)
-                .getOrDefault(origin.object(), DeltaSource.NO_BASE));
+        int match = new PathMatcher(pool)
+                .matchIntroduced(getIntroducingCommits().get(number), closestCommit)
+                .getOrDefault(number, DeltaSource.NO_BASE);
         return contains(match) ? match : DeltaSource.NO_BASE;
     }
 
-    private Int2ObjectMap<Origin> getOrigins() {
-        return mutex.callLocked(this::loadOrigins);
+    private Int2IntMap getIntroducingCommits() {
+        return mutex.callLocked(this::loadIntroducingCommits);
     }
 
-    private Int2ObjectMap<Origin> loadOrigins() {
-        if (origins == null) {
-            Int2ObjectMap<Origin> found = new Int2ObjectOpenHashMap<>();
-            BinaryOperator<Origin> selectOlder =
-                    BinaryOperator.minBy(Comparator.comparing(Origin::commit, OLDEST_COMMIT_FIRST));
+    private Int2IntMap loadIntroducingCommits() {
+        if (introducingCommits == null) {
+            Int2IntMap commits = new Int2IntOpenHashMap();
             new Graph(pool)
                     .forEachNode(
                             pool.filterByType(selected, type -> type == OBJ_COMMIT),
                             commit -> Codecs.decodeBitmap(commit.getIntroduced()).stream()
                                     .filter(selected::contains)
-                                    .forEach(object -> found.merge(
-                                            copies.toEntry(object), new Origin(object, commit), selectOlder)));
-            origins = found;
+                                    .forEach(number -> commits.putIfAbsent(number, commit.getNumber())));
+            introducingCommits = commits;
         }
-        return origins;
+        return introducingCommits;
     }
-
-    /** The object of a selected entry, and a commit that introduces it. */
-    private record Origin(int object, GraphNode commit) {}
 }

@@ -154,7 +154,7 @@ final class ContinuationReader {
 
     private static List<ByteString> listChunkIds(List<ChunkAddress> chunks) {
         return chunks.stream()
-                .map(chunk -> ((ChunkAddress.Stored) chunk).getId())
+                .map(chunk -> ((ChunkAddress.Stored) chunk).key().row())
                 .toList();
     }
 }

@@ -14,7 +14,6 @@ import dev.packtable.store.ShallowUpdate;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.CopyMap;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.refs.RefEntry;
@@ -38,8 +37,8 @@ public final class FetchPlanner {
     private final RoaringBitmap clientShallows;
     private final ShallowBoundary shallow;
 
-    public FetchPlanner(FetchScope scope, FetchRequest request) {
-        state = scope.getState();
+    public FetchPlanner(RepositoryState state, FetchRequest request) {
+        this.state = state;
         this.request = request;
         pool = state.getPool();
         graph = new Graph(pool);
@@ -48,7 +47,7 @@ public final class FetchPlanner {
         if (request.deepen() instanceof Deepen.ByRevisions revisions) {
             otherIds.addAll(revisions.excludedIds());
         }
-        objects = new RequestedObjects(scope, request.wants(), otherIds);
+        objects = new RequestedObjects(state, request.wants(), otherIds);
         wants = request.wants().stream().map(objects::getOrThrow).distinct().toList();
         clientShallows = objects.findCommits(request.shallowIds());
         shallow = computeBoundary();
@@ -85,11 +84,10 @@ public final class FetchPlanner {
         if (request.includeTags()) {
             addFollowedTags(selected);
         }
-        CopyMap copies = state.getCopies();
         ClientBases clientBases = request.isThin() && !isFiltered
-                ? new ClientBases(copies, selected, RoaringBitmap.andNot(common, selected), findClosestHave(reachable))
-                : new ClientBases(copies, selected, new RoaringBitmap(), DeltaSource.NO_BASE);
-        PackPlan plan = new PackPlan(pool, copies.toEntries(selected), clientBases, request.useOffsetDeltas());
+                ? new ClientBases(pool, selected, RoaringBitmap.andNot(common, selected), findClosestHave(reachable))
+                : new ClientBases(pool, selected, new RoaringBitmap(), DeltaSource.NO_BASE);
+        PackPlan plan = new PackPlan(pool, selected, clientBases, request.useOffsetDeltas());
         new ThinPackPrefetch(plan).run();
         return new PackStreamer(plan, getShallowUpdate(), trailers);
     }
@@ -100,22 +98,14 @@ public final class FetchPlanner {
         if (RoaringBitmap.intersects(haves, reachableFromWants)) {
             haves.and(reachableFromWants);
         }
-        return graph.getNodes(IntList.of(haves.toArray())).stream()
-                .max(ClientBases.OLDEST_COMMIT_FIRST)
-                .map(GraphNode::getNumber)
-                .orElse(DeltaSource.NO_BASE);
+        return haves.isEmpty() ? DeltaSource.NO_BASE : haves.last();
     }
 
     private ShallowBoundary computeBoundary() {
         return switch (request.deepen()) {
             case Deepen.None _ -> ShallowBoundary.createUnchanged();
             case Deepen.ByDepth byDepth
-            when byDepth.depth()
-                    == Integer.MAX_VALUE -> // The history of a replaced tip is completed only if it is wanted.
-                new ShallowBoundary(
-                        new RoaringBitmap(),
-                        RoaringBitmap.and(
-                                clientShallows, RoaringBitmap.or(state.getReachable(), graph.computeReachable(wants))));
+            when byDepth.depth() == Integer.MAX_VALUE -> new ShallowBoundary(new RoaringBitmap(), clientShallows);
             case Deepen.ByDepth byDepth
             when byDepth.isRelative() ->
                 ShallowBoundary.computeByRelativeDepth(
@@ -125,9 +115,7 @@ public final class FetchPlanner {
                         byDepth.depth());
             case Deepen.ByDepth byDepth -> ShallowBoundary.computeByDepth(graph, findWantedCommits(), byDepth.depth());
             case Deepen.ByRevisions revisions -> {
-                RoaringBitmap excluded = graph.computeReachable(objects.findAll(revisions.excludedIds()).stream()
-                        .filter(object -> state.getReachable().contains(object.number()))
-                        .toList());
+                RoaringBitmap excluded = graph.computeReachable(objects.findAll(revisions.excludedIds()));
                 yield ShallowBoundary.computeByPredicate(
                         graph,
                         findWantedCommits(),
@@ -180,7 +168,6 @@ public final class FetchPlanner {
     private List<ObjectId> listCommitIds(RoaringBitmap commits) {
         return graph.getNodes(IntList.of(commits.toArray())).stream()
                 .map(node -> Codecs.decodeId(node.getId()))
-                .sorted()
                 .toList();
     }
 

@@ -4,8 +4,8 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.refs.RepositoryState;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
@@ -15,18 +15,15 @@ import org.roaringbitmap.RoaringBitmap;
 public final class Negotiation {
     private Negotiation() {}
 
-    /** Returns those of {@code haves} that are in {@code scope}, and prefetches what the rest of the fetch needs. */
-    public static Set<ObjectId> findCommon(FetchScope scope, Collection<ObjectId> haves) {
-        Set<ObjectId> common = new HashSet<>();
-        new ColdPoolPrefetch(scope.getState())
-                .runBeside(() -> common.addAll(scope.findObjects(haves).keySet()));
-        return common;
+    /** Returns those of {@code haves} that the repository reaches, and prefetches what the rest of the fetch needs. */
+    public static Set<ObjectId> findCommon(RepositoryState state, Collection<ObjectId> haves) {
+        return new ColdPoolPrefetch(state).findReachable(haves).keySet();
     }
 
     /** Returns whether each wanted commit reaches a have. That a have reaches a want is not enough, because the client may be shallow. */
-    public static boolean hasCommonBase(FetchScope scope, Collection<ObjectId> wants, Collection<ObjectId> haves) {
-        RequestedObjects objects = new RequestedObjects(scope, wants, haves);
-        Graph graph = new Graph(scope.getState().getPool());
+    public static boolean hasCommonBase(RepositoryState state, Collection<ObjectId> wants, Collection<ObjectId> haves) {
+        RequestedObjects objects = new RequestedObjects(state, wants, haves);
+        Graph graph = new Graph(state.getPool());
         RoaringBitmap bases = objects.findCommits(haves);
         if (bases.isEmpty()) {
             return false;

@@ -62,7 +62,7 @@ final class PackPlan {
 
     /** Returns the plan for {@code subset} of the selected objects in {@code current}, a later state of the pool. */
     PackPlan planSubset(Pool current, RoaringBitmap subset) {
-        return new PackPlan(current, subset, clientBases.forLaterPool(current), useOffsetDeltas);
+        return new PackPlan(current, subset, clientBases.forSubset(current, subset), useOffsetDeltas);
     }
 
     Pool getPool() {

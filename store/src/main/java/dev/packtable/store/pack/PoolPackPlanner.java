@@ -5,7 +5,6 @@ import dev.packtable.store.ShallowUpdate;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.CopyMap;
 import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.Pool;
 import java.util.Collection;
@@ -36,8 +35,7 @@ public record PoolPackPlanner(Pool pool, TrailerCache trailers) {
         if (!live.contains(selected)) {
             return Optional.empty();
         }
-        ClientBases bases = new ClientBases(
-                new CopyMap(pool, List.of()), selected, RoaringBitmap.and(common, live), DeltaSource.NO_BASE);
+        ClientBases bases = new ClientBases(pool, selected, RoaringBitmap.and(common, live), DeltaSource.NO_BASE);
         PackPlan plan = new PackPlan(pool, selected, bases, /* useOffsetDeltas= */ true);
         return Optional.of(new PackStreamer(plan, new ShallowUpdate(List.of(), List.of()), trailers));
     }

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
-/** The objects that a request names within its {@link FetchScope}. Any other ID is unknown. Immutable. */
+/** The objects that a request names and the repository reaches. Any other ID is unknown. Immutable. */
 final class RequestedObjects {
     /** Scanning this many refs costs less than one index lookup. */
     private static final int SCANNED_REFS_PER_WANT = 32;
@@ -25,8 +25,7 @@ final class RequestedObjects {
     private final Map<ObjectId, NumberedObject> objects = new HashMap<>();
 
     /** Looks for wants among the refs first, so that a clone of many refs needs no index lookup. */
-    RequestedObjects(FetchScope scope, Collection<ObjectId> wants, Collection<ObjectId> otherIds) {
-        RepositoryState state = scope.getState();
+    RequestedObjects(RepositoryState state, Collection<ObjectId> wants, Collection<ObjectId> otherIds) {
         new ColdPoolPrefetch(state).runIfCold();
         Set<ObjectId> unresolved = new HashSet<>(wants);
         Stream.concat(
@@ -42,7 +41,7 @@ final class RequestedObjects {
                     }
                 });
         unresolved.addAll(otherIds);
-        objects.putAll(scope.findObjects(unresolved));
+        objects.putAll(state.findReachable(unresolved));
     }
 
     List<NumberedObject> findAll(Collection<ObjectId> ids) {

@@ -21,14 +21,9 @@ import java.util.stream.IntStream;
 
 /** Streams the entries of a pack with a bounded parallel prefetch. Thread-safe. Reads O(chunks) cells. */
 record SectionWriter(PackPlan plan) implements TrailerCache.Section {
-    private static final int FIRST_BATCH_BYTES = 512 << 10;
-    private static final int FIRST_BATCH_COUNT = 6;
+    private static final int MIN_BATCH_BYTES = 512 << 10;
 
-    /** Larger batches make fewer storage requests, and need more heap. See journal/chunk-rows.md. */
-    private static final Prefetch SMALL_PREFETCH = new Prefetch(FIRST_BATCH_BYTES, 6);
-
-    private static final Prefetch LARGE_PREFETCH = new Prefetch(2 << 20, 3);
-    private static final long MIN_HEAP_BYTES_FOR_LARGE_PREFETCH = 1L << 30;
+    private static final int MAX_PREFETCHED_BATCH_COUNT = 6;
 
     /** Bounds what all prefetches re-encode, since a stored delta of a few bytes can become an entry of any size. */
     private static final int MAX_PREENCODED_BYTES = 12 << 20;
@@ -38,8 +33,6 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
 
     /** Scanning the keys of this much cache costs less than reading one byte from storage. */
     private static final int SCANNED_CACHE_BYTES_PER_UNCACHED_BYTE = 64;
-
-    private record Prefetch(int batchBytes, int batchCount) {}
 
     /** Writes consecutive chunks. It may have started to load them. */
     private interface Batch {
@@ -95,7 +88,7 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
             } else {
                 pending.add(() -> writeChunks(loadChunks(batch, isStreamed, output), deferred));
             }
-            if (pending.size() == selectPrefetch().batchCount()) {
+            if (pending.size() == MAX_PREFETCHED_BATCH_COUNT) {
                 pending.remove().writeChunks();
             }
         }
@@ -145,15 +138,14 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
 
     /** Starts with small batches for an early first byte, and continues with larger ones, which wake fewer threads. */
     private List<List<ChunkSelection>> splitIntoBatches(List<ChunkSelection> selections) {
+        int maxBatchBytes = Math.clamp(getRuntime().getHeapBytes() / 2048, MIN_BATCH_BYTES, 3 * MIN_BATCH_BYTES);
         List<List<ChunkSelection>> batches = new ArrayList<>();
         int start = 0;
         int batchBytes = 0;
         for (int i = 0; i < selections.size(); i++) {
             DataChunkAddress chunk = selections.get(i).chunk();
             batchBytes += chunk.data().size() + chunk.getContinuationBytes();
-            int targetBytes = batches.size() < FIRST_BATCH_COUNT
-                    ? FIRST_BATCH_BYTES
-                    : selectPrefetch().batchBytes();
+            int targetBytes = batches.size() < MAX_PREFETCHED_BATCH_COUNT ? MIN_BATCH_BYTES : maxBatchBytes;
             if (batchBytes >= targetBytes || i == selections.size() - 1) {
                 batches.add(selections.subList(start, i + 1));
                 start = i + 1;
@@ -161,10 +153,6 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
             }
         }
         return batches;
-    }
-
-    private Prefetch selectPrefetch() {
-        return getRuntime().getHeapBytes() < MIN_HEAP_BYTES_FOR_LARGE_PREFETCH ? SMALL_PREFETCH : LARGE_PREFETCH;
     }
 
     /** Waking a thread costs more than slicing a cached chunk, unless the selection is sparse and needs re-encoding. */
@@ -201,7 +189,7 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
     private Supplier<List<ChunkSlicer>> startPrefetch(Supplier<List<ChunkSlicer>> loader) {
         var result = Tasks.start(getRuntime(), () -> {
             List<ChunkSlicer> slicers = loader.get();
-            long remainingBytes = MAX_PREENCODED_BYTES / selectPrefetch().batchCount();
+            long remainingBytes = MAX_PREENCODED_BYTES / MAX_PREFETCHED_BATCH_COUNT;
             for (ChunkSlicer slicer : slicers) {
                 remainingBytes -= slicer.preencodeEntries(remainingBytes);
             }

@@ -82,7 +82,7 @@ public final class CacheRefill implements AutoCloseable {
                     .orElse(Set.of());
             writeIdsByPool.put(address.getPool(), writeIds);
         }
-        return writeIds.contains(address.getWriteId());
+        return writeIds.contains(address.key().column());
     }
 
     private void scheduleSave() {

@@ -39,14 +39,9 @@ public final class NumberAllocator {
 
     /** Returns the first of {@code count} consecutive numbers. */
     public int allocate(Pool pool, int count) {
-        return allocate(pool, count, count);
-    }
-
-    /** Reserves a block first if fewer than {@code minFreeCount} numbers are left. */
-    private int allocate(Pool pool, int count, int minFreeCount) {
         Block block = blocks.get(pool.getId(), _ -> new Block(pool.getRuntime()));
         return block.mutex.callLocked(() -> {
-            if (block.end - block.next < minFreeCount) {
+            if (block.end - block.next < count) {
                 int size = count + block.nextSize;
                 block.next = reserveBlock(pool, size);
                 block.end = block.next + size;
@@ -55,16 +50,6 @@ public final class NumberAllocator {
             block.next += count;
             return block.next - count;
         });
-    }
-
-    /** Reserves a block if this allocator has no number of {@code pool} left, so that the next small push finds one. */
-    public void reserveAhead(Pool pool) {
-        allocate(pool, /* count= */ 0, /* minFreeCount= */ 1);
-    }
-
-    /** Abandons the unused numbers of every block. */
-    public void dropBlocks() {
-        blocks.invalidateAll();
     }
 
     private static int reserveBlock(Pool pool, int size) {

@@ -147,19 +147,7 @@ public final class Pool {
         return findSegment(number) != null;
     }
 
-    /** Returns whether {@code number} is that of a live object. The number of a {@link CopyMap copy} is not. */
     public boolean isLive(int number) {
-        SegmentEntry entry = findSegment(number);
-        return entry != null && !getDead().contains(number) && !isCopy(entry, number);
-    }
-
-    private boolean isCopy(SegmentEntry entry, int number) {
-        return entry.record().getCopyCount() > 0
-                && getSegment(entry).getCopies().contains(number);
-    }
-
-    /** Returns whether {@code number} is that of a live object or copy. */
-    public boolean isLiveEntry(int number) {
         return isStored(number) && !getDead().contains(number);
     }
 
@@ -230,9 +218,7 @@ public final class Pool {
 
     /** Returns the commits and tags among {@code numbers}, which are the objects that have graph nodes. */
     public RoaringBitmap filterGraphObjects(RoaringBitmap numbers) {
-        return filterByType(
-                RoaringBitmap.andNot(numbers, listCopies(partition(numbers).keySet())),
-                type -> type == OBJ_COMMIT || type == OBJ_TAG);
+        return filterByType(numbers, type -> type == OBJ_COMMIT || type == OBJ_TAG);
     }
 
     /** Returns the numbers of all objects that {@code entries} store, dead ones included. */
@@ -242,29 +228,7 @@ public final class Pool {
         return numbers;
     }
 
-    /** Returns the numbers of all copies that {@code entries} store, dead ones included. */
-    public RoaringBitmap listCopies(Collection<SegmentEntry> entries) {
-        List<SegmentEntry> holders = entries.stream()
-                .filter(entry -> entry.record().getCopyCount() > 0)
-                .toList();
-        loadSegments(holders);
-        return RoaringBitmap.or(
-                holders.stream().map(entry -> getSegment(entry).getCopies()).iterator());
-    }
-
-    public RoaringBitmap listPublicEntries(Collection<SegmentEntry> entries) {
-        return RoaringBitmap.or(entries.stream()
-                .map(entry -> getSegment(entry).getPublicEntries())
-                .iterator());
-    }
-
-    /** Returns the numbers for which {@link #isLive} holds. */
     public RoaringBitmap listLiveNumbers() {
-        return RoaringBitmap.andNot(listLiveEntries(), listCopies(manifest.getSegments()));
-    }
-
-    /** Returns the numbers for which {@link #isLiveEntry} holds. */
-    public RoaringBitmap listLiveEntries() {
         return RoaringBitmap.andNot(listNumbers(manifest.getSegments()), getDead());
     }
 

@@ -60,11 +60,9 @@ public final class PoolCell<T> {
     public static final PoolCell<RepositoryRecord> REPOSITORY = defineRecord(
             'r',
             RepositoryRecord.parser(),
-            record -> Stream.concat(
-                    Stream.of(record.getSharedRefs(), record.getPrivateRefs())
-                            .flatMap(snapshot -> Stream.concat(
-                                    snapshot.getLayersList().stream(), Stream.of(snapshot.getReachable()))),
-                    record.getCopyLayersList().stream()));
+            record -> Stream.of(record.getSharedRefs(), record.getPrivateRefs())
+                    .flatMap(snapshot ->
+                            Stream.concat(snapshot.getLayersList().stream(), Stream.of(snapshot.getReachable()))));
 
     /** By member and ref name: a value that overrides the repository's snapshots. */
     public static final PoolCell<RefRecord> REF = defineRecord('o', RefRecord.parser(), null);
@@ -80,9 +78,6 @@ public final class PoolCell<T> {
             'a',
             RefLogArchive.parser(),
             archive -> archive.getPagesList().stream().map(RefLogArchive.Page::getRecords));
-
-    /** By member, inverted time and nonce: a {@code ReplacedTipsRecord}. GC keeps what it reaches. */
-    public static final PoolCell<StoredValue> REPLACED_TIPS = defineRecord('p', StoredValue.parser(), Stream::of);
 
     /** By member and origin: its last change of settings, which the event feed may not have published yet. */
     public static final PoolCell<SettingsChangeRecord> SETTINGS_CHANGE =
@@ -111,8 +106,8 @@ public final class PoolCell<T> {
     public static final PoolCell<ByteString> SWEEP = define('x', bytes -> bytes, bytes -> bytes, null);
 
     /** The kinds whose suffix starts with a member. */
-    public static final List<PoolCell<?>> MEMBER_KINDS = List.of(
-            REPOSITORY, REF, REF_LOG, LARGE_REF_LOG, REF_LOG_ARCHIVE, SETTINGS_CHANGE, REPLACED_TIPS, SIZE, QUARANTINE);
+    public static final List<PoolCell<?>> MEMBER_KINDS =
+            List.of(REPOSITORY, REF, REF_LOG, LARGE_REF_LOG, REF_LOG_ARCHIVE, SETTINGS_CHANGE, SIZE, QUARANTINE);
 
     private final ByteString prefix;
     private final Function<ByteString, T> decoder;

@@ -54,13 +54,8 @@ public final class Pools {
         this.scratch = scratch;
         this.hasher = hasher;
         metadata = new PoolMetadata(tables.metadata(), hasEvents);
-        chunks = new ChunkStore(
-                tables.chunks(),
-                caches.bulk(),
-                caches.offHeap(),
-                metadata::isReferenced,
-                metadata::getClusterVersion,
-                runtime);
+        chunks = new ChunkStore(tables.chunks(), caches.bulk(), caches.offHeap(), metadata::isReferenced, runtime);
+
         index = new ObjectIndex(tables.objectIndex(), caches.derived(), runtime);
     }
 
@@ -109,12 +104,6 @@ public final class Pools {
             }
             return new PoolRead(new Pool(this, id, manifest), cells);
         });
-    }
-
-    /** Returns a pool as of its cached manifest, which may be stale and so serves only to prefetch. */
-    public Optional<Pool> findCached(PoolId id) {
-        return Optional.ofNullable(caches.derived().getIfPresent(new ManifestKey(id)))
-                .map(manifest -> new Pool(this, id, manifest));
     }
 
     public PoolRead readOrThrow(PoolId id, RangeQuery... queries) {

@@ -8,7 +8,6 @@ import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.CopyMap;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
@@ -42,16 +41,13 @@ public final class RepositoryState {
     private final VersionedCell cell;
     private final RepositoryRecord record;
     private final List<VersionedCell> overlayCells;
-    private final List<VersionedCell> replacedTipsCells;
     private volatile @Nullable RefSet refs;
     private volatile @Nullable RoaringBitmap reachable;
 
-    public RepositoryState(
-            Pool pool, VersionedCell cell, List<VersionedCell> overlayCells, List<VersionedCell> replacedTipsCells) {
+    public RepositoryState(Pool pool, VersionedCell cell, List<VersionedCell> overlayCells) {
         this.pool = pool;
         this.cell = cell;
         this.overlayCells = overlayCells;
-        this.replacedTipsCells = replacedTipsCells;
         id = new MemberId(pool.getId(), PoolCell.parseMember(cell.key()));
         record = PoolCell.REPOSITORY.decode(cell);
     }
@@ -63,21 +59,17 @@ public final class RepositoryState {
 
     /** Reads those of {@code members} that exist, at one instant. */
     public static List<RepositoryState> readAll(Pools pools, PoolId poolId, List<Long> members) {
-        RangeQuery[] queries = new RangeQuery[3 * members.size()];
+        RangeQuery[] queries = new RangeQuery[2 * members.size()];
         for (int i = 0; i < members.size(); i++) {
-            queries[3 * i] = RangeQuery.ofKey(PoolCell.REPOSITORY.getKey(members.get(i)));
-            queries[3 * i + 1] = PoolCell.REF.createQuery(members.get(i));
-            queries[3 * i + 2] = ReplacedTips.createQuery(pools.getRuntime(), members.get(i));
+            queries[2 * i] = RangeQuery.ofKey(PoolCell.REPOSITORY.getKey(members.get(i)));
+            queries[2 * i + 1] = PoolCell.REF.createQuery(members.get(i));
         }
         List<RepositoryState> states = new ArrayList<>();
         pools.read(poolId, queries).ifPresent(read -> {
             for (long member : members) {
                 for (VersionedCell repositoryCell : read.cells().list(PoolCell.REPOSITORY, member)) {
                     states.add(new RepositoryState(
-                            read.pool(),
-                            repositoryCell,
-                            read.cells().list(PoolCell.REF, member),
-                            read.cells().list(PoolCell.REPLACED_TIPS, member)));
+                            read.pool(), repositoryCell, read.cells().list(PoolCell.REF, member)));
                 }
             }
         });
@@ -126,10 +118,6 @@ public final class RepositoryState {
 
     public RepositoryRecord getRecord() {
         return record;
-    }
-
-    public CopyMap getCopies() {
-        return new CopyMap(pool, record.getCopyLayersList());
     }
 
     public long getRecordVersion() {
@@ -247,11 +235,6 @@ public final class RepositoryState {
     /** Returns the mutation that replaces this repository's record. */
     public Mutation replaceRecord(RepositoryRecord newRecord) {
         return PoolCell.REPOSITORY.createPut(newRecord, id.member());
-    }
-
-    /** Returns the result of {@link ReplacedTips#createQuery}. */
-    List<VersionedCell> getReplacedTipsCells() {
-        return replacedTipsCells;
     }
 
     /** Returns the branches and tags as they would be after {@code updates}. */

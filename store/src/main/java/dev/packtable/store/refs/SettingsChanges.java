@@ -73,7 +73,6 @@ public final class SettingsChanges {
         RepositoryRecord settings = record.toBuilder()
                 .clearSharedRefs()
                 .clearPrivateRefs()
-                .clearCopyLayers()
                 .clearSequenceOffset()
                 .clearCreatedAs()
                 .clearIsDefaultBranchImplicit()

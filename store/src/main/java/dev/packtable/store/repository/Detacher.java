@@ -14,7 +14,6 @@ import dev.packtable.store.ingest.PushOutcome;
 import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.pack.FetchPlanner;
-import dev.packtable.store.pack.FetchScope;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.Pool;
@@ -25,7 +24,6 @@ import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.EventMarks;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
-import dev.packtable.store.refs.ReplacedTips;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.SettingsChanges;
 import dev.packtable.store.runtime.Backoff;
@@ -46,7 +44,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -135,7 +132,6 @@ record Detacher(
         RepositoryState copy = readCopy(copyId);
         RepositoryRecord record = source.getRecord().toBuilder()
                 .setCreatedAs(source.getCreatedAs())
-                .clearCopyLayers()
                 .setSharedRefs(copy.getRecord().getSharedRefs())
                 .setPrivateRefs(copy.getRecord().getPrivateRefs())
                 .setSequenceOffset(source.getRecord().getSequenceOffset()
@@ -144,7 +140,6 @@ record Detacher(
         boolean isCopied = SettingsChanges.copyChanges(copy.startWrite(), source, copyId)
                 .require(unfenced)
                 .add(copy.replaceRecord(record))
-                .add(ReplacedTips.createDeletion(copy))
                 .add(Mutation.deleteRange(PoolCell.REF_LOG.getRange()))
                 .add(Mutation.deleteRange(PoolCell.LARGE_REF_LOG.getRange()))
                 .put(
@@ -196,9 +191,7 @@ record Detacher(
                 false);
         try (FileChannel pack = source.getPool().getScratch().createFile()) {
             OutputStream output = new BufferedOutputStream(Channels.newOutputStream(pack));
-            new FetchPlanner(new FetchScope(source, Duration.ZERO), fetch)
-                    .planPack(trailers)
-                    .writeTo(output);
+            new FetchPlanner(source, fetch).planPack(trailers).writeTo(output);
             output.flush();
             PushOutcome outcome = pushes.forStoredPacks()
                     .push(

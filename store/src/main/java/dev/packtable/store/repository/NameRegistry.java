@@ -25,13 +25,10 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.WriteResult;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -48,18 +45,11 @@ final class NameRegistry {
     private static final Logger LOG = LoggerFactory.getLogger(NameRegistry.class);
     private static final int PARTITION_COUNT = 16;
     private static final int ATTEMPTS_BEFORE_FENCING = 15;
-    private static final Duration PRELOAD_INTERVAL = Duration.ofMinutes(10);
-
-    /** Limits the preloaded names to 65,536. */
-    private static final int MAX_PRELOADED_NAMES_PER_PARTITION = 4096;
 
     private final Pools pools;
     private final MetadataTable metadata;
     private final SharedCache cache;
     private final StoreRuntime runtime;
-
-    /** Like a cached ID, a preloaded one is only a hint: the name in the repository's record decides. */
-    private volatile Map<RepositoryName, MemberId> preloadedIds = new ConcurrentHashMap<>();
 
     NameRegistry(Pools pools, MetadataTable metadata, SharedCache cache, StoreRuntime runtime) {
         this.pools = pools;
@@ -69,45 +59,10 @@ final class NameRegistry {
     }
 
     RepositoryState getState(RepositoryName name) {
-        Optional<CachedRepository> cached = findCached(name);
-        RepositoryState state = cached.map(CachedRepository::id)
-                .or(() -> Optional.ofNullable(preloadedIds.get(name)))
+        MemberId cachedId = cache.getIfPresent(new NameKey(name));
+        return Optional.ofNullable(cachedId)
                 .flatMap(id -> findRepository(name, id))
-                .orElseGet(() -> {
-                    preloadedIds.remove(name);
-                    return resolveName(name).state();
-                });
-        if (!cached.equals(Optional.of(new CachedRepository(state)))) {
-            cache.put(new NameKey(name), new CachedRepository(state));
-        }
-        return state;
-    }
-
-    /** Returns the repository that had {@code name} when it was last opened. Reads nothing. */
-    Optional<CachedRepository> findCached(RepositoryName name) {
-        return Optional.ofNullable(cache.getIfPresent(new NameKey(name)));
-    }
-
-    void preloadNames() {
-        Map<RepositoryName, MemberId> ids = new ConcurrentHashMap<>();
-        List<RangeQuery> queries = List.of(new RangeQuery(KeyRange.ALL, 0, MAX_PRELOADED_NAMES_PER_PARTITION));
-        for (int i = 0; i < PARTITION_COUNT; i++) {
-            metadata.read(toPartition(i), queries).cells().getFirst().stream()
-                    .map(Reservation::parse)
-                    .forEach(reservation -> ids.put(reservation.name(), reservation.id()));
-        }
-        preloadedIds = ids;
-    }
-
-    void schedulePreload(Duration delay) {
-        runtime.schedule(delay, () -> {
-            schedulePreload(PRELOAD_INTERVAL);
-            try {
-                preloadNames();
-            } catch (UnavailableException e) {
-                LOG.info("the repository names were not preloaded: {}", e.getMessage());
-            }
-        });
+                .orElseGet(() -> resolveName(name).state());
     }
 
     /** Reads the repository that has {@code name}. It tries {@code likelyId} first, which a detach can have replaced. */
@@ -136,7 +91,7 @@ final class NameRegistry {
             Optional<RepositoryState> repository =
                     findRepository(name, current.get().id());
             if (repository.isPresent()) {
-                cache.put(new NameKey(name), new CachedRepository(repository.get()));
+                cache.put(new NameKey(name), repository.get().getId());
                 return Optional.of(new ResolvedName(current.get(), repository.get()));
             }
             previous = current;
@@ -293,12 +248,6 @@ final class NameRegistry {
         return ByteString.copyFromUtf8(name.value());
     }
 
-    record CachedRepository(MemberId id, RepositoryRecord record) {
-        CachedRepository(RepositoryState state) {
-            this(state.getId(), state.getRecord());
-        }
-    }
-
     /** A repository, and the reservation through which it holds its name. */
     record ResolvedName(Reservation reservation, RepositoryState state) {}
 
@@ -317,10 +266,10 @@ final class NameRegistry {
         }
     }
 
-    private record NameKey(RepositoryName name) implements SharedCache.Key<CachedRepository> {
+    private record NameKey(RepositoryName name) implements SharedCache.Key<MemberId> {
         @Override
-        public int getSizeBytes(CachedRepository value) {
-            return 400 + 3 * value.record().getSerializedSize();
+        public int getSizeBytes(MemberId value) {
+            return 100 + name.value().length();
         }
     }
 }

@@ -22,7 +22,6 @@ import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.ingest.QuarantinedPack;
 import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.pack.FetchPlanner;
-import dev.packtable.store.pack.FetchScope;
 import dev.packtable.store.pack.Negotiation;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.DanglingReferenceException;
@@ -97,9 +96,7 @@ record TableRepository(
                 state.getId().pool().toString(),
                 segments.stream().mapToLong(SegmentRecord::getStoredBytes).sum(),
                 segments.stream().mapToLong(SegmentRecord::getChunkCount).sum(),
-                segments.stream()
-                        .mapToLong(segment -> segment.getObjectCount() - segment.getCopyCount())
-                        .sum(),
+                segments.stream().mapToLong(SegmentRecord::getObjectCount).sum(),
                 segments.size());
     }
 
@@ -135,27 +132,22 @@ record TableRepository(
 
     @Override
     public Set<ObjectId> findCommon(Collection<ObjectId> haves) {
-        return Negotiation.findCommon(createFetchScope(), haves);
+        return Negotiation.findCommon(state, haves);
     }
 
     @Override
     public boolean hasCommonBase(Collection<ObjectId> wants, Collection<ObjectId> haves) {
-        return Negotiation.hasCommonBase(createFetchScope(), wants, haves);
+        return Negotiation.hasCommonBase(state, wants, haves);
     }
 
     @Override
     public ShallowUpdate computeShallowUpdate(FetchRequest request) {
-        return new FetchPlanner(createFetchScope(), request).getShallowUpdate();
+        return new FetchPlanner(state, request).getShallowUpdate();
     }
 
     @Override
     public PackResponse planPack(FetchRequest request) {
-        return new FetchPlanner(createFetchScope(), request).planPack(trailers);
-    }
-
-    @Override
-    public void preparePush() {
-        pushes.preparePush(state);
+        return new FetchPlanner(state, request).planPack(trailers);
     }
 
     @Override
@@ -238,10 +230,6 @@ record TableRepository(
         while (!tryClearRefLog(state.refresh())) {
             backoff.awaitRetry();
         }
-    }
-
-    private FetchScope createFetchScope() {
-        return new FetchScope(state, maintenance.getGracePeriod());
     }
 
     private boolean tryClearRefLog(RepositoryState current) {

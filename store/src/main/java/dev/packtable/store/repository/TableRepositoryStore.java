@@ -21,7 +21,6 @@ import dev.packtable.store.events.EventFeed;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.maintenance.Maintenance;
-import dev.packtable.store.pack.ColdPoolPrefetch;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.CacheRefill;
 import dev.packtable.store.pool.MemberId;
@@ -35,7 +34,6 @@ import dev.packtable.store.refs.InheritedRefs;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RefNames;
-import dev.packtable.store.refs.ReplacedTips;
 import dev.packtable.store.refs.RepositorySize;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.SettingsChanges;
@@ -51,18 +49,14 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link RepositoryStore} on a set of tables. It holds only caches, so any number of instances can share them. */
@@ -73,7 +67,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     private final StoreRuntime runtime;
     private final Pools pools;
     private final MemoryBudget memory;
-    private final StoreCaches caches;
+
     private final PushProcessor pushes;
     private final TrailerCache trailers;
     private final NameRegistry names;
@@ -93,7 +87,7 @@ public final class TableRepositoryStore implements RepositoryStore {
             Tables tables, StoreOptions options, StoreRuntime runtime, StoreCaches caches, ObjectHasher hasher) {
         this.tables = tables;
         this.runtime = runtime;
-        this.caches = caches;
+
         pools = new Pools(tables, runtime, caches, new ScratchSpace(options.scratchDirectory(), runtime), hasher);
         memory = new MemoryBudget(runtime.getMemory());
         pushes = new PushProcessor(runtime, memory, options.maxPackBytes());
@@ -118,16 +112,6 @@ public final class TableRepositoryStore implements RepositoryStore {
     @Override
     public Repository open(RepositoryName name) {
         return toRepository(names.getState(name));
-    }
-
-    @Override
-    public <T> T prefetchDuring(
-            RepositoryName name, Collection<ObjectId> ids, boolean mayReadPrivate, Supplier<T> task) {
-        return names.findCached(name)
-                .filter(cached -> mayReadPrivate || cached.record().getIsPublic())
-                .flatMap(cached -> pools.findCached(cached.id().pool())
-                        .map(pool -> ColdPoolPrefetch.callBeside(pool, cached.record(), ids, task)))
-                .orElseGet(task);
     }
 
     @Override
@@ -167,11 +151,7 @@ public final class TableRepositoryStore implements RepositoryStore {
             RepositorySettings settings = change.apply(new RepositorySettings(
                     name, parent.getSettings().chosenDefaultBranch(), false, false, List.of(), List.of()));
             InheritedRefs refs = InheritedRefs.create(parent);
-            RepositoryRecord record = applySettings(
-                    startRecord(restoredId)
-                            .setSharedRefs(refs.snapshot())
-                            .addAllCopyLayers(parent.getCopies().layers()),
-                    settings);
+            RepositoryRecord record = applySettings(startRecord(restoredId).setSharedRefs(refs.snapshot()), settings);
             Condition reserved = names.reserve(settings.name(), id).requireUnfenced();
             PoolWrite write = parent.startWrite()
                     .require(reserved)
@@ -207,9 +187,7 @@ public final class TableRepositoryStore implements RepositoryStore {
             RepositoryRecord record = applySettings(state.getRecord().toBuilder(), settings);
             SettingsChanges.addChange(write, state, record, SettingsChanges.Origin.REQUEST);
             events.publishChanges(state);
-            if (settings.isPublic() && !state.getSettings().isPublic()) {
-                write.add(ReplacedTips.createDeletion(state));
-            }
+
             boolean isRenamed = !settings.name().equals(name);
             if (isRenamed) {
                 write.require(names.reserve(settings.name(), state.getId()).requireUnfenced());
@@ -278,16 +256,6 @@ public final class TableRepositoryStore implements RepositoryStore {
         return maintenance.runTasks(newPool, tasks, progress);
     }
 
-    /** Reads the names of the cluster, so that the first request for a repository needs no lookup of its name. */
-    public void preloadNames() {
-        names.preloadNames();
-    }
-
-    /** Runs {@link #preloadNames} in the background, now and periodically. */
-    public void startNamePreload() {
-        names.schedulePreload(Duration.ZERO);
-    }
-
     public CacheRefill createCacheRefill(Path directory) {
         return new CacheRefill(pools, directory);
     }
@@ -304,12 +272,6 @@ public final class TableRepositoryStore implements RepositoryStore {
     @Override
     public void close() {
         runtime.close();
-    }
-
-    /** Drops all that this instance holds of any pool, its unused object numbers included. */
-    public void clearCaches() {
-        caches.clear();
-        pushes.dropNumberBlocks();
     }
 
     Detacher createDetacher() {

@@ -12,8 +12,6 @@ public enum Threshold {
     REPLAYED_OBJECT_BYTES(64 << 10),
     /** The intermediate results of a larger object's delta chain are not computed for later reads. */
     CACHED_BASE_BYTES(2 << 20),
-    /** A row of consecutive data chunks ends once it has more bytes. */
-    CHUNK_ROW_BYTES(4 << 20),
 
     /** A larger array of a push or compaction is in a scratch file. */
     HEAP_ARRAY_BYTES(2 << 20),
@@ -40,8 +38,7 @@ public enum Threshold {
     UNFILTERED_OFFSET_COUNT(1000),
     /** More refs, in one push or in a repository's overlay, are stored as a layer. */
     OVERLAY_REF_COUNT(32),
-    /** More cells of replaced tips are not read with a repository's refs, but when a fetch needs them. */
-    REPLACED_TIPS_CELL_COUNT(8),
+
     /** A larger page of the ref log is full. */
     REF_LOG_PAGE_BYTES(128 << 10),
     /** The repositories that maintenance reads at one instant. */

@@ -48,11 +48,6 @@ public record ObjectInfo(ObjectId id, int number, int size, int baseHint, int gr
                 .mapToObj(entry -> parse(localIndex, entry));
     }
 
-    /** Returns whether the entry's chain exceeds the usual limits, because its push had no room for a whole copy. */
-    public boolean isCostlyToRead() {
-        return deltaDepth == Byte.MAX_VALUE;
-    }
-
     byte[] encode() {
         byte[] bytes = new byte[BYTES];
         ByteBuffer output = ByteBuffer.wrap(bytes);

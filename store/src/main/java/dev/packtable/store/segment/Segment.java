@@ -31,8 +31,6 @@ public final class Segment {
     private final ChunkStore chunks;
     private final List<ChunkAddress> headerParts;
     private final RoaringBitmap numbers;
-    private final RoaringBitmap copies;
-    private final ByteString publicEntries;
     private final ByteString externalBases;
     private final ByteString crossChunkBases;
     private final List<DataChunkAddress> dataChunks;
@@ -48,8 +46,6 @@ public final class Segment {
         this.chunks = chunks;
         headerParts = ChunkAddress.listParts(pointer);
         numbers = Codecs.decodeBitmap(header.getNumbers());
-        copies = Codecs.decodeBitmap(header.getCopies());
-        publicEntries = header.getPublicEntries();
         externalBases = header.getExternalBases();
         crossChunkBases = header.getCrossChunkBases();
         dataChunks = header.getDataChunksList().stream()
@@ -71,16 +67,6 @@ public final class Segment {
     /** Returns the numbers of the stored objects. The caller must not modify the bitmap. */
     public RoaringBitmap getNumbers() {
         return numbers;
-    }
-
-    /** Returns those of {@link #getNumbers} that are copies. The caller must not modify the bitmap. */
-    public RoaringBitmap getCopies() {
-        return copies;
-    }
-
-    /** Returns those of {@link #getNumbers} that a public repository has held. */
-    public RoaringBitmap getPublicEntries() {
-        return Codecs.decodeBitmap(publicEntries);
     }
 
     /** Returns the numbers of the delta bases that other segments hold. */

@@ -21,7 +21,6 @@ import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
@@ -68,7 +67,7 @@ public final class SegmentWriter {
         hasTipTreeObjects |= isInTipTree;
         addEntryHeader(number, type, entry, baseId);
         if (chunks.getRuntime().exceeds(Threshold.CHUNK_BYTES, entryBytes)) {
-            finishChunk(chunks.writeContinuations(payload));
+            finishChunk(chunks.writeParts(payload));
         } else {
             dataChunk.append(payload);
         }
@@ -129,8 +128,8 @@ public final class SegmentWriter {
                     "a segment exceeds the limit of " + LocatorPage.MAX_CHUNK_COUNT + " data chunks");
         }
         header.addDataChunks(DataChunkRecord.newBuilder()
-                .setData(storeChunk(dataChunk.build(), chunks::writePackData))
-                .setIndex(storeChunk(localIndex.toByteArray(), chunks::write))
+                .setData(storeChunk(dataChunk.build()))
+                .setIndex(storeChunk(localIndex.toByteArray()))
                 .addAllContinuations(continuations)
                 .setHasTipTreeObjects(hasTipTreeObjects));
         hasTipTreeObjects = false;
@@ -153,13 +152,13 @@ public final class SegmentWriter {
     private PageRecord storePage(int firstNumber, byte[] page) {
         return PageRecord.newBuilder()
                 .setFirstNumber(firstNumber)
-                .setPage(storeChunk(page, chunks::write))
+                .setPage(storeChunk(page))
                 .build();
     }
 
-    private ChunkPointer storeChunk(byte[] chunk, Function<byte[], ChunkPointer> writer) {
+    private ChunkPointer storeChunk(byte[] chunk) {
         if (chunks.getRuntime().exceeds(Threshold.INLINE_CHUNK_BYTES, (long) inlineBytes + chunk.length)) {
-            return writer.apply(chunk);
+            return chunks.write(chunk);
         }
         inlineBytes += chunk.length;
         return ChunkPointer.newBuilder()

@@ -37,8 +37,7 @@ public final class MemoryBudget {
         TREE_DIFF_BYTE(1),
         /** A pushed object that the pool has. */
         DUPLICATE(16),
-        /** An object that the push adds to its repository's copy map. */
-        REMAPPED_OBJECT(96),
+
         /** A delta that names its base by ID. */
         REF_DELTA(96),
         /** An object outside the pack that is looked up by ID. */

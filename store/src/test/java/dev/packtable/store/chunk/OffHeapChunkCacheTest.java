@@ -29,7 +29,7 @@ class OffHeapChunkCacheTest {
             byte[] copy = new byte[size];
             assertThat(cache.tryRead(createAddress(1, size), copy)).isFalse();
 
-            cache.add(createAddress(1, size), createChunk(1, size), true);
+            cache.add(createAddress(1, size), createChunk(1, size));
 
             assertThat(cache.tryRead(createAddress(1, size), copy)).isTrue();
             assertThat(copy).isEqualTo(createChunk(1, size));
@@ -39,7 +39,7 @@ class OffHeapChunkCacheTest {
     @Test
     void refusesChunkOfAnotherSizeThanItsAddress() {
         try (OffHeapChunkCache cache = new OffHeapChunkCache(1 << 20)) {
-            cache.add(createAddress(1, 20), createChunk(1, 10), true);
+            cache.add(createAddress(1, 20), createChunk(1, 10));
 
             assertThat(cache.contains(createAddress(1, 20))).isFalse();
         }
@@ -88,7 +88,7 @@ class OffHeapChunkCacheTest {
     @Test
     void failsInsteadOfReadingReleasedMemory() {
         OffHeapChunkCache cache = new OffHeapChunkCache(1 << 20);
-        cache.add(createAddress(1, 10), createChunk(1, 10), true);
+        cache.add(createAddress(1, 10), createChunk(1, 10));
 
         cache.close();
 
@@ -108,7 +108,7 @@ class OffHeapChunkCacheTest {
                     if (cache.tryRead(address, chunk)) {
                         hitCounts[pass]++;
                     } else {
-                        cache.add(address, chunk, true);
+                        cache.add(address, chunk);
                     }
                 }
             }
@@ -124,7 +124,7 @@ class OffHeapChunkCacheTest {
             int index = random.nextInt(chunks.size());
             byte[] chunk = chunks.get(index);
             if (random.nextBoolean()) {
-                cache.add(createAddress(index, chunk.length), chunk, true);
+                cache.add(createAddress(index, chunk.length), chunk);
             } else if (cache.tryRead(createAddress(index, chunk.length), buffer)) {
                 assertThat(Arrays.mismatch(buffer, 0, chunk.length, chunk, 0, chunk.length))
                         .isEqualTo(-1);

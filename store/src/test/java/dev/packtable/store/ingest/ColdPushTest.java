@@ -18,15 +18,11 @@ import java.util.Map;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ColdPushTest {
-    /** The count includes opening the repository and, unless {@code isPrepared}, reserving the first object numbers. */
-    @ParameterizedTest
-    @CsvSource({"false, 8", "true, 4"})
-    void roundTripsDoNotGrowWithTheDeltaChains(boolean isPrepared, int maxRoundTripCount, @TempDir Path directory)
-            throws IOException, InterruptedException {
+    /** The count includes opening the repository and reserving the store's first object numbers. */
+    @Test
+    void roundTripsDoNotGrowWithTheDeltaChains(@TempDir Path directory) throws IOException {
         StoreFixture fixture = new StoreFixture(directory);
         Map<String, String> files = new HashMap<>();
         for (int i = 0; i < 100; i++) {
@@ -45,39 +41,12 @@ class ColdPushTest {
             RoundTripCounter counter = new RoundTripCounter();
             try (RepositoryStore store =
                     counter.createColdStore(fixture, StoreFixture.createOptions(directory, false))) {
-                if (isPrepared) {
-                    store.open(UPSTREAM).preparePush();
-                    counter.awaitBackgroundTasks();
-                }
-                int startCount = counter.getRoundTripCount();
                 assertThat(StoreFixture.pushPack(store.open(UPSTREAM), MAIN, tip, pack))
-                        .isEqualTo(UPDATED);
-                roundTripCounts.add(counter.getRoundTripCount() - startCount);
-            }
-        }
-
-        assertThat(roundTripCounts).allMatch(count -> count <= maxRoundTripCount);
-    }
-
-    @Test
-    void parentThatIsNoTipAddsNoRoundTrip(@TempDir Path directory) throws IOException {
-        StoreFixture fixture = new StoreFixture(directory);
-        String text = TestHistory.createText(1);
-        ObjectId parent = fixture.history.createCommit(Map.of("file", text));
-        fixture.push(UPSTREAM, MAIN, parent);
-        List<Integer> roundTripCounts = new ArrayList<>();
-        for (String refName : List.of("refs/heads/topic", MAIN)) {
-            ObjectId tip = fixture.history.createCommit(Map.of("file", text + refName), parent);
-            byte[] pack = fixture.history.createThinPack(List.of(tip), List.of(parent));
-            RoundTripCounter counter = new RoundTripCounter();
-            try (RepositoryStore store =
-                    counter.createColdStore(fixture, StoreFixture.createOptions(directory, false))) {
-                assertThat(StoreFixture.pushPack(store.open(UPSTREAM), refName, tip, pack))
                         .isEqualTo(UPDATED);
             }
             roundTripCounts.add(counter.getRoundTripCount());
         }
 
-        assertThat(roundTripCounts.getFirst()).isEqualTo(roundTripCounts.getLast());
+        assertThat(roundTripCounts).allMatch(count -> count <= 10);
     }
 }

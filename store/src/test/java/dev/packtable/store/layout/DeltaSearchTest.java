@@ -11,7 +11,6 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.RepositoryName;
-import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.format.DeltaSource;
@@ -110,11 +109,6 @@ class DeltaSearchTest {
         List<String> versions = createVersions(5000, 3);
         pushWhole(UPSTREAM, versions.get(0));
         fixture.store.fork(UPSTREAM, FORK);
-        // Upstream would not link the entry of a private fork.
-        fixture.store.updateSettings(
-                FORK,
-                _ -> {},
-                _ -> new RepositorySettings(FORK, "main", /* isPublic= */ true, true, List.of(), List.of()));
         tips.put(FORK, tips.get(UPSTREAM));
         pushWhole(FORK, versions.get(1));
         fixture.push(FORK, MAIN, commitFile(FORK, versions.get(2)));

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.RoundTripCounter;
 import dev.packtable.store.StoreFixture;
-import dev.packtable.store.StoreOptions;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
@@ -39,7 +38,6 @@ class HistoryReplayBenchmark {
     private static final String GIT_DIRECTORY = System.getProperty("replay.git.directory");
     private static final Client CLIENT = Client.valueOf(System.getProperty("replay.client", "JGIT"));
     private static final int COMMIT_COUNT = Integer.getInteger("replay.commits", 2000);
-    private static final boolean IS_PREPARED = Boolean.getBoolean("replay.prepare");
     private static final int PUSHES_PER_CLONE = 100;
     private static final int PUSHES_PER_COLD_PUSH = 5;
 
@@ -53,11 +51,7 @@ class HistoryReplayBenchmark {
     void replayHistory(@TempDir Path directory) throws IOException, InterruptedException {
         StoreFixture fixture = new StoreFixture(directory);
         PoolMaintenance maintenance = TestMaintenance.create(fixture);
-        // The fixture's cache is too small for the delta chains of a real push.
-        StoreOptions coldOptions =
-                new StoreOptions(directory, 256 << 20, 1L << 30, false, Duration.ofHours(1), Duration.ofHours(6));
         Duration compactionCpu = Duration.ZERO;
-        List<Integer> preparationCounts = new ArrayList<>();
         List<Integer> roundTripCounts = new ArrayList<>();
         try (var source = FileRepositoryBuilder.create(new File(GIT_DIRECTORY));
                 RevWalk walk = new RevWalk(source)) {
@@ -68,15 +62,11 @@ class HistoryReplayBenchmark {
                 byte[] pack = CLIENT == Client.JGIT ? packWithJgit(walk, tip, haves) : packWithGit(tip, haves);
                 if (CLIENT == Client.GIT && i % PUSHES_PER_COLD_PUSH == 1) {
                     RoundTripCounter counter = new RoundTripCounter();
-                    try (RepositoryStore store = counter.createColdStore(fixture, coldOptions)) {
-                        if (IS_PREPARED) {
-                            store.open(UPSTREAM).preparePush();
-                            counter.awaitBackgroundTasks();
-                        }
-                        preparationCounts.add(counter.getRoundTripCount());
+                    try (RepositoryStore store =
+                            counter.createColdStore(fixture, StoreFixture.createOptions(directory, false))) {
                         pushPack(store, tip, pack);
                     }
-                    roundTripCounts.add(counter.getRoundTripCount() - preparationCounts.getLast());
+                    roundTripCounts.add(counter.getRoundTripCount());
                 } else {
                     pushPack(fixture.store, tip, pack);
                 }
@@ -91,8 +81,6 @@ class HistoryReplayBenchmark {
                 }
             }
         }
-        System.out.println(
-                "preparation_round_trips=" + preparationCounts.stream().sorted().toList());
         System.out.println(
                 "cold_push_round_trips=" + roundTripCounts.stream().sorted().toList());
         assertThat(fixture.runMaintenance(UPSTREAM, VERIFY).affectedRepositories())

@@ -196,7 +196,7 @@ class SweeperTest {
         StoreRuntime runtime = pools.getRuntime();
         var deletions = new DeletionQueue(fixture.chunks, Duration.ZERO, new BackgroundTasks(runtime), 1 << 20);
         new PoolMaintenance(pools, runtime, pool, new Compactor(new MemoryBudget(runtime.getMemory()), deletions))
-                .collectIfDue(Duration.ZERO, () -> {});
+                .collectIfDue();
         sweepTwice();
         assertThat(fixture.chunks.getValues()).isEmpty();
         assertThat(fixture.objectIndex.getValues()).isEmpty();

@@ -115,9 +115,8 @@ class RelocationTest {
                 .isEqualTo(fixture.history.listReachable(List.of(tip)));
     }
 
-    /** After the compaction, the payload follows that of the default branch in a shared row. */
     @Test
-    void payloadThatMovesToAnotherRowIsRelocated(@TempDir Path directory) throws IOException {
+    void unchangedLargePayloadIsRelocated(@TempDir Path directory) throws IOException {
         pushTwoVersions(directory, 600);
         ObjectId tip =
                 fixture.history.createCommit(Map.of("topic", TestHistory.createRandomBytes(new Random(2), 1900 << 10)));

@@ -51,17 +51,6 @@ class NumberAllocatorTest {
     }
 
     @Test
-    void blockIsReservedAheadOnceAndNeverReusedAfterADrop() {
-        allocator.reserveAhead(pool);
-        long version = pool.refresh().getManifest().getVersion();
-        allocator.reserveAhead(pool);
-        assertThat(allocator.allocate(pool, 3)).isZero();
-        assertThat(pool.refresh().getManifest().getVersion()).isEqualTo(version);
-        allocator.dropBlocks();
-        assertThat(allocator.allocate(pool, 1)).isEqualTo(SPARE_COUNT);
-    }
-
-    @Test
     void concurrentAllocatorsReturnDisjointRanges() {
         List<NumberAllocator> allocators =
                 Stream.generate(NumberAllocator::new).limit(3).toList();

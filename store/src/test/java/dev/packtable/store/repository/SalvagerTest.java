@@ -12,8 +12,6 @@ import static org.eclipse.jgit.lib.Constants.R_TAGS;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
-import dev.packtable.store.PushPolicy;
-import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
@@ -24,8 +22,6 @@ import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.SalvagedRepository.Loss;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
-import dev.packtable.store.chunk.ChunkAddress;
-import dev.packtable.store.pool.Pool;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
@@ -136,32 +132,6 @@ class SalvagerTest {
 
         assertThat(salvageAllPools()).isEmpty();
         fixture.assertCloneIsExact(UPSTREAM);
-    }
-
-    @Test
-    void updateFromAnotherMemberReplacesALostCopy() throws IOException {
-        fixture.store.fork(UPSTREAM, FORK);
-        ObjectId tip = history.createCommit(Map.of("b", "b"), base);
-        fixture.push(UPSTREAM, MAIN, tip);
-        fixture.push(FORK, MAIN, tip);
-        fixture.store.updateSettings(
-                FORK, _ -> new RepositorySettings(FORK, "main", false, true, List.of(), List.of()));
-        fixture.push(FORK, MAIN, base);
-        Pool pool = fixture.createPools()
-                .readOrThrow(fixture.getMemberId(FORK).pool())
-                .pool();
-        ChunkAddress.listKeys(ChunkAddress.listParts(
-                        pool.getManifest().getSegments().getLast().record().getHeader()))
-                .forEach(fixture.chunks.getValues()::remove);
-        salvageAllPools();
-
-        RepositoryStore store = fixture.createColdStore();
-        PushRequest update =
-                new PushRequest(List.of(new RefCommand(MAIN, base, tip)), false, true, PushPolicy.ALLOW_ALL, "test");
-        assertThat(store.open(FORK).pushFrom(store.open(UPSTREAM), update, null, ProgressListener.NONE))
-                .containsExactly(UPDATED);
-
-        fixture.assertCloneIsExact(FORK);
     }
 
     @Test

@@ -20,7 +20,6 @@ import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.DataLossException;
-import dev.packtable.table.VersionRange;
 import dev.packtable.table.memory.InMemoryContentTable;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -156,7 +155,6 @@ public final class ChunkFuzzTest {
                 new SharedCache(StoreFixture.RUNTIME, 32 << 20),
                 new OffHeapChunkCache(0),
                 _ -> true,
-                VersionRange.SUPPORTED::max,
                 StoreFixture.RUNTIME);
     }
 }

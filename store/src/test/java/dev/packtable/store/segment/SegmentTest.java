@@ -19,7 +19,6 @@ import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.DataLossException;
-import dev.packtable.table.VersionRange;
 import dev.packtable.table.memory.InMemoryContentTable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
@@ -44,7 +43,6 @@ class SegmentTest {
             new SharedCache(StoreFixture.RUNTIME, 16 << 20),
             new OffHeapChunkCache(0),
             _ -> true,
-            VersionRange.SUPPORTED::max,
             StoreFixture.RUNTIME);
     private final Segment segment = writeSegment();
 

@@ -9,6 +9,6 @@ record ClientContext(
         ObjectGraph graph,
         PackCodec packs,
         Model model,
-        ReplacedTipsModel replacedTips,
+
         EventConsumer events,
         RefusalChecker refusals) {}

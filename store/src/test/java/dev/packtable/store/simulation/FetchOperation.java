@@ -42,10 +42,8 @@ final class FetchOperation extends Operation {
         Snapshot snapshot = openSnapshot(store, name);
         ModelRepository state = snapshot.state();
         wants = state.refs().values().stream().distinct().toList();
-        ObjectSet allowed =
-                state.computeReachable().union(context.replacedTips().computeAllowed(state, this));
         if (!isFullClone) {
-            selectArguments(state.computeReachable(), allowed);
+            selectArguments(state.computeReachable());
         }
         FetchRequest request = new FetchRequest(
                 ModelObject.listIds(wants),
@@ -62,43 +60,34 @@ final class FetchOperation extends Operation {
         try {
             response = snapshot.repository().planPack(request);
         } catch (InvalidRequestException e) {
-            if (!computeRequired(state).containsAll(ObjectSet.of(wants))) {
+            if (!computeAlwaysReachable(state).containsAll(ObjectSet.of(wants))) {
                 recordOutcome(Coverage.Outcome.FETCH_OF_FOREIGN_OBJECTS_REFUSED);
             } else if (!(deepen instanceof Deepen.ByRevisions) || wants.stream().anyMatch(this::isWithinRevisions)) {
                 throw e;
             }
             return;
         }
-        ObjectSet required = computeRequired(state);
-        checkInvariant(allowed.containsAll(ObjectSet.of(wants)), "P6: %s accepted the wants %s", state, wants);
+        checkInvariant(
+                state.computeReachable().containsAll(ObjectSet.of(wants)),
+                "P6: %s accepted the wants %s",
+                state,
+                wants);
         PackCodec.Pack pack = context.packs().parsePack(downloadPack(response));
         checkInvariant(
                 response.getObjectCount() == pack.objects().indexes().cardinality(),
                 "the pack does not have the planned object count");
-        ObjectSet foreign = pack.objects()
-                .subtract(ObjectSet.ofClosure(wants))
-                .union(pack.getExternalBases()
-                        .subtract(ObjectSet.ofClosure(haves).intersect(allowed)))
-                .subtract(state.computeReachable());
+        ObjectSet foreign = pack.objects().union(pack.getExternalBases()).subtract(state.computeReachable());
         checkInvariant(foreign.isEmpty(), "P6: %s served the foreign objects %s", state, foreign);
-        // The store may not recognize an argument that the repository has lost, unless the exception of P6 applies.
+        // The store may not recognize an argument that the repository has lost since the snapshot.
         ObjectSet arguments = ObjectSet.of(haves).union(ObjectSet.of(shallows)).union(ObjectSet.of(excluded));
-        if (required.containsAll(arguments.intersect(allowed))) {
-            checkSelection(state, allowed, request, response.getShallowUpdate(), pack);
+        if (computeAlwaysReachable(state).containsAll(arguments.intersect(state.computeReachable()))) {
+            checkSelection(state, request, response.getShallowUpdate(), pack);
         }
-        recordOutcome(
-                state.computeReachable().containsAll(ObjectSet.of(wants))
-                        ? Coverage.Outcome.FETCH_SERVED
-                        : Coverage.Outcome.FETCH_OF_REPLACED_TIP_SERVED);
+        recordOutcome(Coverage.Outcome.FETCH_SERVED);
     }
 
-    /** Returns the objects that the store had to recognize until now. */
-    private ObjectSet computeRequired(ModelRepository state) {
-        return computeAlwaysReachable(state).union(context.replacedTips().computeRequired(state, this));
-    }
-
-    private void selectArguments(ObjectSet reachable, ObjectSet allowed) {
-        List<ModelObject> commits = graph.listObjects(allowed).stream()
+    private void selectArguments(ObjectSet reachable) {
+        List<ModelObject> commits = graph.listObjects(reachable).stream()
                 .filter(ModelObject::isCommit)
                 .toList();
         List<ModelObject> foreign = context.model().listForeignObjects(reachable);
@@ -122,16 +111,9 @@ final class FetchOperation extends Operation {
             shallows = listCommitsAtDepth(haves, random.nextInt(1, 4));
         }
         foreignShallows = random.selectSubset(
-                foreign.stream()
-                        .filter(object -> object.isCommit() && !allowed.contains(object))
-                        .toList(),
-                0.1);
+                foreign.stream().filter(ModelObject::isCommit).toList(), 0.1);
         if (random.nextBoolean()) {
-            excluded = random.selectSubset(
-                    Stream.of(random.selectOne(commits))
-                            .filter(reachable::contains)
-                            .toList(),
-                    0.5);
+            excluded = random.selectSubset(List.of(random.selectOne(commits)), 0.5);
             deepen = switch (random.nextInt(4)) {
                 case 0 ->
                     new Deepen.ByRevisions(
@@ -148,16 +130,16 @@ final class FetchOperation extends Operation {
     }
 
     private void checkSelection(
-            ModelRepository state, ObjectSet allowed, FetchRequest request, ShallowUpdate update, PackCodec.Pack pack) {
+            ModelRepository state, FetchRequest request, ShallowUpdate update, PackCodec.Pack pack) {
         List<ModelObject> unshallowed =
                 update.unshallowIds().stream().map(graph::getObject).toList();
         ObjectSet addedShallows =
                 ObjectSet.of(update.shallowIds().stream().map(graph::getObject).toList());
         ObjectSet boundary = ObjectSet.of(shallows).union(addedShallows).subtract(ObjectSet.of(unshallowed));
         checkBoundary(boundary);
-
+        ObjectSet reachable = state.computeReachable();
         ObjectSet common = computeClosure(
-                haves.stream().filter(allowed::contains).toList(), ObjectSet.of(shallows), ObjectFilter.NONE);
+                haves.stream().filter(reachable::contains).toList(), ObjectSet.of(shallows), ObjectFilter.NONE);
         ObjectSet requested = computeClosure(
                 Stream.concat(wants.stream(), unshallowed.stream()).toList(), boundary, filter);
         ObjectSet tags = request.includeTags() ? computeFollowedTags(state, pack.objects()) : ObjectSet.EMPTY;

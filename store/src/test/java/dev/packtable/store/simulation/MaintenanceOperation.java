@@ -30,13 +30,7 @@ final class MaintenanceOperation extends Operation {
     @Override
     void execute(RepositoryStore store) {
         recordEvent(tasks::toString);
-        if (tasks.contains(MaintenanceTask.GC)) {
-            context.replacedTips().recordCollectionStart(this);
-        }
         MaintenanceReport report = store.runMaintenance(name, tasks, ProgressListener.NONE);
-        if (tasks.contains(MaintenanceTask.GC)) {
-            context.replacedTips().recordCollectionSuccess(this);
-        }
         checkInvariant(
                 report.lostObjectCount() == 0
                         && report.affectedRepositories().isEmpty()

@@ -124,7 +124,6 @@ abstract class Operation {
                 transition);
         checkEffect(transition);
         effect = transition;
-        context.replacedTips().recordTransition(transition, this);
         if (status == Status.UNKNOWN) {
             recordOutcome(Coverage.Outcome.APPLIED_AFTER_UNKNOWN_OUTCOME);
         }

@@ -47,7 +47,6 @@ final class PoolChecker {
     private Set<WriteId> referencedWrites = Set.of();
     private List<SegmentEntry> segments = List.of();
     private RoaringBitmap liveNumbers = new RoaringBitmap();
-    private RoaringBitmap liveEntries = new RoaringBitmap();
     private RoaringBitmap deadNumbers = new RoaringBitmap();
     private RoaringBitmap unrescuedNumbers = new RoaringBitmap();
     private ObjectSet liveObjects = ObjectSet.EMPTY;
@@ -92,7 +91,7 @@ final class PoolChecker {
             checkEpochChunks(pool);
             segments.forEach(
                     segment -> checkChunksExist(pool.getSegment(segment).listAllKeys()));
-            checkIndexed(pool, liveEntries);
+            checkIndexed(pool, liveNumbers);
         });
     }
 
@@ -149,14 +148,13 @@ final class PoolChecker {
         deadNumbers = pool.getDead();
         // A GC can condemn numbers that another has removed since its start.
         unrescuedNumbers = RoaringBitmap.and(
-                liveEntries, pool.readBitmap(pool.getManifest().getEpoch().getCondemned()));
+                liveNumbers, pool.readBitmap(pool.getManifest().getEpoch().getCondemned()));
         if (!unrescuedNumbers.isEmpty()) {
             pools.getMetadata()
                     .read(poolId, PoolCell.RESCUE.createQuery())
                     .listAll()
                     .forEach(rescue -> unrescuedNumbers.andNot(PoolCell.RESCUE.decode(rescue)));
-            ObjectSet unrescued = ObjectSet.of(listObjects(RoaringBitmap.and(unrescuedNumbers, liveNumbers)))
-                    .intersect(gainedObjects);
+            ObjectSet unrescued = ObjectSet.of(listObjects(unrescuedNumbers)).intersect(gainedObjects);
             checkInvariant(
                     unrescued.isEmpty(), "a write made the condemned objects %s reachable without a rescue", unrescued);
         }
@@ -166,22 +164,21 @@ final class PoolChecker {
         List<SegmentEntry> newSegments = new ArrayList<>(pool.getManifest().getSegments());
         newSegments.removeAll(segments);
         boolean hasReplacedSegments = !pool.getManifest().getSegments().containsAll(segments);
-        RoaringBitmap previousNumbers = liveEntries;
+        RoaringBitmap previousNumbers = liveNumbers;
         segments = pool.getManifest().getSegments();
         liveNumbers = pool.listLiveNumbers();
-        liveEntries = pool.listLiveEntries();
-        if (newSegments.isEmpty() && liveEntries.equals(previousNumbers)) {
+        if (newSegments.isEmpty() && liveNumbers.equals(previousNumbers)) {
             return;
         }
         for (SegmentEntry entry : newSegments) {
             Segment segment = pool.getSegment(entry);
             checkChunksExist(segment.listAllKeys());
             checkInvariant(
-                    liveEntries.contains(segment.getExternalBases()),
+                    liveNumbers.contains(segment.getExternalBases()),
                     "a new segment of pool %s has a delta base that is not live",
                     poolId);
         }
-        RoaringBitmap newNumbers = RoaringBitmap.andNot(liveEntries, previousNumbers);
+        RoaringBitmap newNumbers = RoaringBitmap.andNot(liveNumbers, previousNumbers);
         for (ObjectInfo info : new PoolObjects(pool).readInfos(newNumbers).values()) {
             checkInvariant(
                     objectsByNumber.put(info.number(), graph.getObject(info.id())) == null,
@@ -203,7 +200,7 @@ final class PoolChecker {
         // A compaction can drop the delta base of an object in any other segment.
         checkContent(
                 pool,
-                hasReplacedSegments ? liveEntries : RoaringBitmap.and(liveEntries, pool.listNumbers(newSegments)));
+                hasReplacedSegments ? liveNumbers : RoaringBitmap.and(liveNumbers, pool.listNumbers(newSegments)));
     }
 
     private void checkContent(Pool pool, RoaringBitmap numbers) {
@@ -215,7 +212,7 @@ final class PoolChecker {
                     reader.read(number).equals(ByteBuffer.wrap(object.content)),
                     "P3: %s is stored with other content",
                     object);
-            if ((object.isCommit() || object.type == OBJ_TAG) && liveNumbers.contains(number)) {
+            if (object.isCommit() || object.type == OBJ_TAG) {
                 checkReachable(
                         object,
                         storedGraph.computeReachable(List.of(new NumberedObject(number, object.type))),

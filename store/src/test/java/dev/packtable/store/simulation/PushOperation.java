@@ -86,9 +86,7 @@ final class PushOperation extends Operation {
         target = targetSnapshot.state();
         source = sourceSnapshot.state();
         createRequest(store);
-        if (random.nextBoolean(0.3)) {
-            targetSnapshot.repository().preparePush();
-        }
+
         context.faults().simulateTransfer("push request");
         requestStateIndex = context.model().getStateIndex();
         try {

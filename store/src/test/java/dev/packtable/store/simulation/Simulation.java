@@ -98,8 +98,6 @@ final class Simulation {
                 graph,
                 new PackCodec(graph, random),
                 model,
-                new ReplacedTipsModel(
-                        scheduler, options.gracePeriod(), metadata::getClusterVersion, faults::hasClockJumped),
                 events,
                 new RefusalChecker(scheduler, options.gracePeriod(), checker));
         workload = new Workload(context, focus);

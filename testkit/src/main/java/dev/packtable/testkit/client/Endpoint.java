@@ -20,8 +20,6 @@ import javax.net.ssl.TrustManagerFactory;
  * @param timeout the limit on connecting, and on each read
  */
 public record Endpoint(URI url, String token, SocketFactory socketFactory, Duration timeout) {
-    public static final String USER_NAME = "bench";
-
     private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(15);
 
     public Endpoint(URI url, String token, SocketFactory socketFactory) {
@@ -34,7 +32,7 @@ public record Endpoint(URI url, String token, SocketFactory socketFactory, Durat
 
     /** Returns the URL of a repository for stock git, with credentials. */
     public String getGitUrl(String repository) {
-        return url.toString().replace("://", "://" + USER_NAME + ":" + token + "@") + "/" + repository + ".git";
+        return url.toString().replace("://", "://bench:" + token + "@") + "/" + repository + ".git";
     }
 
     /** Returns a factory of TLS sockets that trust only the PEM certificate in {@code certificateFile}. */

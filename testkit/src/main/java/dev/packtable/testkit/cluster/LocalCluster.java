@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.SocketFactory;
 
@@ -173,28 +172,20 @@ public final class LocalCluster implements Closeable {
                         .contains(node.dataDirectory().getParent() + "/"));
     }
 
-    /** Returns the function from an element of {@code nodes} in {@code cluster.json} to that node's endpoint. */
-    public static Function<JsonNode, Endpoint> createEndpointParser(JsonNode manifest) throws IOException {
+    private static List<Node> parseNodes(JsonNode manifest) throws IOException {
         SocketFactory tlsSockets = manifest.hasNonNull("ca_file")
                 ? Endpoint.createTlsSocketFactory(
                         Path.of(manifest.get("ca_file").asText()))
                 : SocketFactory.getDefault();
-        return node -> {
-            URI url = URI.create(node.required("url").asText());
-            SocketFactory sockets = url.getScheme().equals("https") ? tlsSockets : SocketFactory.getDefault();
-            return new Endpoint(url, manifest.required("admin_token").asText(), sockets);
-        };
-    }
-
-    private static List<Node> parseNodes(JsonNode manifest) throws IOException {
-        Function<JsonNode, Endpoint> endpointParser = createEndpointParser(manifest);
         List<Node> result = new ArrayList<>();
         for (JsonNode node : manifest.required("nodes")) {
+            URI url = URI.create(node.required("url").asText());
+            SocketFactory sockets = url.getScheme().equals("https") ? tlsSockets : SocketFactory.getDefault();
             result.add(new Node(
                     node.required("id").asText(),
                     node.required("role").asText().equals("frontend"),
                     node.required("pid").asLong(),
-                    endpointParser.apply(node),
+                    new Endpoint(url, manifest.required("admin_token").asText(), sockets),
                     Path.of(node.required("data_dir").asText())));
         }
         return List.copyOf(result);
