@@ -43,7 +43,7 @@ public final class FrontendServer implements AutoCloseable {
 
     private final FrontendConfig config;
     private final RequestTracker tracker;
-    private final ForgeClient forge;
+
     private final List<Route> routes = new ArrayList<>();
     private final HttpServer httpServer;
     private final @Nullable GitSshServer sshServer;
@@ -66,7 +66,7 @@ public final class FrontendServer implements AutoCloseable {
         TokenSigner signer = new TokenSigner(config.tokenSigningKey());
         Authenticator authenticator = new Authenticator(config.adminToken(), signer);
         RepositoryAccess access = new RepositoryAccess(services.store());
-        forge = new ForgeClient(signer, ForgeClient.DEFAULT_TIMEOUT);
+        ForgeClient forge = new ForgeClient(signer, ForgeClient.DEFAULT_TIMEOUT);
         PushAuthorizer pushAuthorizer = new PushAuthorizer(config.forge().preReceiveUrl(), forge);
         LfsServer lfs = new LfsServer(config.forge().lfsUrl(), access, forge);
         GitProtocol protocol =
@@ -140,7 +140,6 @@ public final class FrontendServer implements AutoCloseable {
                 startNanos + timeoutNanos);
         httpServer.close();
         Optional.ofNullable(sshServer).ifPresent(GitSshServer::close);
-        forge.close();
         timer.shutdownNow();
     }
 

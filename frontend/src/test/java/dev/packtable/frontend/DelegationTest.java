@@ -11,9 +11,12 @@ import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.ssh.HostKeys;
+import dev.packtable.store.MemoryUse;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,6 +29,7 @@ final class DelegationTest extends FrontendTestBase {
     private final List<ForgeRequest> requests = new CopyOnWriteArrayList<>();
     private HttpServer forge;
     private volatile String responseBody = "{}";
+    private volatile CompletableFuture<Void> responseEnd = CompletableFuture.completedFuture(null);
 
     @BeforeEach
     void startForgeAndFrontend() throws Exception {
@@ -36,6 +40,8 @@ final class DelegationTest extends FrontendTestBase {
                     new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write(responseBody.replace('\'', '"').getBytes(UTF_8));
+            exchange.getResponseBody().flush();
+            responseEnd.join();
             exchange.close();
         });
         forge.start();
@@ -87,12 +93,14 @@ final class DelegationTest extends FrontendTestBase {
 
         responseBody = "{'permission':null}";
         assertThat(runFailingGit("ls-remote git@127.0.0.1:acme/app")).contains("not found");
-        responseBody = "<html>";
-        assertThat(runFailingGit("ls-remote git@127.0.0.1:acme/app")).contains("retry later");
+        for (String invalidBody : List.of("<html>", "{}")) {
+            responseBody = invalidBody;
+            assertThat(runFailingGit("ls-remote git@127.0.0.1:acme/app")).contains("retry later");
+        }
         responseBody = "{'permission':'read'}";
         runGit("ls-remote git@127.0.0.1:acme/app");
         assertThat(requests)
-                .hasSize(3)
+                .hasSize(4)
                 .allMatch(request -> request.body().contains("\"subject\":\"user-1\",\"repository\":\"acme/app\""));
 
         String authenticate = ssh + " git@127.0.0.1 git-lfs-authenticate acme/app.git ";
@@ -100,6 +108,39 @@ final class DelegationTest extends FrontendTestBase {
         JsonNode endpoint = new ObjectMapper().readTree(runSuccessfully(authenticate + "download"));
         assertThat(endpoint.get("href").asText()).isEqualTo(frontend.lfsUrl + "/acme/app.git/info/lfs");
         assertLfsToken(endpoint.at("/header/Authorization").asText(), "read");
+    }
+
+    @Test
+    void reservesMemoryForLfsAnswer() throws Exception {
+        responseBody = " ".repeat(4 << 20);
+        responseEnd = new CompletableFuture<>();
+        try (Socket socket = frontend.sendRaw(
+                "GET /acme/app.git/info/lfs/locks HTTP/1.0\r\nAuthorization: Bearer " + ADMIN_TOKEN + "\r\n\r\n")) {
+            try {
+                waitUntil(() -> frontend.store.getMemory().getReservedBytes(MemoryUse.QUERIES) >= 4 << 20
+                        || socket.getInputStream().available() > 0);
+                assertThat(frontend.store.getMemory().getReservedBytes(MemoryUse.QUERIES))
+                        .isGreaterThanOrEqualTo(4 << 20);
+            } finally {
+                responseEnd.complete(null);
+            }
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8).endsWith("\r\n\r\n" + responseBody))
+                    .isTrue();
+        }
+        waitUntil(() -> frontend.store.getMemory().getReservedBytes(MemoryUse.QUERIES) == 0);
+    }
+
+    @Test
+    void refusesLfsAnswerThatExceedsFreeMemoryOrSizeLimit() throws Exception {
+        try (var otherRequests = frontend.store.getMemory().createReservation(MemoryUse.QUERIES)) {
+            otherRequests.growTo(otherRequests.getLimitBytes() / 2);
+            callBatchApi(ADMIN_TOKEN, "download").assertStatus(200);
+            responseBody = " ".repeat(1 << 20);
+            assertThat(callBatchApi(ADMIN_TOKEN, "download").getStatus()).isEqualTo(503);
+        }
+        assertThat(callBatchApi(ADMIN_TOKEN, "download").http().body()).hasSize(1 << 20);
+        responseBody = " ".repeat((4 << 20) + 1);
+        assertThat(callBatchApi(ADMIN_TOKEN, "download").getStatus()).isEqualTo(503);
     }
 
     private void assertLfsToken(String authorization, String permission) throws Exception {

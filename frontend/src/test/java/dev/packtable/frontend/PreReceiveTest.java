@@ -5,9 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
+import dev.packtable.frontend.access.ForgeClient;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.UnknownOutcomeException;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -84,11 +89,7 @@ final class PreReceiveTest extends FrontendTestBase {
 
         assertThat(runFailingGit("-C work push " + frontend.getGitUrl() + " main:topic"))
                 .contains("pre-receive callback failed");
-        frontend.callApi(
-                        "POST",
-                        APP + "/-/refs",
-                        "{'updates':[{'name':'refs/heads/topic','old_id':'" + ZERO_ID + "','new_id':'" + tipId + "'}]}")
-                .assertStatus(409);
+        createTopicBranch().assertStatus(409);
         assertThat(runGit("ls-remote " + frontend.getGitUrl())).doesNotContain("topic");
     }
 
@@ -137,6 +138,44 @@ final class PreReceiveTest extends FrontendTestBase {
                 .assertStatus(200);
 
         assertThat(answers).containsExactly("taken", "404");
+    }
+
+    @Test
+    void objectTokenExpiresWithCallbackTimeout() throws Exception {
+        assertThat(SignedJWT.parse(getObjectToken())
+                        .getJWTClaimsSet()
+                        .getExpirationTime()
+                        .toInstant())
+                .isBefore(Instant.now().plus(ForgeClient.DEFAULT_TIMEOUT).plusSeconds(1));
+    }
+
+    @Test
+    void storageFailureDuringCallbackIsNotRejection() throws Exception {
+        for (RuntimeException failure :
+                List.of(new UnavailableException("no quorum"), new UnknownOutcomeException("no answer", null))) {
+            inspection = () -> {
+                frontend.storeMetadataInterceptor.injectFailure("write", failure);
+                return null;
+            };
+            createTopicBranch().assertStatus(503);
+            frontend.storeMetadataInterceptor.replacements.clear();
+            assertThat(runGit("ls-remote " + frontend.getGitUrl())).doesNotContain("topic");
+        }
+    }
+
+    @Test
+    void refUpdateHoldsNoSmallSlotDuringCallback() throws Exception {
+        List<Double> runningCounts = new CopyOnWriteArrayList<>();
+        inspection = () -> runningCounts.add(frontend.readGauge("packtable.admission.running", "workload", "small"));
+        createTopicBranch().assertStatus(200);
+        assertThat(runningCounts).containsExactly(0.0);
+    }
+
+    private TestFrontend.Response createTopicBranch() throws Exception {
+        return frontend.callApi(
+                "POST",
+                APP + "/-/refs",
+                "{'updates':[{'name':'refs/heads/topic','old_id':'" + ZERO_ID + "','new_id':'" + tipId + "'}]}");
     }
 
     private String getObjectToken() throws IOException {

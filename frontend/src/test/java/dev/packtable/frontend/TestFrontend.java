@@ -72,7 +72,9 @@ final class TestFrontend implements AutoCloseable {
     }
 
     final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    final MetadataTable metadata = new InMemoryMetadataTable();
     final StoreInterceptor interceptor = new StoreInterceptor();
+    final StoreInterceptor storeMetadataInterceptor = new StoreInterceptor();
     FrontendConfig.Tls tls;
     FrontendConfig.Ssh ssh;
     URI preReceiveUrl;
@@ -93,7 +95,10 @@ final class TestFrontend implements AutoCloseable {
 
     /** Starts with the empty repository {@code acme/app}. */
     void start(Path scratchDirectory) throws IOException {
-        Tables tables = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), new InMemoryMetadataTable());
+        Tables tables = new Tables(
+                new InMemoryContentTable(),
+                new InMemoryContentTable(),
+                storeMetadataInterceptor.wrap(MetadataTable.class, metadata));
         StoreOptions options = StoreOptions.createDefault(Files.createTempDirectory(scratchDirectory, "store"));
         StoreRuntime runtime = new SystemRuntime(registry);
         StoreCaches caches = StoreCaches.create(runtime, options.cacheBytes());

@@ -1,38 +1,51 @@
 package dev.packtable.frontend.access;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.InvalidRequestException;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletionException;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** Calls the forge, with a limit on the time and size of each answer. Thread-safe. */
-public final class ForgeClient implements AutoCloseable {
+/**
+ * Calls the forge, with a limit on the time and size of each answer. Thread-safe. It uses {@link HttpURLConnection},
+ * because {@code java.net.http} reuses a connection that an HTTP/1.0 server is about to close.
+ */
+public final class ForgeClient {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_RESPONSE_BYTES = 4 << 20;
 
+    private static final int BLOCK_BYTES = 64 << 10;
+
+    /** A complete HTTP response of the forge. */
+    public record Answer(int status, @Nullable String retryAfter, ByteString body) {}
+
     private final TokenSigner signer;
     private final Duration timeout;
-    private final HttpClient client =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     public ForgeClient(TokenSigner signer, Duration timeout) {
         this.signer = signer;
         this.timeout = timeout;
     }
 
-    @Override
-    public void close() {
-        client.shutdownNow();
+    Duration getTimeout() {
+        return timeout;
     }
 
     TokenSigner getSigner() {
@@ -44,34 +57,88 @@ public final class ForgeClient implements AutoCloseable {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         Json.writeLine(body, request);
         String token = signer.createToken(new Grant(subject, Permission.READ, List.of()), Duration.ofMinutes(5));
-        HttpResponse<byte[]> response = sendRequest(HttpRequest.newBuilder(url)
-                .header("Content-Type", "application/json")
-                .header("Authorization", "Bearer " + token)
-                .POST(HttpRequest.BodyPublishers.ofByteArray(body.toByteArray()))
-                .build());
-        if (response.statusCode() != 200) {
-            throw new IOException("expected status 200, got " + response.statusCode());
+        Answer answer = sendRequest(
+                url,
+                "POST",
+                Map.of("Content-Type", "application/json", "Authorization", "Bearer " + token),
+                body.toByteArray(),
+                _ -> {});
+        if (answer.status() != 200) {
+            throw new IOException("expected status 200, got " + answer.status());
         }
         try {
-            return Json.read(new ByteArrayInputStream(response.body()), responseType);
+            return Json.read(answer.body().newInput(), responseType);
         } catch (InvalidRequestException | ProblemException e) {
             throw new IOException("the answer is invalid: " + e.getMessage(), e);
         }
     }
 
-    HttpResponse<byte[]> sendRequest(HttpRequest request) throws IOException {
-        var response = client.sendAsync(
-                request,
-                HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES));
+    /** {@code memoryReserver} gets the size of the answer so far after each block, and throws to end the call. */
+    Answer sendRequest(URI url, String method, Map<String, String> headers, byte[] body, IntConsumer memoryReserver)
+            throws IOException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection();
+        connection.setRequestMethod(method);
+        connection.setInstanceFollowRedirects(false);
+        headers.forEach(connection::setRequestProperty);
         try {
-            // HttpRequest's own timeout does not cover the response body.
-            return response.copy()
-                    .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
-                    .join();
-        } catch (CompletionException e) {
-            throw new IOException("no complete answer: " + e.getCause(), e);
+            InputStream input = callWithDeadline(() -> openResponse(connection, body), deadlineNanos);
+            ByteString content = readContent(input, memoryReserver, deadlineNanos);
+            if (content.size() < connection.getContentLengthLong()) {
+                throw new IOException("the answer is shorter than its Content-Length");
+            }
+            input.close();
+            return new Answer(connection.getResponseCode(), connection.getHeaderField("Retry-After"), content);
+        } catch (IOException | RuntimeException e) {
+            // A disconnect waits for a read in progress.
+            Thread.startVirtualThread(connection::disconnect);
+            throw e;
+        }
+    }
+
+    private static InputStream openResponse(HttpURLConnection connection, byte[] body) throws IOException {
+        if (body.length > 0) {
+            connection.setDoOutput(true);
+            connection.getOutputStream().write(body);
+        }
+        int status = connection.getResponseCode();
+        if (status < HttpURLConnection.HTTP_OK) {
+            throw new IOException("the answer has no valid status line");
+        }
+        return status < HttpURLConnection.HTTP_BAD_REQUEST
+                ? connection.getInputStream()
+                : requireNonNullElse(connection.getErrorStream(), InputStream.nullInputStream());
+    }
+
+    private static ByteString readContent(InputStream input, IntConsumer memoryReserver, long deadlineNanos)
+            throws IOException {
+        ByteString content = ByteString.EMPTY;
+        while (true) {
+            byte[] block = callWithDeadline(() -> input.readNBytes(BLOCK_BYTES), deadlineNanos);
+            content = content.concat(UnsafeByteOperations.unsafeWrap(block));
+            if (content.size() > MAX_RESPONSE_BYTES) {
+                throw new IOException("the answer exceeds " + MAX_RESPONSE_BYTES + " bytes");
+            }
+            memoryReserver.accept(content.size());
+            if (block.length < BLOCK_BYTES) {
+                return content;
+            }
+        }
+    }
+
+    /** A socket timeout limits only one read, whereas the interrupt of a virtual thread closes its socket. */
+    private static <T> T callWithDeadline(Callable<T> io, long deadlineNanos) throws IOException {
+        FutureTask<T> task = new FutureTask<>(io);
+        Thread.startVirtualThread(task);
+        try {
+            return task.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            throw new IOException("no complete answer: " + requireNonNullElse(e.getCause(), e), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted while waiting for the answer", e);
         } finally {
-            response.cancel(true);
+            task.cancel(true);
         }
     }
 }

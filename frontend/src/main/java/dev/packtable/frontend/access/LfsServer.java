@@ -7,11 +7,11 @@ import dev.packtable.store.RepositoryName;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,14 +45,13 @@ public record LfsServer(@Nullable URI url, RepositoryAccess access, ForgeClient 
     }
 
     /** Passes on one call of the batch or locking API. {@code target} is its URL-encoded path and query. */
-    public HttpResponse<byte[]> forwardCall(Endpoint endpoint, String method, String target, byte[] body) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(endpoint.href() + target))
-                .header("Accept", MEDIA_TYPE)
-                .header("Content-Type", MEDIA_TYPE)
-                .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
-        endpoint.header().forEach(request::header);
+    public ForgeClient.Answer forwardCall(
+            Endpoint endpoint, String method, String target, byte[] body, IntConsumer memoryReserver) {
+        Map<String, String> headers = new HashMap<>(endpoint.header());
+        headers.put("Accept", MEDIA_TYPE);
+        headers.put("Content-Type", MEDIA_TYPE);
         try {
-            return forge.sendRequest(request.build());
+            return forge.sendRequest(URI.create(endpoint.href() + target), method, headers, body, memoryReserver);
         } catch (IOException e) {
             LOG.warn("the LFS server failed: {}", e.toString());
             throw new UnavailableException("the LFS server did not answer", e);

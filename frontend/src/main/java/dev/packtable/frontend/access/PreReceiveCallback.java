@@ -1,15 +1,16 @@
 package dev.packtable.frontend.access;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.frontend.request.RefUpdateJson;
 import dev.packtable.store.PendingPush;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RequestContext;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.UnknownOutcomeException;
 import java.io.IOException;
 import java.net.URI;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -23,9 +24,6 @@ import org.slf4j.LoggerFactory;
 record PreReceiveCallback(URI url, ForgeClient forge) {
     private static final Logger LOG = LoggerFactory.getLogger(PreReceiveCallback.class);
     private static final String SUBJECT = "packtable-pre-receive";
-
-    /** It matters only if this front end dies. Otherwise the token stops working when the callback answers. */
-    private static final Duration OBJECT_TOKEN_LIFETIME = Duration.ofMinutes(2);
 
     /** {@code fastForward} is null for a creation or deletion. */
     record Update(
@@ -73,7 +71,10 @@ record PreReceiveCallback(URI url, ForgeClient forge) {
                     rejections.put(command.name(), "pre-receive callback declined: " + Latin1Strings.fromText(reason));
                 }
             }
-        } catch (IOException | RuntimeException e) {
+        } catch (UnknownOutcomeException e) {
+            // Only the quarantine's cell is in doubt. No ref has changed.
+            throw new UnavailableException("storage did not confirm a write for the pre-receive callback", e);
+        } catch (IOException e) {
             LOG.warn("the pre-receive callback failed: {}", e.toString());
             push.commands()
                     .forEach(command -> rejections.put(command.name(), "pre-receive callback failed, retry later"));
@@ -81,14 +82,22 @@ record PreReceiveCallback(URI url, ForgeClient forge) {
         return rejections;
     }
 
+    /** The expiry matters if the quarantine is never closed. The extra second makes up for rounding {@code exp} down. */
     private String createObjectToken(PendingPush.Quarantine quarantine) {
         return forge.getSigner()
-                .createToken(new Grant(SUBJECT, Permission.READ, List.of(), quarantine.getId()), OBJECT_TOKEN_LIFETIME);
+                .createToken(
+                        new Grant(SUBJECT, Permission.READ, List.of(), quarantine.getId()),
+                        forge.getTimeout().plusSeconds(1));
     }
 
     private Map<String, String> requestReasons(Request request) throws IOException {
-        Map<String, String> reasons = Json.requireField(
-                forge.postJson(url, SUBJECT, request, Response.class).rejections(), "rejections");
+        // The callback's own reads can need the CPU permit.
+        Map<String, String> reasons = RequestContext.callWithoutCpuPermit(
+                        () -> forge.postJson(url, SUBJECT, request, Response.class))
+                .rejections();
+        if (reasons == null) {
+            throw new IOException("the answer has no rejections field");
+        }
         // A misspelled name must not approve the update that it was meant to reject.
         if (!request.updates().stream()
                 .map(update -> update.ref().name())

@@ -1,5 +1,6 @@
 package dev.packtable.frontend.access;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.packtable.store.RepositoryName;
@@ -23,7 +24,7 @@ public record SshAuthorizer(@Nullable URI url, ForgeClient forge) {
     record Request(String keyId, String subject, String repository) {}
 
     /** {@code permission} is null for none. */
-    record Response(@Nullable Permission permission) {}
+    record Response(@JsonProperty(required = true) @Nullable Permission permission) {}
 
     /** Returns the reader of one command's current grant. {@code keyGrantReader} throws once the key is deleted. */
     public Supplier<Grant> createGrantReader(String keyId, Supplier<Grant> keyGrantReader, RepositoryName name) {

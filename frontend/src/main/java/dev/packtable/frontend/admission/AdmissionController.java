@@ -147,6 +147,10 @@ public final class AdmissionController {
         return true;
     }
 
+    public MemoryPool.Reservation createQueryReservation() {
+        return memory.createReservation(MemoryUse.QUERIES);
+    }
+
     MemoryPool.Reservation createResponseReservation() {
         return memory.createReservation(MemoryUse.RESPONSES);
     }

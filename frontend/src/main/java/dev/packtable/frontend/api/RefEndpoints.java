@@ -5,6 +5,7 @@ import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.access.VisibleRefs;
+import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.frontend.request.Problem;
@@ -102,6 +103,7 @@ final class RefEndpoints {
         if (commands.isEmpty() || commands.size() > MAX_UPDATE_COUNT) {
             throw new InvalidRequestException("updates must have 1 to " + MAX_UPDATE_COUNT + " elements");
         }
+        call.permit().acquireSlot(Workload.PUSH);
         Repository source =
                 body.source() == null ? null : access.openReadable(call.grant(), new RepositoryName(body.source()));
         Repository repository = access.openReadable(call.grant(), call.getRepositoryName());

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.frontend.access.Authenticator;
+import dev.packtable.frontend.access.ForgeClient;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.LfsServer;
 import dev.packtable.frontend.access.Permission;
@@ -18,17 +19,21 @@ import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.MemoryPool;
 import dev.packtable.store.RepositoryName;
-import dev.packtable.store.RequestContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /** Passes Git LFS's JSON calls to the forge's server. File content goes there directly, by the URLs in its answers. */
 public record LfsRoutes(Authenticator authenticator, AdmissionController admission, LfsServer server) {
+    /** The reservation that each call starts with covers an answer of this size. */
+    private static final int SMALL_ANSWER_BYTES = 128 << 10;
+
     private static final String BATCH_PATH = "/objects/batch";
     private static final List<String> LOCK_QUERY_NAMES = List.of("path", "id", "cursor", "limit", "refspec");
 
@@ -55,7 +60,8 @@ public record LfsRoutes(Authenticator authenticator, AdmissionController admissi
                         .startsWith(LfsServer.MEDIA_TYPE)) {
             throw new ProblemException(Problem.UNSUPPORTED_MEDIA_TYPE, "Content-Type must be " + LfsServer.MEDIA_TYPE);
         }
-        try (AdmissionPermit permit = admission.createPermit(exchange.getRequest(), name.value())) {
+        try (AdmissionPermit permit = admission.createPermit(exchange.getRequest(), name.value());
+                MemoryPool.Reservation memory = admission.createQueryReservation()) {
             permit.acquireSlot(Workload.SMALL);
             ByteArrayOutputStream body = new ByteArrayOutputStream();
             boolean isRead = !isPost;
@@ -68,15 +74,23 @@ public record LfsRoutes(Authenticator authenticator, AdmissionController admissi
             Grant grant = authenticator.authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
             LfsServer.Endpoint endpoint = server.authorize(grant, name, isRead ? Permission.READ : Permission.WRITE);
             // A slow LFS server must not take the slots of Git requests, so memory bounds the waiting calls.
-            RequestContext.reserveMemory(Json.MAX_DOCUMENT_BYTES + 2 * body.size());
+            long callBytes = Json.MAX_DOCUMENT_BYTES + 4L * body.size();
+            // Slow readers leave a quarter of the memory to API queries, and those of large answers another to LFS
+            // calls.
+            memory.awaitSize(callBytes, memory.getLimitBytes() / 4, Duration.ZERO);
             permit.releaseSlot();
-            var response =
-                    server.forwardCall(endpoint, method.name(), formatTarget(exchange, path), body.toByteArray());
-            exchange.setStatus(response.statusCode());
-            response.headers()
-                    .firstValue("Retry-After")
-                    .ifPresent(delay -> exchange.setHeader(HttpHeaderNames.RETRY_AFTER, delay));
-            exchange.openResponse(LfsServer.MEDIA_TYPE).write(response.body());
+            ForgeClient.Answer answer = server.forwardCall(
+                    endpoint,
+                    method.name(),
+                    formatTarget(exchange, path),
+                    body.toByteArray(),
+                    answerBytes -> memory.awaitSize(
+                            callBytes + answerBytes - SMALL_ANSWER_BYTES, memory.getLimitBytes() / 2, Duration.ZERO));
+            exchange.setStatus(answer.status());
+            if (answer.retryAfter() != null) {
+                exchange.setHeader(HttpHeaderNames.RETRY_AFTER, answer.retryAfter());
+            }
+            answer.body().writeTo(exchange.openResponse(LfsServer.MEDIA_TYPE));
             exchange.finish();
         }
     }

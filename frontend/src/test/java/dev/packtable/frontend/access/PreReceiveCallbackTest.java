@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 final class PreReceiveCallbackTest {
     @Test
     void rejectsWhenForgeDoesNotAnswer() throws IOException {
-        try (ServerSocket forge = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                var client = new ForgeClient(new TokenSigner("x".repeat(32)), Duration.ofMillis(100))) {
+        try (ServerSocket forge = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            var client = new ForgeClient(new TokenSigner("x".repeat(32)), Duration.ofMillis(100));
             var callback = new PreReceiveCallback(URI.create("http://127.0.0.1:" + forge.getLocalPort()), client);
             RefCommand command = new RefCommand("refs/heads/main", ObjectId.zeroId(), ObjectId.zeroId());
             var push = new PendingPush("id", List.of(command), Set.of(), new LongSummaryStatistics(), Optional::empty);
