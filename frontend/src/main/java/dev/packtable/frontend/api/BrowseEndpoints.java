@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.browse.ArchiveFormat;
+import dev.packtable.frontend.browse.ArchiveVersion;
 import dev.packtable.frontend.browse.Blame;
 import dev.packtable.frontend.browse.RepositoryBrowser;
 import dev.packtable.frontend.request.IoTask;
@@ -138,7 +139,7 @@ final class BrowseEndpoints {
         String extension = call.exchange().getQueryParameter("format", "tar.gz");
         ArchiveFormat format = ArchiveFormat.fromExtension(extension);
         RevCommit commit = browser.resolveCommit(call.getRevision());
-        if (ConditionalResponses.trySendNotModified(call, commit)) {
+        if (ConditionalResponses.trySendNotModified(call, ArchiveVersion.compute(browser, commit))) {
             return;
         }
         call.permit().acquireSlot(Workload.DOWNLOAD);

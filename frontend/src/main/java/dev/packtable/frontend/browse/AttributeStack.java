@@ -8,15 +8,16 @@ import dev.packtable.store.RequestContext;
 import dev.packtable.store.TreeEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.eclipse.jgit.attributes.Attribute;
 import org.eclipse.jgit.attributes.Attributes;
-import org.eclipse.jgit.attributes.AttributesRule;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.util.QuotedString;
 
@@ -26,6 +27,9 @@ final class AttributeStack {
     private static final int PARSED_BYTES_PER_BYTE = 50;
     private static final Pattern LINE_SYNTAX =
             Pattern.compile("\\s*+(\"(?:[^\"\\\\]|\\\\.)*+\"|[^#!]\\S*+)(.*)", Pattern.DOTALL);
+    private static final Pattern ASSIGNMENT = Pattern.compile("[^ \t\r]+");
+    private static final Pattern ASSIGNMENT_SYNTAX =
+            Pattern.compile("([-!]?+)(?!-|builtin_)([-.\\w]+)(?:=(.*))?", Pattern.DOTALL);
     private static final String MACRO_PREFIX = "[attr]";
     private static final String BYTE_ORDER_MARK = Latin1Strings.fromText("\uFEFF");
 
@@ -37,7 +41,7 @@ final class AttributeStack {
     private final StoreObjectReader reader;
     private final Deque<AttributeFile> files = new ArrayDeque<>();
     private final Map<String, List<Attribute>> macros =
-            new HashMap<>(Map.of("binary", parseAttributes("-diff -merge -text")));
+            new HashMap<>(Map.of("binary", parseAttributes("-diff -merge -text").orElseThrow()));
 
     AttributeStack(StoreObjectReader reader) {
         this.reader = reader;
@@ -54,13 +58,14 @@ final class AttributeStack {
         files.push(new AttributeFile(TreePaths.joinPath(path, ""), rules, blob.getSize()));
         reader.reserveWorkingMemory(PARSED_BYTES_PER_BYTE
                 * files.stream().mapToLong(AttributeFile::sizeBytes).sum());
-        new String(reader.readContent(blob), ISO_8859_1)
-                .replaceFirst("^" + BYTE_ORDER_MARK, "")
-                .lines()
+        Arrays.stream(new String(reader.readContent(blob), ISO_8859_1)
+                        .replaceFirst("^" + BYTE_ORDER_MARK, "")
+                        .split("\r?\n"))
                 .filter(line -> line.length() <= MAX_LINE_BYTES)
                 .map(LINE_SYNTAX::matcher)
                 .filter(Matcher::matches)
-                .forEach(line -> addRule(rules, line.group(1), parseAttributes(line.group(2)), path.isEmpty()));
+                .forEach(line -> parseAttributes(line.group(2))
+                        .ifPresent(attributes -> addRule(rules, line.group(1), attributes, path.isEmpty())));
     }
 
     Attributes getAttributes(String path, boolean isDirectory) {
@@ -105,7 +110,25 @@ final class AttributeStack {
         }
     }
 
-    private static List<Attribute> parseAttributes(String assignments) {
-        return new AttributesRule("*", assignments).getAttributes();
+    /** Returns nothing if any name is invalid, since git then ignores the line. */
+    private static Optional<List<Attribute>> parseAttributes(String assignments) {
+        List<Attribute> attributes = new ArrayList<>();
+        for (Matcher token = ASSIGNMENT.matcher(assignments); token.find(); ) {
+            Matcher assignment = ASSIGNMENT_SYNTAX.matcher(token.group());
+            if (!assignment.matches()) {
+                return Optional.empty();
+            }
+            String name = assignment.group(2);
+            attributes.add(
+                    switch (assignment.group(1)) {
+                        case "-" -> new Attribute(name, Attribute.State.UNSET);
+                        case "!" -> new Attribute(name, Attribute.State.UNSPECIFIED);
+                        default ->
+                            assignment.group(3) == null
+                                    ? new Attribute(name, Attribute.State.SET)
+                                    : new Attribute(name, assignment.group(3));
+                    });
+        }
+        return Optional.of(attributes);
     }
 }

@@ -151,7 +151,14 @@ public final class Exchange {
 
     void resetResponse() {
         responseBody.discardBuffer();
-        responseHead.headers().remove(HttpHeaderNames.CONTENT_DISPOSITION);
+        responseHead
+                .headers()
+                .remove(HttpHeaderNames.CONTENT_DISPOSITION)
+                .remove(HttpHeaderNames.ETAG)
+                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+        if (responseHead.status().equals(HttpResponseStatus.PARTIAL_CONTENT)) {
+            responseHead.headers().remove(HttpHeaderNames.CONTENT_RANGE);
+        }
     }
 
     boolean hasPlainTextErrors() {

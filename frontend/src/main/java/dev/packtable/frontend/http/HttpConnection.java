@@ -4,12 +4,14 @@ import dev.packtable.frontend.request.ClientConnection;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +40,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     private volatile boolean isHandlerRunning;
     private volatile long idleStartNanos = System.nanoTime();
     private volatile boolean isDisconnecting;
+    private volatile boolean isResetOnClose;
 
     HttpConnection(Channel channel, Router router, Duration clientTimeout, BooleanSupplier isKeepAliveEnabled) {
         this.channel = channel;
@@ -97,7 +100,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     @Override
     public void disconnect() {
         isDisconnecting = true;
-        channel.close();
+        ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
+        if (isResetOnClose && tls != null) {
+            // This skips the TLS handler, whose close_notify would mark the response as complete.
+            tls.close();
+        } else {
+            channel.close();
+        }
     }
 
     Channel getChannel() {
@@ -110,6 +119,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
 
     void sendContinue() {
         channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+
+    /** Until the response is complete, the end of the connection or of this process sends a reset, which no client takes for its end. */
+    void startCloseDelimitedResponse() {
+        isResetOnClose = true;
+        channel.eventLoop().execute(() -> setLingerSeconds(0));
     }
 
     boolean isReusable() {
@@ -126,8 +141,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     void completeResponse(boolean isSuccess) {
         startIdleTimeout();
         isResponsePending = false;
+        if (isResetOnClose && isSuccess) {
+            isResetOnClose = false;
+            setLingerSeconds(-1);
+        }
         if (hasPipelinedRequest || !isSuccess) {
             disconnect();
+        }
+    }
+
+    private void setLingerSeconds(int seconds) {
+        if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, seconds);
         }
     }
 

@@ -83,6 +83,9 @@ final class ResponseBody extends ResponseStream {
         if (hasBody && HttpUtil.isTransferEncodingChunked(head)) {
             directWriter = DirectChunkWriter.createFor(channel);
         }
+        if (!canChunk && !HttpUtil.isContentLengthSet(head)) {
+            connection.startCloseDelimitedResponse();
+        }
         channel.write(head);
         return channel.writeAndFlush(new DefaultHttpContent(firstContent));
     }

@@ -1,0 +1,61 @@
+package dev.packtable.frontend.browse;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.packtable.store.TreeEntry;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.revwalk.RevCommit;
+
+/** Identifies the content of a commit's archive, which {@code export-subst} makes depend on the refs too. */
+public final class ArchiveVersion {
+    /** A larger tree is assumed to use {@code export-subst}. */
+    private static final int MAX_SEARCHED_PATH_COUNT = 200_000;
+
+    private ArchiveVersion() {}
+
+    /** Returns an ID that changes whenever the archive does. */
+    public static ObjectId compute(RepositoryBrowser browser, RevCommit commit) {
+        if (!mayUseSubstitution(browser.getReader(), commit)) {
+            return commit;
+        }
+        MessageDigest digest = Constants.newMessageDigest();
+        Consumer<String> addLine = line -> digest.update((line + "\n").getBytes(ISO_8859_1));
+        addLine.accept(commit.name() + " " + browser.getRefs().getHeadTarget());
+        browser.getRefs()
+                .streamRefs("", "")
+                .forEach(ref -> addLine.accept(ref.id().name() + " " + ref.name()));
+        // Abbreviations also depend on the objects of hidden refs.
+        Stream.<ObjectId>concat(Stream.of(commit, commit.getTree()), Arrays.stream(commit.getParents()))
+                .map(browser.getHistory()::abbreviateId)
+                .forEach(addLine);
+        return ObjectId.fromRaw(digest.digest());
+    }
+
+    private static boolean mayUseSubstitution(StoreObjectReader reader, RevCommit commit) {
+        Iterator<PathChange> paths =
+                new TreeReader(reader).compareTrees(TreeEntry.ABSENT, RepositoryBrowser.getRoot(commit));
+        Set<ObjectId> searchedIds = new HashSet<>();
+        for (int count = 0; count < MAX_SEARCHED_PATH_COUNT && paths.hasNext(); count++) {
+            PathChange path = paths.next();
+            if (path.newEntry().isBlob()
+                    && TreePaths.getName(path.newPath()).equals(Constants.DOT_GIT_ATTRIBUTES)
+                    && searchedIds.add(path.newEntry().id())
+                    && new String(
+                                    reader.readContent(
+                                            reader.getObject(path.newEntry().id())),
+                                    ISO_8859_1)
+                            .contains("export-subst")) {
+                return true;
+            }
+        }
+        return paths.hasNext();
+    }
+}

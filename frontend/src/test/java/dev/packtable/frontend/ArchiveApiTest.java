@@ -1,0 +1,114 @@
+package dev.packtable.frontend;
+
+import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The parts of an archive that depend on tags or on invalid attributes, and archives that fail. */
+final class ArchiveApiTest extends FrontendTestBase {
+    private static final String ARCHIVE_PATH = "/api/v1" + APP + "/-/archive?format=tar";
+
+    @BeforeEach
+    void startFrontend() throws Exception {
+        startWithOneCommit();
+    }
+
+    @Test
+    void describesCommitByNewestTagAndChangesEntityTag() throws Exception {
+        commitFile("src/.gitattributes", "VERSION export-subst\n");
+        commitFile("src/VERSION", "$Format:%(describe:tags=true)$\n");
+        String entityTag = "";
+        for (String script : List.of(
+                "git tag z",
+                "GIT_COMMITTER_DATE='1700000000 +0000' git tag -m candidate v1.0-rc1",
+                "GIT_COMMITTER_DATE='1700000001 +0000' git tag -m release v1.0",
+                "GIT_COMMITTER_DATE='1700000002 +0000' git tag -m release v2.0; git update-ref refs/tags/renamed v2.0; git tag -d v2.0")) {
+            runScript(script);
+            pushAll();
+            TestFrontend.Response response = sendConditionalRequest(entityTag).assertStatus(200);
+            assertEqualsGitArchive(response);
+            entityTag = response.getHeader("ETag");
+            sendConditionalRequest(entityTag).assertStatus(304);
+        }
+    }
+
+    @Test
+    void entityTagWithoutSubstitutionIgnoresRefs() throws Exception {
+        commitFile(".gitattributes", "* text\n");
+        pushAll();
+        String entityTag = read("archive?format=tar").getHeader("ETag");
+        runScript("git tag v1");
+        pushAll();
+        sendConditionalRequest(entityTag).assertStatus(304);
+    }
+
+    @Test
+    void ignoresLinesWithInvalidAttributeNames() throws Exception {
+        runScript("touch a b c d e f g");
+        commitFile(".gitattributes", """
+                a text # do not export-ignore these
+                b export-ignore --text
+                c export-ignore a/b=c
+                d export-ignore a=b/#
+                e export-ignore
+                e -export-ignore=value
+                # comment\rf export-ignore
+                g export-ignore =
+                """);
+        pushAll();
+        assertEqualsGitArchive(read("archive?format=tar"));
+    }
+
+    @Test
+    void errorResponseHasNoEntityTag() throws Exception {
+        pushOversizedLink();
+        TestFrontend.Response response =
+                frontend.sendGet(ADMIN_TOKEN, ARCHIVE_PATH).assertStatus(400);
+        assertThat(response.getHeader("ETag")).isEmpty();
+        assertThat(response.getHeader("Cache-Control")).isEqualTo("no-store");
+    }
+
+    @Test
+    void resetsHttp10ConnectionOnlyAfterFailure() throws Exception {
+        commitFile("large", generateRandomContent(1_000_000));
+        pushAll();
+        assertThat(readWithHttp10().endsWith(read("archive?format=tar").getText()))
+                .isTrue();
+        pushOversizedLink();
+        assertThatThrownBy(this::readWithHttp10).isInstanceOf(SocketException.class);
+    }
+
+    private String readWithHttp10() throws IOException {
+        try (Socket socket = frontend.sendRaw(
+                "GET " + ARCHIVE_PATH + " HTTP/1.0\r\nAuthorization: Bearer " + ADMIN_TOKEN + "\r\n\r\n")) {
+            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+        }
+    }
+
+    private void pushOversizedLink() throws Exception {
+        runScript(
+                "git update-index --add --cacheinfo 120000,$(seq 2000 | git hash-object -w --stdin),link; git commit -qm link");
+        pushAll();
+    }
+
+    private TestFrontend.Response sendConditionalRequest(String entityTag) throws Exception {
+        return frontend.sendGet(ADMIN_TOKEN, ARCHIVE_PATH, "If-None-Match", entityTag);
+    }
+
+    private void assertEqualsGitArchive(TestFrontend.Response response) throws Exception {
+        Files.write(directory.resolve("actual.tar"), response.http().body());
+        runScript("""
+                rm -rf ../actual ../expected; mkdir ../actual ../expected; git archive main | tar -xC ../expected
+                tar -xf ../actual.tar -C ../actual --strip-components=1; diff -r ../expected ../actual
+                """);
+    }
+}
