@@ -2,11 +2,15 @@ package dev.packtable.frontend;
 
 import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
 import static dev.packtable.frontend.TestFrontend.createToken;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.admission.AdmissionLimits;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -279,6 +283,72 @@ final class CommitApiTest extends FrontendTestBase {
                 .assertStatus(409);
 
         assertThat(read("commit").getJson().get("id").asText()).isEqualTo(baseId);
+    }
+
+    @Test
+    void addsNoEmptyCommitToTreeWithZeroPaddedMode() throws Exception {
+        runScript(
+                FUNCTIONS
+                        + "git checkout -qb topic; edit a 1; commit; git checkout -q main; edit a 1; edit d/b 1; git add -A; git cat-file tree $(git write-tree) > ../tree");
+        Path treeFile = directory.resolve("tree");
+        Files.writeString(
+                treeFile, Files.readString(treeFile, ISO_8859_1).replace("40000 d\0", "040000 d\0"), ISO_8859_1);
+        String mainId = runScript(
+                "git update-ref HEAD $(git commit-tree -p HEAD -m padded $(git hash-object -w --literally -t tree ../tree)); git rev-parse HEAD");
+        pushAll();
+        for (String method : List.of("squash", "rebase")) {
+            for (String revision : List.of(baseId, mainId, "topic")) {
+                assertThat(post(
+                                        ADMIN_TOKEN,
+                                        "merge",
+                                        "main",
+                                        mainId,
+                                        "'method':'%s','revision':'%s'".formatted(method, revision))
+                                .assertStatus(200)
+                                .getJson()
+                                .get("commit_id")
+                                .asText())
+                        .isEqualTo(mainId);
+            }
+        }
+    }
+
+    @Test
+    void rebaseKeepsTextOfLegacyEncoding() throws Exception {
+        String mainId = runScript(FUNCTIONS + """
+                git checkout -qb topic; edit a 1; text=$'\\306\\374\\313\\334'
+                git -c i18n.commitEncoding=EUC-JP commit -qam "$text" --author "$text <a@example.com>"
+                git checkout -q main; edit a 20; commit; git rev-parse HEAD
+                """);
+        pushAll();
+        post(
+                        ADMIN_TOKEN,
+                        "merge",
+                        "main",
+                        mainId,
+                        "'method':'rebase','revision':'topic','committer':{'name':'山田','email':'c@example.com'}")
+                .assertStatus(200);
+        runGit("-C work fetch -q " + frontend.getGitUrl() + " main");
+        assertThat(runGit("-C work log -1 --format=%an|%s|%cn FETCH_HEAD")).isEqualTo("日本|日本|山田");
+    }
+
+    @Test
+    void refusesNonAsciiObjectId() throws Exception {
+        post(ADMIN_TOKEN, "merge", "main", baseId.substring(1) + Character.toString(0x430), "'revision':'main'")
+                .assertStatus(400);
+    }
+
+    @Test
+    void uploadOfCommitHoldsNoSlot() throws Exception {
+        waitUntil(() -> frontend.readGauge("packtable.requests.active") == 0);
+        try (Socket socket = frontend.sendRaw("POST /api/v1" + APP + "/-/commits HTTP/1.1\r\nAuthorization: Bearer "
+                + ADMIN_TOKEN + "\r\nExpect: 100-continue\r\nContent-Length: 1000000\r\n\r\n")) {
+            assertThat(socket.getInputStream().readNBytes(12))
+                    .asString(ISO_8859_1)
+                    .isEqualTo("HTTP/1.1 100");
+            assertThat(frontend.registry.get("packtable.admission.running").gauges())
+                    .allMatch(gauge -> gauge.value() == 0);
+        }
     }
 
     private TestFrontend.Response post(String token, String call, String branch, String oldId, String fields)

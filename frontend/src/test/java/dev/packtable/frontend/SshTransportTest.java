@@ -4,14 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.ssh.HostKeys;
+import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -184,6 +187,31 @@ final class SshTransportTest extends TransportTestBase {
 
         assertThat(Stream.of(firstPage, lastPage).flatMap(page -> page.findValuesAsText("id").stream()))
                 .containsExactlyInAnyOrder(keyId, secondId);
+    }
+
+    @Test
+    void refusesOversizedKeyRecordButReadsAndDeletesExistingOne() throws Exception {
+        String patterns = String.join(
+                ",",
+                Collections.nCopies(1_000, "'" + "a".repeat(100) + "/" + "b".repeat(100) + "/" + "c".repeat(53) + "'"));
+        String record = "\1{'public_key':'" + "A".repeat(5_000)
+                + "','subject':'user-1','permission':'read','repositories':[%s]}";
+        writeKeyRecord(record.formatted(""));
+        assertThat(frontend.callApi("PATCH", "/ssh-keys/" + keyId, "{'repositories':[" + patterns + "]}")
+                        .getStatus())
+                .isEqualTo(413);
+
+        writeKeyRecord(record.formatted(patterns));
+        frontend.callApi("GET", "/ssh-keys", "").assertStatus(200);
+        frontend.callApi("DELETE", "/ssh-keys/" + keyId, "").assertStatus(204);
+    }
+
+    private void writeKeyRecord(String record) {
+        frontend.metadata.write(
+                ByteString.copyFromUtf8("ssh-key/" + keyId.charAt(0)),
+                List.of(),
+                List.of(new Mutation.Put(
+                        ByteString.copyFromUtf8(keyId), ByteString.copyFromUtf8(record.replace('\'', '"')))));
     }
 
     /** Returns the public key, and makes git use the private one. */

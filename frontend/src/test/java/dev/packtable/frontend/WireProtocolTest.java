@@ -5,6 +5,7 @@ import static dev.packtable.frontend.TestFrontend.encodeLines;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.frontend.access.Permission;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushPolicy;
 import dev.packtable.store.PushRequest;
@@ -172,6 +173,16 @@ final class WireProtocolTest extends FrontendTestBase {
         assertThat(listRefs("ref-prefix refs/tags/")).isEqualTo(expected);
         assertThat(listRefs("ref-prefix refs/tags/\u00ff0", "ref-prefix refs/tags/"))
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void hiddenDefaultBranchIsNotAdvertisedAsUnborn() throws Exception {
+        frontend.callApi("PATCH", APP, "{'default_branch':'embargo/fix','hidden_ref_prefixes':['refs/heads/embargo/']}")
+                .assertStatus(200);
+        runGit("-C work push -q " + frontend.getGitUrl() + " main:embargo/fix");
+        runGit("-c protocol.version=2 clone -q "
+                + frontend.getGitUrl(TestFrontend.createToken(Permission.READ, "*"), "acme/app") + " clone");
+        assertThat(runGit("-C clone symbolic-ref HEAD")).doesNotContain("embargo");
     }
 
     private String listRefs(String... arguments) throws Exception {

@@ -4,6 +4,7 @@ import dev.packtable.frontend.access.Authenticator;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.admission.AdmissionPermit;
+import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.http.Exchange;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.store.InvalidRequestException;
@@ -48,22 +49,29 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
     }
 
     <T> T readBody(Class<T> type) throws IOException {
-        return readBody(exchange.getRequestBody(), type, Json.MAX_DOCUMENT_BYTES);
+        return parseBody(Json.readDocument(exchange.getRequestBody(), Json.MAX_DOCUMENT_BYTES), type);
     }
 
-    /** Reads a body with file content. It reserves memory as the bytes arrive, also for their parsed copies. */
+    /**
+     * Reads a body with file content. The upload holds no slot, and reserves memory as the bytes arrive. Parsing takes a
+     * push slot, and memory for the parsed copies.
+     */
     <T> T readLargeBody(Class<T> type) throws IOException {
+        permit.releaseSlot();
         InputStream input = new ProxyInputStream(exchange.getRequestBody()) {
             @Override
             protected void afterRead(int byteCount) {
-                RequestContext.reserveInputMemory(4L * Math.max(0, byteCount));
+                RequestContext.reserveInputMemory(2L * Math.max(0, byteCount));
             }
         };
-        return readBody(input, type, MAX_LARGE_BODY_BYTES);
+        byte[] document = Json.readDocument(input, MAX_LARGE_BODY_BYTES);
+        permit.acquireSlot(Workload.PUSH);
+        RequestContext.reserveInputMemory(2L * document.length);
+        return parseBody(document, type);
     }
 
-    private <T> T readBody(InputStream input, Class<T> type, int maxBytes) throws IOException {
-        T body = Json.read(input, type, maxBytes);
+    private <T> T parseBody(byte[] document, Class<T> type) {
+        T body = Json.parseDocument(document, type);
         // A client could otherwise delay its body until long after its token has expired.
         authenticator
                 .authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION))

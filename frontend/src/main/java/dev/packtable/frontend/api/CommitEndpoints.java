@@ -76,7 +76,6 @@ final class CommitEndpoints {
         if (changes.isEmpty() || changes.size() > MAX_CHANGE_COUNT) {
             throw new InvalidRequestException("changes must have 1 to " + MAX_CHANGE_COUNT + " elements");
         }
-        call.permit().acquireSlot(Workload.PUSH);
         List<CommitWriter.FileEdit> edits =
                 changes.stream().map(CommitRequests.Change::toEdit).toList();
         BrowserPair browsers = BrowserPair.open(call, access, "");

@@ -61,7 +61,7 @@ public final class BranchMerger {
     public RevCommit squash(RevCommit target, RevCommit topic, String message)
             throws IOException, MergeConflictException {
         TreeEntry root = mergeCommits(findBases(target, topic), target, topic);
-        return root.equals(getRoot(target)) ? target : writer.createCommit(root, List.of(target), message);
+        return hasSameFiles(root, getRoot(target)) ? target : writer.createCommit(root, List.of(target), message);
     }
 
     /** As {@code git rebase TARGET TOPIC}: drops merges, and the commits whose change {@code target} already has. */
@@ -80,11 +80,17 @@ public final class BranchMerger {
             Result result =
                     mergeTrees(Result.ofTree(base), Result.ofTree(getRoot(tip)), getRoot(commit), readAttributes(tip));
             TreeEntry root = requireClean(result, "commit " + commit.name());
-            if (!root.equals(getRoot(tip)) || base.equals(getRoot(commit))) {
+            if (!hasSameFiles(root, getRoot(tip)) || base.equals(getRoot(commit))) {
                 tip = writer.copyCommit(commit, root, tip);
             }
         }
         return tip;
+    }
+
+    /** A merge writes canonical modes, so its tree can have another ID than an old tree with the same files. */
+    private boolean hasSameFiles(TreeEntry root, TreeEntry otherRoot) {
+        return root.equals(otherRoot)
+                || TreeMerger.listChanges(browser.getReader(), otherRoot, root).isEmpty();
     }
 
     private List<ObjectId> findBases(RevCommit target, RevCommit topic) throws MergeConflictException {

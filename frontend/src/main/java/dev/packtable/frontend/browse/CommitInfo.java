@@ -59,7 +59,7 @@ public record CommitInfo(
     }
 
     /** JGit ignores the declared encoding of bytes that are also valid UTF-8, as all of ISO-2022-JP is. */
-    private static RevCommit convertToUtf8(RevCommit commit) {
+    static RevCommit convertToUtf8(RevCommit commit) {
         String encoding = requireNonNullElse(commit.getEncodingName(), "utf-8").toLowerCase(Locale.ROOT);
         Charset charset = Charset.forName(JAVA_ENCODINGS.getOrDefault(encoding, encoding), UTF_8);
         if (charset.equals(UTF_8)) {
@@ -68,7 +68,7 @@ public record CommitInfo(
         String content = new String(commit.getRawBuffer(), charset);
         // Like git, keep the bytes of a commit that is not in the encoding that it declares.
         return content.startsWith("tree ") && content.indexOf('\uFFFD') < 0
-                ? RevCommit.parse(content.getBytes(UTF_8))
+                ? RevCommit.parse(content.replaceFirst("\nencoding [^\n]*", "").getBytes(UTF_8))
                 : commit;
     }
 }

@@ -77,9 +77,12 @@ public final class CommitWriter {
         return addCommit(commit.build());
     }
 
-    /** Keeps the bytes of the author and message of {@code original}, and drops its signature. */
+    /** Keeps the author and message of {@code original}, and drops its signature. */
     RevCommit copyCommit(RevCommit original, TreeEntry root, RevCommit parent) {
-        String[] parts = new String(original.getRawBuffer(), ISO_8859_1).split("\n\n", 2);
+        // One encoding applies to the whole commit, and the committer is in UTF-8.
+        RevCommit text =
+                committer.toExternalString().matches("\\p{ASCII}*") ? original : CommitInfo.convertToUtf8(original);
+        String[] parts = new String(text.getRawBuffer(), ISO_8859_1).split("\n\n", 2);
         List<String> headers = new ArrayList<>(List.of("tree " + root.id().name(), "parent " + parent.name()));
         findHeader(parts[0], "author ").ifPresent(headers::add);
         headers.add("committer " + Latin1Strings.fromText(committer.toExternalString()));

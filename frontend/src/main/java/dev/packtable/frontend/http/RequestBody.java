@@ -60,11 +60,15 @@ public final class RequestBody extends InputStream {
         return isComplete;
     }
 
-    /** Reads and drops the rest of the body, but starts no read after {@code timeout}. */
+    /** Reads and drops the rest of the body, even a truncated one, but starts no read after {@code timeout}. */
     public void skipRemaining(Duration timeout) throws IOException {
         long startNanos = System.nanoTime();
-        while (System.nanoTime() - startNanos < timeout.toNanos() && !isContinueExpected() && advanceToData()) {
-            currentPart.skipBytes(currentPart.readableBytes());
+        try {
+            while (System.nanoTime() - startNanos < timeout.toNanos() && !isContinueExpected() && advanceToData()) {
+                currentPart.skipBytes(currentPart.readableBytes());
+            }
+        } catch (EOFException _) {
+            // The request is already served, so its response must still be sent.
         }
     }
 

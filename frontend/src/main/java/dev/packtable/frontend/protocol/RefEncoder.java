@@ -81,7 +81,7 @@ final class RefEncoder {
         Optional<Ref> head = refs.findRef(target);
         if (head.isPresent()) {
             appendLine(head.get().id(), Constants.HEAD, attribute, null);
-        } else if (format.showUnborn() && format.showSymrefs()) {
+        } else if (format.showUnborn() && format.showSymrefs() && refs.isVisible(target)) {
             consumer.accept(PacketWriter.encodePacket("unborn HEAD" + attribute + "\n"));
         }
     }

@@ -40,14 +40,18 @@ public final class Json {
 
     /** Parses one JSON object of at most {@link #MAX_DOCUMENT_BYTES}. */
     public static <T> T read(InputStream input, Class<T> type) throws IOException {
-        return read(input, type, MAX_DOCUMENT_BYTES);
+        return parseDocument(readDocument(input, MAX_DOCUMENT_BYTES), type);
     }
 
-    public static <T> T read(InputStream input, Class<T> type, int maxBytes) throws IOException {
+    public static byte[] readDocument(InputStream input, int maxBytes) throws IOException {
         byte[] document = input.readNBytes(maxBytes + 1);
         if (document.length > maxBytes) {
             throw new ProblemException(Problem.CONTENT_TOO_LARGE, "the body exceeds " + maxBytes + " bytes");
         }
+        return document;
+    }
+
+    public static <T> T parseDocument(byte[] document, Class<T> type) {
         try {
             return requireField(MAPPER.readValue(document, type), "a JSON object");
         } catch (IOException e) {

@@ -25,7 +25,8 @@ public record RefUpdateJson(
     }
 
     private static ObjectId parseId(@Nullable String text, String fieldName) {
-        if (text == null || !ObjectId.isId(text)) {
+        // ObjectId.isId checks only the low byte of each character.
+        if (text == null || !ObjectId.isId(Latin1Strings.fromText(text))) {
             throw new InvalidRequestException(fieldName + " must be 40 hexadecimal digits, all zero for an absent ref");
         }
         return ObjectId.fromString(text);

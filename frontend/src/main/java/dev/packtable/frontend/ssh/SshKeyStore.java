@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.request.Json;
+import dev.packtable.frontend.request.Problem;
+import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
@@ -118,6 +120,12 @@ public final class SshKeyStore {
             value.write(FORMAT_VERSION);
             Json.writeLine(
                     value, new StoredKey(key.publicKey(), grant.subject(), grant.permission(), grant.repositories()));
+            // A restore sends the whole record in one request.
+            if (value.size() > Json.MAX_DOCUMENT_BYTES) {
+                throw new ProblemException(
+                        Problem.CONTENT_TOO_LARGE,
+                        "the key and its grant exceed " + Json.MAX_DOCUMENT_BYTES + " bytes of JSON");
+            }
             return value.toByteString();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -130,7 +138,7 @@ public final class SshKeyStore {
             if (formatVersion != FORMAT_VERSION) {
                 throw new IOException("unsupported SSH key format version " + formatVersion);
             }
-            StoredKey stored = Json.read(value, StoredKey.class);
+            StoredKey stored = Json.parseDocument(value.readAllBytes(), StoredKey.class);
             return new SshKey(
                     cell.key().toStringUtf8(),
                     stored.publicKey(),

@@ -1,0 +1,42 @@
+package dev.packtable.frontend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.Socket;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A write that has taken effect is never reported as refused, and one whose caller has lost access takes no effect. */
+final class WriteOutcomeTest extends FrontendTestBase {
+    private String tipId;
+
+    @BeforeEach
+    void startWithTopicBranch() throws Exception {
+        tipId = startWithOneCommit();
+        runGit("-C work push -q " + frontend.getGitUrl() + " main:topic");
+    }
+
+    @Test
+    void reportsAppliedPushWhoseLastChunkIsMalformed() throws Exception {
+        String commands = encodeTopicDeletion();
+        try (Socket socket =
+                frontend.sendRaw(formatPushHead(TestFrontend.ADMIN_TOKEN) + "Transfer-Encoding: chunked\r\n\r\n"
+                        + Integer.toHexString(commands.length()) + "\r\n" + commands + "\r\ninvalid\r\n\r\n")) {
+            assertThat(socket.getInputStream())
+                    .asString(UTF_8)
+                    .startsWith("HTTP/1.1 200 ")
+                    .contains("ok refs/heads/topic");
+        }
+        assertThat(runGit("ls-remote " + frontend.getGitUrl())).doesNotContain("topic");
+    }
+
+    private String encodeTopicDeletion() {
+        return TestFrontend.encodeLines(tipId + " " + ZERO_ID + " refs/heads/topic\0report-status", "0000");
+    }
+
+    private static String formatPushHead(String token) {
+        return "POST /acme/app.git/git-receive-pack HTTP/1.1\r\nAuthorization: Bearer " + token
+                + "\r\nConnection: close\r\nContent-Type: application/x-git-receive-pack-request\r\n";
+    }
+}
