@@ -26,6 +26,8 @@ public record RecoveryReport(
                 : "The survivor had not caught up, so any write %s may be lost.".formatted(scope);
         if (recovery.survivorReport().getHalted()) {
             possibleLoss = "The tablet had halted because acknowledged writes were missing. They stay lost.";
+        } else if (recovery.lossless()) {
+            possibleLoss = "No acknowledged write is lost, since the tablet lost only one zone during a move.";
         }
         return new RecoveryReport(
                 tablet.getId(), tablet.getTableName(), recovery.survivorId(), abandoned, possibleLoss);

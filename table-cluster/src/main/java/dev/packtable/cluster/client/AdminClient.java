@@ -6,23 +6,21 @@ import dev.packtable.cluster.placement.ClusterReports;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.NodeRecord;
-import dev.packtable.cluster.proto.NodeReport;
 import dev.packtable.cluster.proto.NodeState;
 import dev.packtable.cluster.proto.RecoverTablet;
 import dev.packtable.cluster.proto.ReplicaReport;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Software;
+import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +41,7 @@ public final class AdminClient {
     }
 
     /** {@code tablet} is as it was before the recovery. */
-    public record Recovery(Tablet tablet, String survivorId, ReplicaReport survivorReport) {}
+    public record Recovery(Tablet tablet, String survivorId, ReplicaReport survivorReport, boolean lossless) {}
 
     private final ClusterConnection cluster;
 
@@ -63,16 +61,11 @@ public final class AdminClient {
 
     private CompletableFuture<ClusterSnapshot> pingAllNodes(Scheduler scheduler) {
         TabletMap map = cluster.getMap();
-        Map<String, NodeReport> reports = new ConcurrentHashMap<>();
-        CompletableFuture<?>[] pings = map.getNodes().stream()
-                .map(node -> cluster.ping(node, true).thenAccept(reply -> {
-                    if (reply.isOk()) {
-                        reports.put(node.getId(), reply.response().getPong().getReport());
-                    }
-                }))
-                .toArray(CompletableFuture<?>[]::new);
-        return CompletableFuture.allOf(pings)
-                .thenApplyAsync(_ -> new ClusterSnapshot(map, new ClusterReports(reports)), scheduler);
+        return ClusterReports.collectReports(
+                        map.getNodes().stream().map(NodeRecord::getId).toList(),
+                        nodeId -> cluster.ping(requireNonNull(map.findNode(nodeId)), true)
+                                .thenApply(Reply::response))
+                .thenApplyAsync(reports -> new ClusterSnapshot(map, reports), scheduler);
     }
 
     /**
@@ -138,14 +131,18 @@ public final class AdminClient {
     /** Makes the best reachable replica the only one. Refuses a tablet that still has a quorum. */
     public CompletableFuture<Recovery> recoverTablet(Scheduler scheduler, long tabletId) {
         return collectNodeReports(scheduler).thenCompose(snapshot -> {
-            Recovery recovery = selectSurvivor(snapshot.map().getTablet(tabletId), snapshot.reports());
+            Recovery recovery = selectSurvivor(snapshot.map().getTablet(tabletId), snapshot);
             Tablet placement = snapshot.map().getTablet(TabletMap.PLACEMENT_GROUP_ID);
             if (tabletId != placement.getId() && !snapshot.reports().hasQuorum(placement)) {
                 throw new IllegalArgumentException("recover " + placement + " first, since it has no quorum either");
             }
             RecoverTablet.Builder request =
                     RecoverTablet.newBuilder().setTabletId(tabletId).setSurvivorId(recovery.survivorId());
-            return updateMap(scheduler, Request.newBuilder().setRecoverTablet(request))
+            return updateMap(
+                            scheduler,
+                            Request.newBuilder()
+                                    .setTabletEpoch(recovery.tablet().getEpoch())
+                                    .setRecoverTablet(request))
                     .thenCompose(_ -> awaitReplica(cluster.startDeadline(scheduler), tabletId))
                     .thenApply(_ -> recovery);
         });
@@ -163,17 +160,17 @@ public final class AdminClient {
                 });
     }
 
-    private static Recovery selectSurvivor(Tablet tablet, ClusterReports reports) {
+    private static Recovery selectSurvivor(Tablet tablet, ClusterSnapshot snapshot) {
+        ClusterReports reports = snapshot.reports();
         if (reports.hasQuorum(tablet)) {
             throw new IllegalArgumentException(tablet + " has a quorum and needs no recovery");
         }
-        Comparator<ReplicaReport> quality = Comparator.comparing(ClusterReports::isIntact)
-                .thenComparingLong(ReplicaReport::getLastLogIndex)
-                .thenComparingLong(ReplicaReport::getStoredBytes);
-        return tablet.getHosts().stream()
-                .filter(reports::isReachable)
-                .map(nodeId -> new Recovery(tablet, nodeId, reports.getReplicaReport(tablet, nodeId)))
-                .max(Comparator.comparing(Recovery::survivorReport, quality))
+        return reports.findBestReplicaId(tablet)
+                .map(nodeId -> new Recovery(
+                        tablet,
+                        nodeId,
+                        reports.getReplicaReport(tablet, nodeId),
+                        reports.hasLostOneZoneDuringMove(tablet, snapshot.map())))
                 .orElseThrow(() -> new UnavailableException("no replica of " + tablet + " is reachable"));
     }
 

@@ -94,6 +94,10 @@ public final class ContentReplicas {
         return hints;
     }
 
+    public boolean isDiskFull() {
+        return diskFull.getAsBoolean();
+    }
+
     /** Starts to take part in quorums. No other method that writes may be called before this. */
     public synchronized void activate() {
         publishMap(view.map(), view.completeTabletIds(), new Batch());
@@ -166,7 +170,7 @@ public final class ContentReplicas {
     /** Applies {@code write} if {@code tabletEpoch} is current. May block on the disk. */
     public CompletableFuture<Done> write(long tabletId, long tabletEpoch, WriteCells write) {
         view.checkCurrent(tabletId, tabletEpoch);
-        if (write.getCellsCount() > 0 && diskFull.getAsBoolean()) {
+        if (write.getCellsCount() > 0 && isDiskFull()) {
             throw RpcException.ofRefusal("the disk is full");
         }
 

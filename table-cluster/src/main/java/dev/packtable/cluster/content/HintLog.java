@@ -110,17 +110,19 @@ public final class HintLog {
 
     HintPage readPage(PullHints pull) {
         return pull.getRequestedSequencesCount() == 0
-                ? listHints(pull.getNodeId(), pull.getIncludeRecent())
+                ? listHints(pull.getNodeId(), pull.getAfterSequence(), pull.getIncludeRecent())
                 : readHints(pull);
     }
 
     /** A page is bounded by the full size of its hints, so the peer may ask for all their keys at once. */
-    private HintPage listHints(String peerId, boolean includeRecent) {
+    private HintPage listHints(String peerId, long afterSequence, boolean includeRecent) {
         HintPage.Builder page = HintPage.newBuilder();
         AtomicLong sizeBytes = new AtomicLong();
         long endSequence = (includeRecent ? store.getDurableSequence() : offeredSequence) + 1;
         store.scan(
-                encodeKey(peerId, lowestSequences.getOrDefault(peerId, 1L)),
+                encodeKey(
+                        peerId,
+                        Math.max(lowestSequences.getOrDefault(peerId, 1L), Math.min(afterSequence + 1, endSequence))),
                 encodeKey(peerId, endSequence),
                 (key, value) -> {
                     page.addHintsBuilder()
@@ -131,9 +133,11 @@ public final class HintLog {
                             || page.getHintsCount() >= MAX_PAGE_HINTS);
                     return !page.getTruncated();
                 });
-        lowestSequences.put(
-                peerId,
-                page.getHintsCount() == 0 ? endSequence : page.getHints(0).getSequence());
+        if (afterSequence == 0) {
+            lowestSequences.put(
+                    peerId,
+                    page.getHintsCount() == 0 ? endSequence : page.getHints(0).getSequence());
+        }
         return page.build();
     }
 

@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It starts out serving only reads of single cells, which callers verify. Once peers have <em>admitted</em> it, it
  * starts its Raft replicas. Once the tablet map has <em>registered</em> its content store, it accepts content writes.
- * It is <em>ready</em> when all its replicas have caught up.
+ * It is <em>ready</em> when all its replicas have caught up, apart from missed writes that a full disk refuses.
  */
 public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
@@ -55,9 +55,9 @@ public final class Node {
     final ContentReplicas content;
     final TabletStatistics statistics;
     final RaftHost raft;
+    final PeerMonitor peers;
     final PlacementController controller;
     private final String nodeId;
-    private final PeerMonitor peers;
     private final PeerWatermarks peerWatermarks;
     private final RecentClients clients;
     private final CatchUp catchUp;
@@ -96,7 +96,8 @@ public final class Node {
         raft = new RaftHost(new RaftContext(
                 nodeId, disk.raftStore(), context.scheduler(), peers, context.random(), context.failureListener()));
         controller = new PlacementController(context, raft, content::getMap, this::installMap);
-        CellCopier copier = new CellCopier(content, context.scheduler(), context.workers(), peers, context.meters());
+        CellCopier copier = new CellCopier(
+                content, context.scheduler(), context.workers(), peers, peers::isAbandoned, context.meters());
         catchUp = new CatchUp(copier, peers::isReachable);
         antiEntropy = new AntiEntropy(copier, peers::isReachable);
         scrubber = new Scrubber(copier, context.random(), context.meters());
@@ -191,7 +192,7 @@ public final class Node {
                 && content.getMap().getHostedTablets(nodeId).stream().allMatch(this::isHeldByReadyPeers);
     }
 
-    private TabletMap getNewestMap() {
+    TabletMap getNewestMap() {
         TabletMap pending = pendingMap;
         return pending != null && content.getMap().isSupersededBy(pending.getRecord()) ? pending : content.getMap();
     }
@@ -297,7 +298,9 @@ public final class Node {
                 .setAdmitted(admitted)
                 .setSoftware(context.settings().software())
                 .addAllClients(clients.createReports());
-        boolean ready = view.registered() && view.map().getClusterId() != 0 && antiEntropy.hasAppliedBacklog();
+        boolean ready = view.registered()
+                && view.map().getClusterId() != 0
+                && (antiEntropy.hasAppliedBacklog() || antiEntropy.isWaitingForSpace());
         for (Tablet tablet : view.map().getHostedTablets(nodeId)) {
             ReplicaReport.Builder replica =
                     report.addReplicasBuilder().setTabletId(tablet.getId()).setTabletEpoch(tablet.getEpoch());

@@ -5,6 +5,7 @@ import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.Heartbeat;
 import dev.packtable.cluster.proto.MapRecord;
 import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.proto.NodeState;
 import dev.packtable.cluster.proto.Ping;
 import dev.packtable.cluster.proto.Pong;
 import dev.packtable.cluster.proto.Request;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerMonitor implements RaftNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
-    private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
+    static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
 
     /** Pings are most of the idle CPU time of a large cluster: see journal/request-cost.md. */
     private static final int MIN_PINGS_PER_SECOND = 2;
@@ -47,6 +48,7 @@ final class PeerMonitor implements RaftNetwork {
 
     private static final class Peer {
         long lastPingNanos;
+        long unreachableSinceNanos;
         boolean pinging;
         boolean attempted;
         boolean reachable;
@@ -86,9 +88,28 @@ final class PeerMonitor implements RaftNetwork {
         return getPeer(nodeId).reachable;
     }
 
+    /** Returns whether an operator is removing the node, and it has been unreachable for the dead-node timeout. */
+    boolean isAbandoned(String nodeId) {
+        NodeRecord node = mapSupplier.get().findNode(nodeId);
+        Peer peer = getPeer(nodeId);
+        return node != null
+                && node.getState() == NodeState.DRAINING
+                && peer.attempted
+                && !peer.reachable
+                && context.scheduler()
+                        .hasElapsed(
+                                peer.unreachableSinceNanos, context.settings().deadNodeTimeout());
+    }
+
     @Override
     public boolean isVerifiedBy(String nodeId) {
         return getPeer(nodeId).verified;
+    }
+
+    @Override
+    public String getZone(String nodeId) {
+        NodeRecord node = mapSupplier.get().findNode(nodeId);
+        return node == null ? "" : node.getZone();
     }
 
     @Override
@@ -199,6 +220,7 @@ final class PeerMonitor implements RaftNetwork {
     private void handleReply(String nodeId, Peer peer, Reply reply) {
         boolean changed = !peer.attempted || peer.reachable != reply.isOk();
         if (changed && !reply.isOk()) {
+            peer.unreachableSinceNanos = context.scheduler().getNanoTime();
             LOG.info("node {} is unreachable: {}", nodeId, reply.response().getError());
         }
         peer.pinging = false;

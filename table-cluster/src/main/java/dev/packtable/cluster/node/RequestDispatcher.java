@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.packtable.cluster.content.ContentService;
 import dev.packtable.cluster.metadata.MetadataMessages;
 import dev.packtable.cluster.placement.MapEditor;
-import dev.packtable.cluster.placement.TabletMap;
-import dev.packtable.cluster.proto.RecoverTablet;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Response;
 import dev.packtable.cluster.proto.Status;
@@ -142,7 +140,8 @@ public final class RequestDispatcher implements RequestHandler {
             case REGISTER_NODE -> updateMap(editor -> editor.registerNode(request.getRegisterNode()));
             case RAISE_CLUSTER_VERSION -> raiseClusterVersion(request.getRaiseClusterVersion());
             case REMOVE_NODE -> updateMap(editor -> editor.drainNode(request.getRemoveNode()));
-            case RECOVER_TABLET -> recoverTablet(request.getRecoverTablet(), request.getClusterId());
+            case RECOVER_TABLET ->
+                new TabletRecovery(node, request).recoverTablet().thenApply(_ -> createMapReply());
             default -> throw new IllegalArgumentException("request " + request.getBodyCase() + " is not supported");
         };
     }
@@ -153,17 +152,6 @@ public final class RequestDispatcher implements RequestHandler {
                     "node " + node.context.getNodeId() + " does not support cluster version " + version);
         }
         return updateMap(editor -> editor.raiseClusterVersion(version));
-    }
-
-    private CompletableFuture<Reply> recoverTablet(RecoverTablet recovery, long clusterId) {
-        if (recovery.getTabletId() != TabletMap.PLACEMENT_GROUP_ID) {
-            return updateMap(editor -> editor.recoverTablet(recovery.getTabletId(), recovery.getSurvivorId()));
-        }
-        if (!recovery.getSurvivorId().equals(node.context.getNodeId())) {
-            throw RpcException.ofRefusal("not the surviving replica");
-        }
-        node.recoverPlacementGroup(clusterId);
-        return CompletableFuture.completedFuture(createMapReply());
     }
 
     private CompletableFuture<Reply> updateMap(Consumer<MapEditor> edit) {

@@ -2,8 +2,11 @@ package dev.packtable.cluster.placement;
 
 import dev.packtable.cluster.proto.ClientRecord;
 import dev.packtable.cluster.proto.ClientReport;
+import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.NodeReport;
 import dev.packtable.cluster.proto.ReplicaReport;
+import dev.packtable.cluster.proto.Response;
+import dev.packtable.cluster.proto.Status;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,10 +14,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The latest reports of the nodes that are reachable. */
 public final class ClusterReports {
+    /** Orders replicas by the acknowledged writes that they must hold. Raft logs compare as they do in an election. */
+    public static final Comparator<ReplicaReport> COMPLETENESS_ORDER = Comparator.comparing(ClusterReports::isIntact)
+            .thenComparing((first, second) -> first.hasLastLogTerm() && second.hasLastLogTerm()
+                    ? Integer.compare(first.getLastLogTerm(), second.getLastLogTerm())
+                    : 0)
+            .thenComparingLong(ReplicaReport::getLastLogIndex);
+
+    private static final int MIN_CLUSTER_VERSION_FOR_TWO_ZONE_COMMITS = 3;
+
     private record Key(String nodeId, long tabletId) {}
 
     private final Map<String, NodeReport> nodeReports;
@@ -24,6 +40,20 @@ public final class ClusterReports {
         this.nodeReports = Map.copyOf(nodeReports);
         nodeReports.forEach((nodeId, report) -> report.getReplicasList()
                 .forEach(replica -> replicaReports.put(new Key(nodeId, replica.getTabletId()), replica)));
+    }
+
+    /** Requests the report of each of {@code nodeIds} through {@code pinger}. */
+    public static CompletableFuture<ClusterReports> collectReports(
+            List<String> nodeIds, Function<String, CompletableFuture<Response>> pinger) {
+        Map<String, NodeReport> reports = new ConcurrentHashMap<>();
+        CompletableFuture<?>[] pings = nodeIds.stream()
+                .map(nodeId -> pinger.apply(nodeId).thenAccept(response -> {
+                    if (response.getStatus() == Status.OK) {
+                        reports.put(nodeId, response.getPong().getReport());
+                    }
+                }))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(pings).thenApply(_ -> new ClusterReports(reports));
     }
 
     public boolean isReachable(String nodeId) {
@@ -71,6 +101,7 @@ public final class ClusterReports {
     /** A halted group has none. A node that is starting, or has not seen the latest map, is assumed to be intact. */
     public boolean hasQuorum(Tablet tablet) {
         List<String> intactIds = new ArrayList<>();
+        boolean hasUnknownReplica = false;
         for (String nodeId : tablet.getHosts()) {
             ReplicaReport report = getReplicaReport(tablet, nodeId);
             if (report.getHalted()) {
@@ -80,9 +111,48 @@ public final class ClusterReports {
                     || !getNodeReport(nodeId).getAdmitted();
             if (isReachable(nodeId) && (isIntact(report) || unknown)) {
                 intactIds.add(nodeId);
+                hasUnknownReplica |= unknown;
             }
         }
-        return tablet.isReadQuorum(tablet.getHosts(), intactIds);
+        List<String> voterIds = listEffectiveVoterIds(tablet);
+        return Tablet.isMajority(intactIds, voterIds)
+                || ((voterIds.isEmpty() || hasUnknownReplica) && tablet.isReadQuorum(tablet.getHosts(), intactIds));
+    }
+
+    /** Returns the voters in the most complete log of a Raft group, which differ from its replicas during a move. */
+    private List<String> listEffectiveVoterIds(Tablet tablet) {
+        return findBestReplicaId(tablet)
+                .<List<String>>map(nodeId -> getReplicaReport(tablet, nodeId).getEffectiveVoterIdsList())
+                .orElse(List.of());
+    }
+
+    /** Returns the reachable replica from which a recovery loses the least. */
+    public Optional<String> findBestReplicaId(Tablet tablet) {
+        return tablet.getHosts().stream()
+                .filter(this::isReachable)
+                .max(Comparator.comparing(
+                        nodeId -> getReplicaReport(tablet, nodeId),
+                        COMPLETENESS_ORDER.thenComparingLong(ReplicaReport::getStoredBytes)));
+    }
+
+    /**
+     * Returns whether a Raft group has four voters and has lost only the two of one zone. No entry commits in that zone
+     * alone, so the best replica holds every acknowledged write.
+     */
+    public boolean hasLostOneZoneDuringMove(Tablet group, TabletMap map) {
+        List<String> voterIds = listEffectiveVoterIds(group);
+        Map<Boolean, List<String>> zonesByIntact = map.getNodes().stream()
+                .filter(node -> voterIds.contains(node.getId()))
+                .collect(Collectors.partitioningBy(
+                        node -> isIntact(getReplicaReport(group, node.getId())),
+                        Collectors.mapping(NodeRecord::getZone, Collectors.toList())));
+        List<String> intactZones = zonesByIntact.getOrDefault(true, List.of());
+        List<String> lostZones = zonesByIntact.getOrDefault(false, List.of());
+        return map.getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_TWO_ZONE_COMMITS
+                && intactZones.size() == 2
+                && lostZones.size() == 2
+                && lostZones.getFirst().equals(lostZones.getLast())
+                && !intactZones.contains(lostZones.getFirst());
     }
 
     int countVoting(Tablet tablet) {

@@ -101,7 +101,7 @@ public final class Tablet {
         return isMajority(completeIds, getReplicas()) && isMajority(answeredIds, getTargetReplicas());
     }
 
-    private static boolean isMajority(Collection<String> nodeIds, List<String> replicas) {
+    static boolean isMajority(Collection<String> nodeIds, List<String> replicas) {
         int count = 0;
         for (String replica : replicas) {
             count += nodeIds.contains(replica) ? 1 : 0;

@@ -1,6 +1,7 @@
 package dev.packtable.cluster.raft;
 
 import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.JoinGroup;
 import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.rpc.RpcException;
@@ -13,16 +14,21 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Run by a group's leader: changes the members, one step at a time, to those that the tablet map names. Every step
  * follows from the current members, so a new leader continues where a crashed one stopped.
+ *
+ * <p>A move has four voters between its promotion and its removal, usually two of them in one zone. MicroRaft then commits
+ * on two, but elects with three. Only a leader outside that zone can therefore finish the move if the zone is lost.
  */
 final class MembershipDriver {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipDriver.class);
     private static final int MAX_LAG_ENTRIES = 128;
+    private static final int VOTER_COUNT_DURING_MOVE = TabletMap.REPLICATION_FACTOR + 1;
     private static final Duration LEADER_TRANSFER_DELAY = Duration.ofSeconds(10);
     /** Two heartbeat periods, on MicroRaft's clock. */
     private static final long MAX_RESPONSE_LAG_MILLIS = 2000;
@@ -60,10 +66,44 @@ final class MembershipDriver {
         } else if (!current.getVotingMembers().contains(joiner)) {
             withReport(report -> {
                 if (isFollowing(report, joiner)) {
-                    changeMembers(current, joiner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+                    promoteOrTransfer(report, current, joiner);
                 }
             });
         }
+    }
+
+    private void promoteOrTransfer(RaftNodeReport report, RaftGroupMembers current, Endpoint learner) {
+        List<Endpoint> voters = Endpoint.castAll(current.getVotingMembers());
+        List<Endpoint> nextVoters =
+                Stream.concat(voters.stream(), Stream.of(learner)).toList();
+        boolean sharesZone =
+                nextVoters.size() == VOTER_COUNT_DURING_MOVE && countInZoneOf(replica.getEndpoint(), nextVoters) > 1;
+        voters.stream()
+                .filter(voter -> sharesZone && countInZoneOf(voter, nextVoters) == 1 && isFollowing(report, voter))
+                .findFirst()
+                .ifPresentOrElse(
+                        replica::transferLeadership,
+                        () -> changeMembers(current, learner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER));
+    }
+
+    /**
+     * Returns whether an acknowledgement of {@code follower} would commit an entry that only the leader's zone holds,
+     * although two voters are in other zones. An election can make such a replica the leader of four voters.
+     */
+    boolean wouldCommitInOneZone(Endpoint follower) {
+        RaftGroupMembers current = replica.getNode().getCommittedMembers();
+        return current.getVotingMembers().size() == VOTER_COUNT_DURING_MOVE
+                && isLatest(current)
+                && isSameZone(follower, replica.getEndpoint())
+                && countInZoneOf(follower, replica.getVoters()) == 2;
+    }
+
+    private long countInZoneOf(Endpoint member, List<Endpoint> endpoints) {
+        return endpoints.stream().filter(other -> isSameZone(member, other)).count();
+    }
+
+    private boolean isSameZone(Endpoint first, Endpoint second) {
+        return network.getZone(first.nodeId()).equals(network.getZone(second.nodeId()));
     }
 
     /** Removes members that are no longer needed, and hands leadership to the tablet's first replica. */

@@ -171,7 +171,12 @@ public final class RaftHost {
 
     public void receive(long groupId, RaftEnvelope envelope) {
         Group group = groups.get(groupId);
-        if (group != null && context.network().isVerifiedBy(envelope.getSender().getNodeId())) {
+        if (group == null
+                || !context.network().isVerifiedBy(envelope.getSender().getNodeId())) {
+            return;
+        }
+        if (envelope.getKind() != RaftEnvelope.Kind.APPEND_SUCCESS
+                || !group.membership().wouldCommitInOneZone(Endpoint.of(envelope.getSender()))) {
             group.replica().receive(envelope);
         }
     }
@@ -219,7 +224,9 @@ public final class RaftHost {
                     .setLeader(replica.isEstablishedLeader())
                     .setStoredBytes(replica.getState().getSizeBytes())
                     .setLastLogIndex(replica.getLog().getLastIndex())
+                    .setLastLogTerm(replica.getLastLogTerm())
                     .setVoting(replica.getLog().getRecord().getVoting());
+            replica.getVoters().forEach(voter -> report.addEffectiveVoterIds(voter.nodeId()));
             Endpoint.castAll(replica.getNode().getCommittedMembers().getVotingMembers())
                     .forEach(voter -> report.addVoterIds(voter.nodeId()));
         }

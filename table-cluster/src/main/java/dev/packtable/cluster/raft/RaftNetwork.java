@@ -11,5 +11,8 @@ public interface RaftNetwork extends NodeCaller {
     /** Returns whether {@code nodeId} had caught up when it last answered a ping. */
     boolean isReady(String nodeId);
 
+    /** Returns the zone of {@code nodeId}, or an empty string if the tablet map does not have that node yet. */
+    String getZone(String nodeId);
+
     void send(String nodeId, Request request);
 }

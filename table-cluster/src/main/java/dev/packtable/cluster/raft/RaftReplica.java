@@ -120,6 +120,10 @@ final class RaftReplica implements Transport {
         return node.getTerm().getTerm();
     }
 
+    int getLastLogTerm() {
+        return ((RaftNodeImpl) node).state().log().lastLogOrSnapshotTerm();
+    }
+
     List<Endpoint> getVoters() {
         return Endpoint.castAll(node.getEffectiveMembers().getVotingMembers());
     }

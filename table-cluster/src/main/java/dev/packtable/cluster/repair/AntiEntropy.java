@@ -1,5 +1,6 @@
 package dev.packtable.cluster.repair;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.cluster.content.ReplicaView;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.proto.Hint;
@@ -8,11 +9,10 @@ import dev.packtable.cluster.proto.PullHints;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.TabletRecord;
 import dev.packtable.cluster.runtime.Batches;
-import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.runtime.UnknownFields;
 import dev.packtable.table.KeyRange;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,25 +20,46 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Applies the writes and deletes that this node missed, from its peers' {@link HintLog}s. A batch that it did receive
  * costs one ID comparison, so the work follows the missed writes and not the size of the data.
+ *
+ * <p>A hint with a key that {@link CellCopier#copySelected} defers stays with the peer and is tried again. Later hints are
+ * applied meanwhile, since their deletes may free the space that it needs.
  */
 public final class AntiEntropy {
     private static final Logger LOG = LoggerFactory.getLogger(AntiEntropy.class);
+
+    private static final int MIN_CLUSTER_VERSION_FOR_AFTER_SEQUENCE = 3;
+
+    /** This node's position in the hints of one peer. */
+    private static final class HintCursor {
+        List<Long> appliedSequences = List.of();
+
+        /** Whether every hint has been applied or deferred once since this node started. */
+        boolean drained;
+
+        /** The sequence number of the last deferred hint, or 0. Pulls skip the hints up to it. */
+        long deferredSequence;
+
+        /** Whether the last page was the last that the peer can list. An earlier rewind could starve the later hints. */
+        boolean atEnd;
+
+        long firstDeferralNanos;
+        boolean deferredByFullDisk;
+    }
 
     private final CellCopier copier;
     private final Predicate<String> reachability;
     /** The first is being pulled from. Peers take turns, since two at once would both supply each missed cell. */
     private final SequencedSet<String> pendingPeerIds = new LinkedHashSet<>();
 
-    /** The peers whose hints have all been applied once since this node started. */
-    private final Set<String> drainedPeerIds = new HashSet<>();
-
-    private final Map<String, List<Long>> appliedSequences = new HashMap<>();
+    private final Map<String, HintCursor> cursors = new HashMap<>();
+    private boolean backlogDrained;
     private boolean backlogApplied;
 
     public AntiEntropy(CellCopier copier, Predicate<String> reachability) {
@@ -51,6 +72,15 @@ public final class AntiEntropy {
         return backlogApplied;
     }
 
+    /** Returns whether nothing but a full disk keeps this node from applying the rest of its backlog. */
+    public boolean isWaitingForSpace() {
+        return !backlogApplied && backlogDrained && copier.replicas.isDiskFull();
+    }
+
+    private HintCursor getCursor(String peerId) {
+        return cursors.computeIfAbsent(peerId, _ -> new HintCursor());
+    }
+
     /** Called periodically. */
     public void pullBacklog() {
         ReplicaView view = copier.replicas.getView();
@@ -59,9 +89,11 @@ public final class AntiEntropy {
         }
         List<String> remainingIds = view.getContentTablets().stream()
                 .flatMap(tablet -> tablet.getHostsExcept(copier.nodeId).stream())
-                .filter(peerId -> reachability.test(peerId) && !drainedPeerIds.contains(peerId))
+                .filter(peerId -> reachability.test(peerId)
+                        && (!getCursor(peerId).drained || getCursor(peerId).deferredByFullDisk))
                 .toList();
         remainingIds.forEach(this::pullFrom);
+        backlogDrained = remainingIds.stream().allMatch(peerId -> getCursor(peerId).drained);
         backlogApplied = remainingIds.isEmpty();
     }
 
@@ -73,32 +105,71 @@ public final class AntiEntropy {
 
     private void pullNextPage() {
         String peerId = pendingPeerIds.getFirst();
+        HintCursor cursor = getCursor(peerId);
+        rewindIfDue(cursor);
         PullHints.Builder pull = PullHints.newBuilder()
-                .addAllAppliedSequences(appliedSequences.getOrDefault(peerId, List.of()))
-                .setIncludeRecent(!drainedPeerIds.contains(peerId));
-        CompletableFuture<HintPage> applied = callPeer(peerId, pull)
-                .thenComposeAsync(
-                        page -> applyMissed(peerId, page.getHintsList()).thenApply(_ -> page), copier.scheduler);
+                .addAllAppliedSequences(cursor.appliedSequences)
+                .setIncludeRecent(!cursor.drained);
+        if (copier.replicas.getMap().getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_AFTER_SEQUENCE) {
+            pull.setAfterSequence(cursor.deferredSequence);
+        }
+        cursor.appliedSequences = List.of();
         copier.scheduler.onCompletion(
-                applied,
-                page -> {
-                    if (!page.getTruncated()) {
-                        drainedPeerIds.add(peerId);
-                    }
-                    finishPage(
-                            peerId,
-                            page.getHintsList().stream().map(Hint::getSequence).toList());
-                },
+                callPeer(peerId, pull).thenComposeAsync(page -> applyPage(peerId, page), copier.scheduler),
+                hasAdvanced -> finishPage(peerId, hasAdvanced),
                 failure -> {
                     LOG.debug("anti-entropy with {} will be retried", peerId, failure);
-                    finishPage(peerId, List.of());
+                    finishPage(peerId, false);
                 });
     }
 
-    private void finishPage(String peerId, List<Long> sequences) {
-        appliedSequences.put(peerId, sequences);
+    private void rewindIfDue(HintCursor cursor) {
+        if (cursor.deferredSequence != 0
+                && cursor.atEnd
+                && !copier.replicas.isDiskFull()
+                && (cursor.deferredByFullDisk
+                        || copier.scheduler.hasElapsed(cursor.firstDeferralNanos, CellCopier.RETRY_DELAY))) {
+            cursor.deferredSequence = 0;
+            cursor.drained &= !cursor.deferredByFullDisk;
+            cursor.deferredByFullDisk = false;
+        }
+    }
+
+    /** Returns whether the peer's cursor has advanced. */
+    private CompletableFuture<Boolean> applyPage(String peerId, HintPage page) {
+        HintCursor cursor = getCursor(peerId);
+        List<Hint> listed = page.getHintsList().stream()
+                .filter(hint -> hint.getSequence() > cursor.deferredSequence)
+                .toList();
+        boolean wasDiskFull = copier.replicas.isDiskFull();
+        return applyMissed(peerId, listed)
+                .thenApplyAsync(
+                        deferredBatchIds -> {
+                            Set<Long> deferredSequences = listed.stream()
+                                    .filter(hint -> deferredBatchIds.contains(hint.getBatchId()))
+                                    .map(Hint::getSequence)
+                                    .collect(Collectors.toSet());
+                            cursor.atEnd = !page.getTruncated() || listed.isEmpty();
+                            cursor.drained |= !page.getTruncated();
+                            cursor.appliedSequences = listed.stream()
+                                    .map(Hint::getSequence)
+                                    .filter(sequence -> !deferredSequences.contains(sequence))
+                                    .toList();
+                            if (!deferredSequences.isEmpty()) {
+                                if (cursor.deferredSequence == 0) {
+                                    cursor.firstDeferralNanos = copier.scheduler.getNanoTime();
+                                }
+                                cursor.deferredSequence = Collections.max(deferredSequences);
+                                cursor.deferredByFullDisk |= wasDiskFull || copier.replicas.isDiskFull();
+                            }
+                            return !listed.isEmpty();
+                        },
+                        copier.scheduler);
+    }
+
+    private void finishPage(String peerId, boolean hasAdvanced) {
         pendingPeerIds.remove(peerId);
-        if (!sequences.isEmpty()) {
+        if (hasAdvanced) {
             pendingPeerIds.add(peerId);
         }
         if (!pendingPeerIds.isEmpty()) {
@@ -106,13 +177,14 @@ public final class AntiEntropy {
         }
     }
 
-    private CompletableFuture<Done> applyMissed(String peerId, List<Hint> listed) {
+    /** Returns the batch IDs of the deferred hints. All hints of catch-ups have the ID 0. */
+    private CompletableFuture<Set<Long>> applyMissed(String peerId, List<Hint> listed) {
         List<Long> missed = listed.stream()
                 .filter(hint -> !copier.replicas.getHints().hasAppliedBatch(hint.getBatchId()))
                 .map(Hint::getSequence)
                 .toList();
         if (missed.isEmpty()) {
-            return Done.asFuture();
+            return CompletableFuture.completedFuture(Set.of());
         }
         return callPeer(peerId, PullHints.newBuilder().addAllRequestedSequences(missed))
                 .thenCompose(page -> {
@@ -120,21 +192,39 @@ public final class AntiEntropy {
                     Hint.Builder combined = Hint.newBuilder();
                     page.getHintsList().forEach(combined::mergeFrom);
                     return copier.copyMissing(combined.getWritten(), peerId)
-                            .thenCompose(_ -> copier.deleteCells(combined.getDeletedKeysList()))
-                            .thenCompose(_ -> compareRanges(peerId, combined.getCaughtUpRangesList()));
+                            .thenCompose(deferredKeys -> copier.deleteCells(combined.getDeletedKeysList())
+                                    .thenCompose(_ -> compareRanges(peerId, combined.getCaughtUpRangesList()))
+                                    .thenApply(areRangesDeferred ->
+                                            selectDeferredBatchIds(page, deferredKeys, areRangesDeferred)));
                 });
     }
 
-    /** A range may have been split, or have left either node, since the hint was written. */
-    private CompletableFuture<Done> compareRanges(String peerId, List<TabletRecord> ranges) {
+    private static Set<Long> selectDeferredBatchIds(
+            HintPage page, Set<ByteString> deferredKeys, boolean areRangesDeferred) {
+        return page.getHintsList().stream()
+                .filter(hint -> (areRangesDeferred && hint.getCaughtUpRangesCount() > 0)
+                        || hint.getWritten().getKeysList().stream().anyMatch(deferredKeys::contains))
+                .map(Hint::getBatchId)
+                .collect(Collectors.toSet());
+    }
+
+    /**
+     * Returns whether any key was deferred. A range may have been split, or have left either node, since the hint was written.
+     */
+    private CompletableFuture<Boolean> compareRanges(String peerId, List<TabletRecord> ranges) {
         List<Tablet> tablets = copier.replicas.getView().getContentTablets().stream()
                 .filter(tablet -> tablet.getHosts().contains(peerId))
                 .filter(tablet -> ranges.stream()
                         .anyMatch(range ->
                                 new KeyRange(range.getStartKey(), range.getEndKey()).contains(tablet.getStartKey())))
                 .toList();
-        return Batches.runSequentially(
-                tablets, copier.scheduler, tablet -> new TabletCopier(copier, tablet).copyFrom(peerId));
+        if (copier.replicas.isDiskFull()) {
+            return CompletableFuture.completedFuture(!tablets.isEmpty());
+        }
+        List<TabletCopier> tabletCopiers =
+                tablets.stream().map(tablet -> new TabletCopier(copier, tablet)).toList();
+        return Batches.runSequentially(tabletCopiers, copier.scheduler, tabletCopier -> tabletCopier.copyFrom(peerId))
+                .thenApply(_ -> tabletCopiers.stream().anyMatch(TabletCopier::hasDeferredKeys));
     }
 
     private CompletableFuture<HintPage> callPeer(String peerId, PullHints.Builder pull) {

@@ -6,7 +6,9 @@ import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.runtime.Batches;
 import dev.packtable.cluster.runtime.Done;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -21,6 +23,10 @@ public final class CatchUp {
 
     private final CellCopier copier;
     private final Predicate<String> reachability;
+
+    /** By tablet ID, when the last attempt ended with deferred keys. */
+    private final Map<Long, Long> deferralNanos = new HashMap<>();
+
     private boolean running;
 
     public CatchUp(CellCopier copier, Predicate<String> reachability) {
@@ -37,12 +43,17 @@ public final class CatchUp {
         List<Tablet> incomplete = view.getContentTablets().stream()
                 .filter(tablet -> !view.isComplete(tablet.getId()))
                 .toList();
+        deferralNanos.keySet().retainAll(incomplete.stream().map(Tablet::getId).toList());
         running = true;
         copier.scheduler.onSuccess(
                 Batches.runSequentially(incomplete, copier.scheduler, this::completeReplica), _ -> running = false);
     }
 
     private CompletableFuture<Done> completeReplica(Tablet tablet) {
+        Long lastDeferralNanos = deferralNanos.get(tablet.getId());
+        if (lastDeferralNanos != null && !copier.scheduler.hasElapsed(lastDeferralNanos, CellCopier.RETRY_DELAY)) {
+            return Done.asFuture();
+        }
         List<String> sourceIds = tablet.getReplicas().stream()
                 .filter(nodeId -> !nodeId.equals(copier.nodeId) && reachability.test(nodeId))
                 .sorted(Comparator.comparing(
@@ -50,8 +61,7 @@ public final class CatchUp {
                 .toList();
         TabletCopier tabletCopier = new TabletCopier(copier, tablet);
         return copyFromSources(tabletCopier, sourceIds, tablet.getCatchUpSourceCount())
-                .thenComposeAsync(
-                        _ -> copier.replicas.markComplete(tablet, tabletCopier.createHint()), copier.scheduler)
+                .thenComposeAsync(_ -> markComplete(tablet, tabletCopier), copier.scheduler)
                 .handle((_, failure) -> {
                     if (failure == null) {
                         LOG.info("caught up on {}", tablet);
@@ -60,6 +70,20 @@ public final class CatchUp {
                     }
                     return Done.DONE;
                 });
+    }
+
+    /** A complete destination ends its move, after which the replica that it replaces deletes its cells. */
+    private CompletableFuture<Done> markComplete(Tablet tablet, TabletCopier tabletCopier) {
+        if (!tabletCopier.hasDeferredKeys()) {
+            return copier.replicas.markComplete(tablet, tabletCopier.createHint());
+        }
+        String reason = copier.replicas.isDiskFull()
+                ? "the disk is full"
+                : "only a replica that does not answer can have a good copy of some cells";
+        if (deferralNanos.put(tablet.getId(), copier.scheduler.getNanoTime()) == null) {
+            LOG.warn("catch-up on {} waits: {}", tablet, reason);
+        }
+        throw RpcException.ofRefusal(reason);
     }
 
     private CompletableFuture<Done> copyFromSources(

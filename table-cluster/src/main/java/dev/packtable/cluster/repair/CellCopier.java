@@ -20,6 +20,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies cells from peers at a bounded rate, for all background repair. */
 public final class CellCopier {
+    /** The delay before deferred keys are tried again. */
+    static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+
     private static final int MAX_FETCH_KEYS = 2048;
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
     private static final long MAX_BYTES_PER_SECOND = 100 << 20;
@@ -43,15 +47,31 @@ public final class CellCopier {
     /** A cell that this node lacks, or has a corrupt copy of. */
     private record NeededCell(ByteString key, int valueSize) {}
 
+    /**
+     * The state of one batch that is requested from peer after peer.
+     *
+     * @param corruptKeys the keys of which some peer returned a corrupt copy
+     * @param unansweredIds the peers that have not answered at the tablet's epoch
+     */
+    private record FetchState(Set<ByteString> remainingKeys, Set<ByteString> corruptKeys, Set<String> unansweredIds) {}
+
     final String nodeId;
     final ContentReplicas replicas;
     final Scheduler scheduler;
     final Executor workers;
     private final NodeCaller caller;
+    private final Predicate<String> abandonedPeers;
     private final Counter copiedCells;
 
+    /** {@code abandonedPeers} accepts the peers whose copies an operator has given up. It runs on {@code scheduler}. */
     public CellCopier(
-            ContentReplicas replicas, Scheduler scheduler, Executor workers, NodeCaller caller, MeterRegistry meters) {
+            ContentReplicas replicas,
+            Scheduler scheduler,
+            Executor workers,
+            NodeCaller caller,
+            Predicate<String> abandonedPeers,
+            MeterRegistry meters) {
+        this.abandonedPeers = abandonedPeers;
         this.nodeId = replicas.getView().nodeId();
         this.replicas = replicas;
         this.scheduler = scheduler;
@@ -64,18 +84,23 @@ public final class CellCopier {
         return caller.call(peerId, request.setBackground(true).build(), CALL_TIMEOUT);
     }
 
-    CompletableFuture<Done> copyMissing(KeyList keys, String sourceId) {
+    CompletableFuture<Set<ByteString>> copyMissing(KeyList keys, String sourceId) {
         return copySelected(keys, key -> !replicas.getCells().contains(key), sourceId);
     }
 
     /**
      * Copies those of {@code keys} that this node hosts and that {@code selector}, which may read the disk, accepts.
      * Fails unless {@code sourceId}, if there is one, has answered for each cell that no replica supplied.
+     *
+     * @return the deferred keys, which the caller must try again: the disk is full, or the only copies found are corrupt
+     *     and a peer that did not answer may have a good one
      */
-    CompletableFuture<Done> copySelected(KeyList keys, Predicate<ByteString> selector, @Nullable String sourceId) {
+    CompletableFuture<Set<ByteString>> copySelected(
+            KeyList keys, Predicate<ByteString> selector, @Nullable String sourceId) {
         if (keys.getKeysCount() == 0) {
-            return Done.asFuture();
+            return CompletableFuture.completedFuture(Set.of());
         }
+        Set<ByteString> deferredKeys = new HashSet<>();
         long startNanos = scheduler.getNanoTime();
         Supplier<Map<Tablet, List<NeededCell>>> select = () -> groupByHostedTablet(
                 IntStream.range(0, keys.getKeysCount())
@@ -89,8 +114,9 @@ public final class CellCopier {
                                 .thenCompose(_ -> Batches.runSequentially(
                                         byTablet.entrySet(),
                                         scheduler,
-                                        entry -> copyCells(entry.getKey(), entry.getValue(), sourceId))),
-                        scheduler);
+                                        entry -> copyCells(entry.getKey(), entry.getValue(), sourceId, deferredKeys))),
+                        scheduler)
+                .thenApply(_ -> deferredKeys);
     }
 
     CompletableFuture<Done> deleteCells(List<ByteString> keys) {
@@ -106,7 +132,12 @@ public final class CellCopier {
         return byTablet;
     }
 
-    private CompletableFuture<Done> copyCells(Tablet tablet, List<NeededCell> cells, @Nullable String sourceId) {
+    private CompletableFuture<Done> copyCells(
+            Tablet tablet, List<NeededCell> cells, @Nullable String sourceId, Set<ByteString> deferredKeys) {
+        if (replicas.isDiskFull()) {
+            cells.forEach(cell -> deferredKeys.add(cell.key()));
+            return Done.asFuture();
+        }
         List<String> peerIds = tablet.getHostsExcept(nodeId).stream()
                 .sorted(Comparator.comparing(peerId -> !peerId.equals(sourceId)))
                 .toList();
@@ -115,10 +146,10 @@ public final class CellCopier {
                     long startNanos = scheduler.getNanoTime();
                     Set<ByteString> remainingKeys =
                             batch.stream().map(NeededCell::key).collect(Collectors.toCollection(LinkedHashSet::new));
+                    FetchState state = new FetchState(remainingKeys, new HashSet<>(), new HashSet<>(peerIds));
                     return Batches.runSequentially(
-                                    peerIds,
-                                    scheduler,
-                                    peerId -> fetch(tablet, remainingKeys, peerId, peerId.equals(sourceId)))
+                                    peerIds, scheduler, peerId -> fetch(tablet, state, peerId, peerId.equals(sourceId)))
+                            .thenAcceptAsync(_ -> deferredKeys.addAll(listRecoverableKeys(state)), scheduler)
                             .thenComposeAsync(
                                     _ -> pause(
                                             startNanos,
@@ -129,9 +160,18 @@ public final class CellCopier {
                 });
     }
 
-    /** Stores the good copies that {@code peerId} has, and removes them from {@code remainingKeys}. */
-    private CompletableFuture<Done> fetch(
-            Tablet tablet, Set<ByteString> remainingKeys, String peerId, boolean mustAnswer) {
+    /** A remaining key without a corrupt copy has been deleted from the source. If every peer has answered, it is lost. */
+    private List<ByteString> listRecoverableKeys(FetchState state) {
+        return state.unansweredIds().stream().allMatch(abandonedPeers)
+                ? List.of()
+                : state.corruptKeys().stream()
+                        .filter(state.remainingKeys()::contains)
+                        .toList();
+    }
+
+    /** Stores the good copies that {@code peerId} has, and records its answer in {@code state}. */
+    private CompletableFuture<Done> fetch(Tablet tablet, FetchState state, String peerId, boolean mustAnswer) {
+        Set<ByteString> remainingKeys = state.remainingKeys();
         if (remainingKeys.isEmpty()) {
             return Done.asFuture();
         }
@@ -141,6 +181,13 @@ public final class CellCopier {
                         reply -> {
                             List<ContentCell> copies = decodeGoodCopies(keys, reply);
                             copies.forEach(cell -> remainingKeys.remove(cell.getKey()));
+                            reply.response().getFoundCells().getKeyIndexesList().stream()
+                                    .map(keys::getKeys)
+                                    .filter(remainingKeys::contains)
+                                    .forEach(state.corruptKeys()::add);
+                            if (reply.response().getCurrent()) {
+                                state.unansweredIds().remove(peerId);
+                            }
                             if (mustAnswer
                                     && !remainingKeys.isEmpty()
                                     && !reply.getResponseOrThrow().getCurrent()) {

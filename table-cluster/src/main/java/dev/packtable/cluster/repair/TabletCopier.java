@@ -32,6 +32,8 @@ final class TabletCopier {
     /** Value sizes of the keys that some source lacks. With {@link #PAGE_KEYS} entries or more, it is incomplete. */
     private final Map<ByteString, Integer> differingKeys = new LinkedHashMap<>();
 
+    private int deferredKeyCount;
+
     TabletCopier(CellCopier copier, Tablet tablet) {
         this.copier = copier;
         this.tablet = tablet;
@@ -42,6 +44,11 @@ final class TabletCopier {
             copiedSourceIds.add(sourceId);
             return done;
         });
+    }
+
+    /** Returns whether the copy must be repeated for keys that {@link CellCopier#copySelected} deferred. */
+    boolean hasDeferredKeys() {
+        return deferredKeyCount > 0;
     }
 
     /** Returns the hint with which the other replicas get whatever this node now has and they lack. */
@@ -118,7 +125,11 @@ final class TabletCopier {
         KeyList keysToFetch = toKeyList(missingKeys);
         return copier.storeCopies(copies)
                 .thenComposeAsync(_ -> copier.pause(startNanos, 0), copier.scheduler)
-                .thenCompose(_ -> copier.copySelected(keysToFetch, _ -> true, sourceId));
+                .thenCompose(_ -> copier.copySelected(keysToFetch, _ -> true, sourceId))
+                .thenApply(deferredKeys -> {
+                    deferredKeyCount += deferredKeys.size();
+                    return Done.DONE;
+                });
     }
 
     private static void forEachKey(KeyList keys, BiConsumer<ByteString, Integer> keyAndSizeConsumer) {

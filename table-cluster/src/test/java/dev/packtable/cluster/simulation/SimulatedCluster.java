@@ -52,7 +52,14 @@ final class SimulatedCluster {
     }
 
     SimulatedNode addNode() {
-        SimulatedNode node = new SimulatedNode(this, nodes.size());
+        return addNode(new SimulatedNode(this, nodes.size()));
+    }
+
+    SimulatedNode addNodeInZoneOf(SimulatedNode neighbor) {
+        return addNode(new SimulatedNode(this, nodes.size(), neighbor.record.getZone()));
+    }
+
+    private SimulatedNode addNode(SimulatedNode node) {
         nodes.add(node);
         node.start();
         return node;
@@ -150,6 +157,6 @@ final class SimulatedCluster {
                                         .getContentTablet(ByteString.copyFrom(SimulatedNode.encodeKey(cell)))
                                         .getReplicas()
                                         .stream()
-                                        .allMatch(nodeId -> getNode(nodeId).hasCell(cell))));
+                                        .allMatch(nodeId -> getNode(nodeId).hasGoodCopy(cell))));
     }
 }

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 
 /** A machine that runs the real {@link Node} on a simulated scheduler, network and disk. */
@@ -38,11 +39,15 @@ final class SimulatedNode {
     private Node node;
 
     SimulatedNode(SimulatedCluster cluster, int index) {
+        this(cluster, index, "zone-" + index % 3);
+    }
+
+    SimulatedNode(SimulatedCluster cluster, int index, String zone) {
         this.cluster = cluster;
         id = "node-" + index;
         record = NodeRecord.newBuilder()
                 .setId(id)
-                .setZone("zone-" + index % 3)
+                .setZone(zone)
                 .setHost(id)
                 .setPort(1)
                 .build();
@@ -145,6 +150,20 @@ final class SimulatedNode {
 
     boolean hasCell(Cell cell) {
         return contentStore.get(encodeKey(cell)) != null;
+    }
+
+    boolean hasGoodCopy(Cell cell) {
+        byte[] stored = contentStore.get(encodeKey(cell));
+        int valueSize = cell.value().length;
+        return stored != null
+                && Arrays.equals(stored, stored.length - valueSize, stored.length, cell.value(), 0, valueSize);
+    }
+
+    /** Changes a byte of the stored value. Disk images keep the former value. */
+    void corruptCell(Cell cell) {
+        byte[] stored = contentStore.get(encodeKey(cell)).clone();
+        stored[stored.length - 1]++;
+        contentStore.entries.put(encodeKey(cell), stored);
     }
 
     @Override

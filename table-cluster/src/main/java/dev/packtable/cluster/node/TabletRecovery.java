@@ -1,0 +1,108 @@
+package dev.packtable.cluster.node;
+
+import dev.packtable.cluster.placement.ClusterReports;
+import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.Ping;
+import dev.packtable.cluster.proto.ReplicaReport;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.rpc.Reply;
+import dev.packtable.cluster.rpc.RpcException;
+import dev.packtable.cluster.runtime.Done;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One request to recover a tablet, on the placement leader or, for the placement group, on the survivor. The node checks
+ * the tablet's replicas itself, since the operator's machine may be the only one that cannot reach them.
+ */
+final class TabletRecovery {
+    private final Node node;
+    private final Request request;
+    private final long tabletId;
+    private final String survivorId;
+
+    TabletRecovery(Node node, Request request) {
+        this.node = node;
+        this.request = request;
+        this.tabletId = request.getRecoverTablet().getTabletId();
+        this.survivorId = request.getRecoverTablet().getSurvivorId();
+    }
+
+    CompletableFuture<Done> recoverTablet() {
+        boolean isPlacementGroup = tabletId == TabletMap.PLACEMENT_GROUP_ID;
+        if (isPlacementGroup ? !survivorId.equals(node.context.getNodeId()) : !node.controller.isLeader()) {
+            throw RpcException.ofRefusal(isPlacementGroup ? "not the surviving replica" : "not the leader");
+        }
+        TabletMap map = node.getNewestMap();
+        Tablet tablet = map.getTablet(tabletId);
+        Request ping = Request.newBuilder()
+                .setPing(Ping.newBuilder().setMapEpoch(map.getEpoch()).setIncludeReport(true))
+                .build();
+        return ClusterReports.collectReports(
+                        tablet.getHosts(),
+                        nodeId -> node.peers
+                                .call(nodeId, ping, PeerMonitor.PING_TIMEOUT)
+                                .thenApply(Reply::response))
+                .thenComposeAsync(reports -> commitIfNeeded(tablet, reports), node.context.scheduler());
+    }
+
+    private CompletableFuture<Done> commitIfNeeded(Tablet tablet, ClusterReports reports) {
+        if (isRepeatedRequest()) {
+            return Done.asFuture();
+        }
+        checkUnchanged(tablet, node.getNewestMap());
+        checkReplicas(tablet, reports);
+        if (tabletId == TabletMap.PLACEMENT_GROUP_ID) {
+            node.recoverPlacementGroup(request.getClusterId());
+            return Done.asFuture();
+        }
+        return node.controller.updateMap(editor -> {
+            checkUnchanged(tablet, editor.getBase());
+            editor.recoverTablet(tabletId, survivorId);
+        });
+    }
+
+    /** The command of release 0.2.0 sends no epoch. */
+    private boolean isRepeatedRequest() {
+        Tablet tablet = node.getNewestMap().getTablet(tabletId);
+        return request.getTabletEpoch() != 0
+                && tablet.getRecord().getRecoveryEpoch() > request.getTabletEpoch()
+                && tablet.getReplicas().contains(survivorId);
+    }
+
+    private static void checkUnchanged(Tablet tablet, TabletMap map) {
+        if (map.getTablet(tablet.getId()).getEpoch() != tablet.getEpoch()) {
+            throw RpcException.ofRefusal(tablet + " changed while its replicas were checked");
+        }
+    }
+
+    private void checkReplicas(Tablet tablet, ClusterReports reports) {
+        if (reports.hasQuorum(tablet)) {
+            throw new IllegalArgumentException("%s has a quorum and needs no recovery: node %s reaches %s"
+                    .formatted(
+                            tablet,
+                            node.context.getNodeId(),
+                            tablet.getHosts().stream()
+                                    .filter(reports::isReachable)
+                                    .toList()));
+        }
+        List<ReplicaReport> replicas = tablet.getHosts().stream()
+                .map(nodeId -> reports.getReplicaReport(tablet, nodeId))
+                .toList();
+        // The caller retries, since a replica follows a lost leader until its heartbeat timeout.
+        if (!tablet.isContent()
+                && replicas.stream().anyMatch(ReplicaReport::getCaughtUp)
+                && replicas.stream().noneMatch(ReplicaReport::getHalted)) {
+            throw RpcException.ofRefusal(tablet + " still has a leader, so it may have a quorum");
+        }
+        ReplicaReport survivor = reports.getReplicaReport(tablet, survivorId);
+        for (String nodeId : tablet.getHosts()) {
+            if (ClusterReports.COMPLETENESS_ORDER.compare(reports.getReplicaReport(tablet, nodeId), survivor) > 0) {
+                throw new IllegalArgumentException(
+                        "node %s has more of %s than node %s; repeat the command on a machine that reaches both"
+                                .formatted(nodeId, tablet, survivorId));
+            }
+        }
+    }
+}

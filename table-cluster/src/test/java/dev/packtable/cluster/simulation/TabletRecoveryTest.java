@@ -1,0 +1,71 @@
+package dev.packtable.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.RecoverTablet;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.rpc.Reply;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** What the nodes check before they carry out an operator's recovery. */
+class TabletRecoveryTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    private final SimulatedClient client = cluster.client;
+    private final SimulatedNode survivor = cluster.findLeader(TabletMap.PLACEMENT_GROUP_ID);
+
+    private Reply requestRecovery(Tablet tablet, SimulatedNode node) {
+        Request request = Request.newBuilder()
+                .setTabletEpoch(tablet.getEpoch())
+                .setRecoverTablet(
+                        RecoverTablet.newBuilder().setTabletId(tablet.getId()).setSurvivorId(node.id))
+                .build();
+        return client.await(cluster.createTransport("operator").call(node.record, request, SimulatedClient.DEADLINE));
+    }
+
+    private void recoverPlacementGroup() {
+        client.await(client.admin.recoverTablet(client.process, TabletMap.PLACEMENT_GROUP_ID));
+    }
+
+    @Test
+    void tabletsThatOnlyTheOperatorCannotReachAreRefused() {
+        TabletMap map = client.collectNodeReports().map();
+        cluster.getNodesExcept(survivor).forEach(node -> cluster.network.cutBothWays(client.id, node.id));
+
+        assertThatThrownBy(this::recoverPlacementGroup).hasMessageContaining("has a quorum");
+        assertThat(map.getTablets())
+                .allSatisfy(tablet -> assertThat(
+                                requestRecovery(tablet, survivor).response().getError())
+                        .contains("has a quorum"));
+        assertThat(client.collectNodeReports().map().getEpoch()).isEqualTo(map.getEpoch());
+    }
+
+    @Test
+    void survivorIsRefusedIfTheNodeReachesABetterOne() {
+        client.collectNodeReports();
+        SimulatedNode emptied = cluster.getNodesExcept(survivor).getFirst();
+        cluster.getNodesExcept(survivor).forEach(SimulatedNode::emptyDisk);
+        emptied.start();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.network.cutBothWays(client.id, survivor.id);
+
+        assertThatThrownBy(this::recoverPlacementGroup).hasMessageContaining("node " + survivor.id + " has more");
+    }
+
+    @Test
+    void repeatedRequestSucceedsWithoutSecondRecovery() {
+        Tablet placement = client.collectNodeReports().map().getTablet(TabletMap.PLACEMENT_GROUP_ID);
+        cluster.getNodesExcept(survivor).forEach(SimulatedNode::kill);
+        recoverPlacementGroup();
+        long epoch = client.collectNodeReports().map().getEpoch();
+
+        assertThat(requestRecovery(placement, survivor)
+                        .getResponseOrThrow()
+                        .getMap()
+                        .getEpoch())
+                .isEqualTo(epoch);
+    }
+}
