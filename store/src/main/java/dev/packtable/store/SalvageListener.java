@@ -8,7 +8,7 @@ public interface SalvageListener {
     void onChange(SalvagedRepository repository);
 
     /**
-     * Returns a new file for a pack of the readable objects that no ref reaches any more, and that GC is about to remove.
+     * Returns a new file for a pack of the readable objects that a ref is about to lose, or that GC is about to remove.
      * Together with the lost objects from any clone, they restore the former refs.
      */
     Path createPackFile(int objectCount) throws IOException;

@@ -27,7 +27,7 @@ final class SalvageOptions {
     @Option(
             names = "--output-dir",
             paramLabel = "DIR",
-            description = "Receives packs of the objects that no ref reaches any more. Default: ${DEFAULT-VALUE}.")
+            description = "Receives packs of the history that salvage removes. Default: ${DEFAULT-VALUE}.")
     private Path packDirectory = Path.of("salvaged-objects");
 
     void requireConsent(String warning) {

@@ -1,5 +1,6 @@
 package dev.packtable.cli.admin;
 
+import dev.packtable.cli.support.PrivateFiles;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RepositoryName;
@@ -32,7 +33,8 @@ record SalvagePrinter(PoolId pool, Path packDirectory, Set<RepositoryName> chang
     @Override
     public Path createPackFile(int objectCount) throws IOException {
         Path file = Files.createTempFile(packDirectory, "pool-" + pool + "-", ".pack");
-        System.out.printf("Saving %d objects that no ref reaches any more in %s%n", objectCount, file);
+        PrivateFiles.syncPath(packDirectory);
+        System.out.printf("Saving %d objects of the history to be removed in %s%n", objectCount, file);
         return file;
     }
 

@@ -1,11 +1,13 @@
 package dev.packtable.store.maintenance;
 
 import static dev.packtable.store.maintenance.LostData.tryRead;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.Pool;
+import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,26 @@ final class IntactHistory {
     /** Returns the verified objects that no member reached when it was found intact. */
     RoaringBitmap listUnreferenced() {
         return RoaringBitmap.andNot(verified, referenced);
+    }
+
+    RoaringBitmap listVerified() {
+        return verified.clone();
+    }
+
+    /**
+     * Returns the verified objects that a ref stops reaching when {@code replacement} takes the place of {@code former}. If
+     * the former history cannot be computed, any object may be part of it.
+     */
+    RoaringBitmap listDropped(Pool pool, RefEntry former, boolean isDangling, RefEntry replacement) {
+        Graph graph = new Graph(pool);
+        RoaringBitmap dropped = tryRead(() -> graph.computeReachable(List.of(former.getTarget())))
+                .filter(_ -> !isDangling)
+                .map(reachable -> RoaringBitmap.and(reachable, verified))
+                .orElseGet(() -> former.getTarget().type() == OBJ_BLOB ? new RoaringBitmap() : listVerified());
+        if (!replacement.isDeletion()) {
+            dropped.andNot(graph.computeReachable(List.of(replacement.getTarget())));
+        }
+        return dropped;
     }
 
     boolean isIntact(Pool pool, NumberedObject object) {

@@ -61,8 +61,8 @@ final class MemberSalvage {
         pool = state.getPool();
     }
 
-    /** A write that is not committed yet, and what to report once it is. */
-    record Repair(PoolWrite write, SalvagedRepository report) {}
+    /** A write that is not committed yet, the objects to save before it, and what to report after it. */
+    record Repair(PoolWrite write, RoaringBitmap droppedObjects, SalvagedRepository report) {}
 
     /** Returns the next repair, or nothing if the repository is intact. The ref log is first, since refs need it. */
     Optional<Repair> planRepair() {
@@ -96,7 +96,7 @@ final class MemberSalvage {
         }
         PoolWrite write = state.startWrite().requireNoneNewer(PoolCell.REF_LOG_ARCHIVE.getRange(member));
         mutations.forEach(write::add);
-        return createRepair(write, Set.of(Loss.REF_LOG), List.of());
+        return createRepair(write, new RoaringBitmap(), Set.of(Loss.REF_LOG), List.of());
     }
 
     private Optional<Repair> planRefRepair() {
@@ -108,13 +108,17 @@ final class MemberSalvage {
             return Optional.empty();
         }
         Map<String, List<ObjectId>> loggedValues = readLoggedValues();
-        List<RefEntry> updates = state.getRefs()
+        List<RefEntry> updates = new ArrayList<>();
+        RoaringBitmap dropped = new RoaringBitmap();
+        state.getRefs()
                 .listAll()
                 .filter(ref -> danglingRefs.contains(ref) || !history.isIntact(pool, ref.getTarget()))
-                .map(ref -> findReplacement(ref.name(), addValue(loggedValues, ref.name(), ref.getId())))
-                .toList();
+                .forEach(ref -> {
+                    updates.add(findReplacement(ref.name(), addValue(loggedValues, ref.name(), ref.getId())));
+                    dropped.or(history.listDropped(pool, ref, danglingRefs.contains(ref), updates.getLast()));
+                });
         List<RefCommand> commands = toCommands(updates, state.getRefs()::getIdOrZero);
-        return createRepair(startRefWrite(state, updates, commands), Set.of(), commands);
+        return createRepair(startRefWrite(state, updates, commands), dropped, Set.of(), commands);
     }
 
     private Optional<Repair> planSnapshotRebuild() {
@@ -128,7 +132,11 @@ final class MemberSalvage {
         List<RefCommand> commands =
                 toCommands(refs, name -> requireNonNull(values.get(name)).getLast());
         RepositoryState withoutRefs = replaceSnapshots(_ -> RefSnapshot.getDefaultInstance());
-        return createRepair(startRefWrite(withoutRefs, refs, commands), Set.of(Loss.REF_SNAPSHOT), commands);
+        return createRepair(
+                startRefWrite(withoutRefs, refs, commands),
+                history.listVerified(),
+                Set.of(Loss.REF_SNAPSHOT),
+                commands);
     }
 
     /** Omits the layers below a lost one too, since that may have removed a parent's hidden refs from a fork. */
@@ -201,9 +209,12 @@ final class MemberSalvage {
         return write;
     }
 
-    private Optional<Repair> createRepair(PoolWrite write, Set<Loss> losses, List<RefCommand> commands) {
-        return Optional.of(
-                new Repair(write, new SalvagedRepository(state.getSettings().name(), losses, commands)));
+    private Optional<Repair> createRepair(
+            PoolWrite write, RoaringBitmap droppedObjects, Set<Loss> losses, List<RefCommand> commands) {
+        return Optional.of(new Repair(
+                write,
+                droppedObjects,
+                new SalvagedRepository(state.getSettings().name(), losses, commands)));
     }
 
     private static List<RefCommand> toCommands(List<RefEntry> updates, Function<String, ObjectId> oldIds) {

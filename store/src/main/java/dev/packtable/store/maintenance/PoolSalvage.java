@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -34,8 +35,9 @@ import org.roaringbitmap.RoaringBitmap;
  * <ol>
  *   <li>Remove the metadata that points to a lost bitmap or segment header, without which nothing else can be read.
  *   <li>Repair the dangling refs whose history is still stored.
- *   <li>Verify the rest, and move every ref that reaches an unverified object.
- *   <li>Save the readable objects that this leaves without a ref, since one lost object can cut off a long history.
+ *   <li>Verify the rest, and find every ref that reaches an unverified object.
+ *   <li>Save the readable objects that those refs will lose, since one lost object can cut off a long history.
+ *   <li>Move the refs, and save any other object that has no ref.
  *   <li>Run GC. The lost objects and all that reach them die, so a push that brings them again stores them as new.
  *   <li>Repeat until nothing is left to repair, which covers the pushes and forks that ran meanwhile.
  * </ol>
@@ -48,6 +50,7 @@ final class PoolSalvage {
     private final RefRepair refRepair;
     private final SalvageListener listener;
     private final Map<StoredValue, Boolean> lostSnapshotValues = new HashMap<>();
+    private final RoaringBitmap savedObjects = new RoaringBitmap();
     private int repairCount;
 
     PoolSalvage(PoolMaintenance maintenance, ProgressListener progress, SalvageListener listener) {
@@ -70,18 +73,18 @@ final class PoolSalvage {
         int previousRepairCount;
         do {
             previousRepairCount = repairCount;
-            // The lease keeps an automatic GC from removing objects before they are saved.
+
             try (var _ =
                     Lease.acquire(pools.getMetadata(), maintenance.runtime(), maintenance.poolId(), Lease.Kind.MAJOR)) {
                 repairManifest();
                 new PoolMembers(pools, maintenance.poolId()).forEach(refRepair::repairMember);
                 IntactHistory history = new IntactHistory(verifier.getVerified());
-                new PoolMembers(pools, maintenance.poolId()).forEach(member -> repairMember(member, history));
+                repairMembers(history);
                 Pool pool = pools.readOrThrow(maintenance.poolId()).pool();
                 if (repairCount == previousRepairCount && (repairCount > 0 || !hasLostData(pool))) {
                     return;
                 }
-                saveObjects(pool, history.listUnreferenced());
+                saveObjects(history.listUnreferenced());
             }
             maintenance.runOnRequest(/* shouldCollect= */ true, /* shouldCompact= */ false, ProgressListener.NONE);
         } while (repairCount > previousRepairCount);
@@ -142,18 +145,40 @@ final class PoolSalvage {
                         empty.toByteString());
     }
 
-    private void saveObjects(Pool pool, RoaringBitmap unreferenced) {
-        RoaringBitmap objects = RoaringBitmap.and(unreferenced, pool.listLiveNumbers());
+    /** Writes a pack of those of {@code candidates} that are live and in no earlier pack of this salvage. */
+    private void saveObjects(RoaringBitmap candidates) {
+        Pool pool = pools.readOrThrow(maintenance.poolId()).pool();
+        RoaringBitmap objects =
+                RoaringBitmap.and(RoaringBitmap.andNot(candidates, savedObjects), pool.listLiveNumbers());
         try {
             if (!objects.isEmpty()) {
                 new SalvagedPack(pool, objects).writeTo(listener.createPackFile(objects.getCardinality()));
+                savedObjects.or(objects);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private void repairMember(RepositoryState member, IntactHistory history) {
+    /** The first pass only collects the dropped objects, so that all members share one pack. */
+    private void repairMembers(IntactHistory history) {
+        PoolMembers members = new PoolMembers(pools, maintenance.poolId());
+        RoaringBitmap allDropped = new RoaringBitmap();
+        members.forEach(member -> repairMember(member, history, dropped -> {
+            allDropped.or(dropped);
+            return dropped.isEmpty();
+        }));
+        if (!allDropped.isEmpty()) {
+            saveObjects(allDropped);
+            members.forEach(member -> repairMember(member, history, dropped -> {
+                saveObjects(dropped);
+                return true;
+            }));
+        }
+    }
+
+    /** Stops at the first repair whose dropped objects fail {@code mayDrop}. */
+    private void repairMember(RepositoryState member, IntactHistory history, Predicate<RoaringBitmap> mayDrop) {
         Backoff backoff = new Backoff(
                 maintenance.runtime(), "the salvage of " + member.getSettings().name());
         for (var state = Optional.of(member); state.isPresent(); state = RepositoryState.read(pools, member.getId())) {
@@ -165,7 +190,7 @@ final class PoolSalvage {
                             refRepair,
                             value -> lostSnapshotValues.computeIfAbsent(value, _ -> isLost(pool, value)))
                     .planRepair();
-            if (repair.isEmpty()) {
+            if (repair.isEmpty() || !mayDrop.test(repair.get().droppedObjects())) {
                 return;
             }
             if (repair.get().write().tryCommit()) {

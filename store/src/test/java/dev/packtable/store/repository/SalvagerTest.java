@@ -6,6 +6,7 @@ import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
@@ -27,6 +28,7 @@ import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -53,13 +55,14 @@ class SalvagerTest {
     private StoreFixture fixture;
     private TestHistory history;
     private ObjectId base;
-    private Path packFile;
+    private Path packDirectory;
+    private final List<Path> packFiles = new ArrayList<>();
 
     @BeforeEach
     void pushBase(@TempDir Path directory) throws IOException {
         fixture = new StoreFixture(directory);
         history = fixture.history;
-        packFile = directory.resolve("salvaged.pack");
+        packDirectory = directory;
         base = history.createCommit(Map.of("a", "a"));
         fixture.push(UPSTREAM, MAIN, base);
     }
@@ -111,8 +114,44 @@ class SalvagerTest {
                         new RefCommand("refs/tags/blob", lostBlob, ObjectId.zeroId()));
         Set<ObjectId> unreferenced = history.listReachable(List.of(commits.getLast()));
         unreferenced.removeAll(history.listReachable(List.of(commits.get(21), lostBlob)));
-        assertThat(history.indexPack(Files.readAllBytes(packFile), List.of()))
-                .containsExactlyInAnyOrderElementsOf(unreferenced);
+        assertThat(listSavedObjects()).containsExactlyInAnyOrderElementsOf(unreferenced);
+        assertThat(packFiles).hasSize(1);
+    }
+
+    @Test
+    void savesObjectsBeforeItMovesTheirRef() throws IOException {
+        ObjectId lost = history.createCommit(Map.of("b", "b"), base);
+        ObjectId tip = history.createCommit(Map.of("c", "c"), lost);
+        Set<CellKey> lostKeys = listWrittenChunks(() -> fixture.push(UPSTREAM, MAIN, lost));
+        fixture.push(UPSTREAM, MAIN, tip);
+        fixture.chunks.getValues().keySet().removeAll(lostKeys);
+        packDirectory = packDirectory.resolve("absent");
+
+        assertThatThrownBy(this::salvageAllPools).isInstanceOf(UncheckedIOException.class);
+
+        assertThat(readRefs(UPSTREAM)).isEqualTo(Map.of(MAIN, tip));
+        Files.createDirectory(packDirectory);
+        salvageAllPools();
+        assertThat(readRefs(UPSTREAM)).isEqualTo(Map.of(MAIN, base));
+        assertThat(listSavedObjects()).contains(tip);
+    }
+
+    @Test
+    void savesObjectsThatOnlyAnotherMemberStillReaches() throws IOException {
+        fixture.store.fork(UPSTREAM, FORK);
+        ObjectId lost = history.createCommit(Map.of("b", "b"), base);
+        Set<CellKey> lostKeys = listWrittenChunks(() -> fixture.push(UPSTREAM, MAIN, lost));
+        ObjectId feature = history.createCommit(Map.of("c", "c"), base);
+        fixture.push(FORK, MAIN, feature);
+        ObjectId merge = history.createCommit(Map.of("d", "d"), lost, feature);
+        fixture.push(UPSTREAM, MAIN, merge);
+        fixture.chunks.getValues().keySet().removeAll(lostKeys);
+
+        salvageAllPools();
+
+        Set<ObjectId> expected = history.listReachable(List.of(merge));
+        expected.removeAll(history.listReachable(List.of(lost)));
+        assertThat(listSavedObjects()).containsExactlyInAnyOrderElementsOf(expected);
     }
 
     @Test
@@ -205,10 +244,7 @@ class SalvagerTest {
         List<SalvagedRepository> reports = salvageAllPools();
 
         assertThat(salvageAllPools()).isEmpty();
-        if (Files.exists(packFile)) {
-            assertThat(history.indexPack(Files.readAllBytes(packFile), List.of()))
-                    .isNotEmpty();
-        }
+        assertThat(listSavedObjects()).hasSizeGreaterThanOrEqualTo(packFiles.size());
         for (RepositoryName name : List.of(UPSTREAM, FORK)) {
             fixture.assertCloneIsExact(name);
             assertChangesAreReported(name, refsBefore.get(name), reports);
@@ -311,13 +347,22 @@ class SalvagerTest {
         List<SalvagedRepository> reports = new ArrayList<>();
         try (var store = (TableRepositoryStore) fixture.createColdStore()) {
             Salvager salvager = store.createSalvager();
-            var listener = new RecordingListener(reports, packFile);
+            var listener = new RecordingListener(reports, packDirectory, packFiles);
             salvager.listPools().forEach(pool -> salvager.salvagePool(pool, ProgressListener.NONE, listener));
         }
         return reports;
     }
 
-    private record RecordingListener(List<SalvagedRepository> reports, Path packFile) implements SalvageListener {
+    private List<ObjectId> listSavedObjects() throws IOException {
+        List<ObjectId> ids = new ArrayList<>();
+        for (Path file : packFiles) {
+            ids.addAll(history.indexPack(Files.readAllBytes(file), List.of()));
+        }
+        return ids;
+    }
+
+    private record RecordingListener(List<SalvagedRepository> reports, Path packDirectory, List<Path> packFiles)
+            implements SalvageListener {
         @Override
         public void onChange(SalvagedRepository repository) {
             reports.add(repository);
@@ -325,7 +370,8 @@ class SalvagerTest {
 
         @Override
         public Path createPackFile(int objectCount) throws IOException {
-            return Files.createFile(packFile);
+            packFiles.add(Files.createTempFile(packDirectory, null, ".pack"));
+            return packFiles.getLast();
         }
     }
 
