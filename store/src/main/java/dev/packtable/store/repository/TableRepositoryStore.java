@@ -1,5 +1,8 @@
 package dev.packtable.store.repository;
 
+import static org.eclipse.jgit.lib.Constants.R_HEADS;
+import static org.eclipse.jgit.lib.Constants.R_TAGS;
+
 import com.google.protobuf.ByteString;
 import dev.packtable.store.EventPage;
 import dev.packtable.store.InvalidRequestException;
@@ -44,6 +47,7 @@ import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.table.Condition;
+import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
@@ -156,6 +160,8 @@ public final class TableRepositoryStore implements RepositoryStore {
             PoolWrite write = parent.startWrite()
                     .require(reserved)
                     .require(Condition.requireAbsent(PoolCell.REPOSITORY.getKey(id.member())))
+                    .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_HEADS)))
+                    .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_TAGS)))
                     .rescue(parent::getReachable)
                     .add(PoolCell.REPOSITORY.createPut(record, id.member()));
             EventMarks.markCreation(pools, id, record).ifPresent(write::add);
