@@ -74,9 +74,11 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
             return false;
         }
         metrics.counter("packtable.maintenance.compactions").increment();
-        deletions.add(inputs.stream()
-                .flatMap(input -> pool.getSegment(input).listAllKeys().stream())
-                .toList());
+        deletions.add(
+                pool,
+                inputs.stream()
+                        .flatMap(input -> pool.getSegment(input).listAllKeys().stream())
+                        .toList());
         return true;
     }
 

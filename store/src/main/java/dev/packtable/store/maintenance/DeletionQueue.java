@@ -1,5 +1,8 @@
 package dev.packtable.store.maintenance;
 
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.ContentTable;
 import java.time.Duration;
@@ -23,11 +26,17 @@ final class DeletionQueue {
         this.tasks = tasks;
     }
 
-    void add(List<CellKey> keys) {
+    /** {@code pool} was read before the write that dropped {@code keys}. */
+    void add(Pool pool, List<CellKey> keys) {
+        PoolMetadata metadata = pool.getMetadata();
+        PoolId poolId = pool.getId();
+        long version = pool.getManifest().getVersion();
         if (!keys.isEmpty() && capacity.tryAcquire(keys.size())) {
             tasks.schedule("delete chunks", keys.getFirst(), gracePeriod, () -> {
                 capacity.release(keys.size());
-                chunks.delete(keys);
+                if (!metadata.wasRecoveredSince(poolId, version)) {
+                    chunks.delete(keys);
+                }
             });
         }
     }

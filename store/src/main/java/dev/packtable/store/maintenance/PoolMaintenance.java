@@ -12,6 +12,7 @@ import dev.packtable.store.proto.LeaseRecord;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.segment.Segment;
+import dev.packtable.table.Condition;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
@@ -162,10 +163,11 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
         return true;
     }
 
-    /** A pool without members cannot gain one, since a fork needs a parent. The sweep deletes its index cells. */
+    /** Only a tablet recovery can give a pool without members one again. The sweep deletes its index cells. */
     private void deletePool(Pool pool) {
         pools.getMetadata().checkSchema(poolId);
-        pools.getMetadata().write(pool.getId(), List.of(), List.of(Mutation.deleteRange(KeyRange.ALL)));
+        Condition hasNoMember = new Condition.NoneNewer(PoolCell.REPOSITORY.getRange(), 0);
+        pools.getMetadata().write(pool.getId(), List.of(hasNoMember), List.of(Mutation.deleteRange(KeyRange.ALL)));
     }
 
     private Pool readPool() {

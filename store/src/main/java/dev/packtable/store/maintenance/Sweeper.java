@@ -23,14 +23,17 @@ import dev.packtable.table.DataLossException;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.UnavailableException;
 import dev.packtable.table.VersionedCell;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
@@ -54,6 +57,9 @@ final class Sweeper {
 
     /** Decided together with the writes, so that index cells get the grace period too. */
     private final Map<PoolId, Predicate<IndexCell>> garbageIndexCells = new HashMap<>();
+
+    /** The version that each pool with garbage had before that was decided. Only cells of these pools are deleted. */
+    private final Map<PoolId, Long> decisionVersions = new HashMap<>();
 
     Sweeper(Tables tables, Pools pools, StoreRuntime runtime) {
         this.tables = tables;
@@ -105,8 +111,13 @@ final class Sweeper {
             garbageIndexCells.forEach((pool, isGarbage) -> deleteCells(
                     tables.objectIndex(),
                     KeyRange.ofPrefix(pool.toBytes()),
+                    _ -> pool,
                     key -> isGarbage.test(IndexCell.parse(pool, key))));
-            deleteCells(tables.chunks(), KeyRange.ALL, key -> garbageWrites.contains(WriteId.parse(key.column())));
+            deleteCells(
+                    tables.chunks(),
+                    KeyRange.ALL,
+                    key -> WriteId.parse(key.column()).pool(),
+                    key -> garbageWrites.contains(WriteId.parse(key.column())));
         }
     }
 
@@ -117,9 +128,9 @@ final class Sweeper {
             return;
         }
         metadata.checkSchema(poolId);
+        long version = metadata.read(poolId, PoolCell.EPOCH.createQuery()).getVersion();
         // A detach stores a chunk before it creates its pool, so an absent pool can still gain later writes.
-        long absentPoolFloor =
-                metadata.read(poolId, PoolCell.EPOCH.createQuery()).getVersion() + 1;
+        long absentPoolFloor = version + 1;
         pools.read(poolId, PoolCell.SWEEP.createQuery()).ifPresent(Sweeper::raiseWriteFloor);
         Optional<Pool> pool = pools.read(poolId).map(PoolRead::pool);
         long floor = pool.map(found -> found.getManifest().getEpoch().getWriteFloor())
@@ -135,6 +146,7 @@ final class Sweeper {
                     cell -> cell.writeId().startVersion() < floor
                             && !live.contains(cell.object().number()));
             garbageWrites.addAll(writes);
+            decisionVersions.put(poolId, version);
             runtime.recordPath(pool.isPresent() ? RarePath.SWEEP_OF_LIVE_POOL : RarePath.SWEEP_OF_ABSENT_POOL);
         }
     }
@@ -150,11 +162,27 @@ final class Sweeper {
         write.tryCommit();
     }
 
-    private void deleteCells(ContentTable table, KeyRange rows, Predicate<CellKey> isGarbage) {
+    private void deleteCells(
+            ContentTable table, KeyRange rows, Function<CellKey, PoolId> poolOf, Predicate<CellKey> isGarbage) {
         KeyScan.readPages(table, rows).forEach(keys -> {
-            List<CellKey> garbage = keys.stream().filter(isGarbage).toList();
+            List<CellKey> garbage = new ArrayList<>(keys);
+            garbage.removeIf(isGarbage.negate());
+            garbage.stream().map(poolOf).distinct().forEach(this::confirmDecision);
+            garbage.removeIf(key -> !decisionVersions.containsKey(poolOf.apply(key)));
             table.delete(garbage);
             runtime.getMetrics().counter("packtable.maintenance.swept.cells").increment(garbage.size());
         });
+    }
+
+    /** Leaves {@code pool} to the next pass, unless the writes that made its cells garbage still hold. */
+    private void confirmDecision(PoolId pool) {
+        Long version = decisionVersions.remove(pool);
+        try {
+            if (version != null && !pools.getMetadata().wasRecoveredSince(pool, version)) {
+                decisionVersions.put(pool, version);
+            }
+        } catch (UnavailableException e) {
+            LOG.info("the sweep skips pool {}: {}", pool, e.getMessage());
+        }
     }
 }

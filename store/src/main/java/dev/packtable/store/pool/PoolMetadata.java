@@ -57,6 +57,16 @@ public final class PoolMetadata {
         return table.write(pool.toBytes(), conditions, mutations);
     }
 
+    /**
+     * Returns whether a tablet recovery may have undone writes to {@code pool} since it had {@code version}. Cells that were
+     * garbage can then be referenced again.
+     */
+    public boolean wasRecoveredSince(PoolId pool, long version) {
+        return MetadataTable.getGeneration(
+                        read(pool, PoolCell.EPOCH.createQuery()).getVersion())
+                != MetadataTable.getGeneration(version);
+    }
+
     /** Throws {@link IllegalStateException} if {@code pool} has a kind of cell that this release does not know. */
     public void checkSchema(PoolId pool) {
         List<RangeQuery> gaps = new ArrayList<>();
