@@ -37,7 +37,10 @@ public final class RoundTripCounter {
 
     private <T> T wrapTable(Class<T> type, T table) {
         return createProxy(type, (_, method, arguments) -> {
-            awaitRoundTrip();
+            // The client has the cluster version in its cached tablet map.
+            if (!method.getName().equals("getClusterVersion")) {
+                awaitRoundTrip();
+            }
             return method.invoke(table, arguments);
         });
     }
