@@ -69,7 +69,7 @@ class BackupGuardTest extends BackupTestBase {
     }
 
     @Test
-    void recreatedNameFailsTheRestoreUnlessItGetsAnotherName() throws Exception {
+    void recreatedNameFailsTheRestoreUntilItIsFree() throws Exception {
         cluster.updateRepository("a/app", Map.of("public", true));
         createSnapshot();
         otherCluster.getApi().createRepository(new RepositoryName("a/app"), null);
@@ -77,13 +77,12 @@ class BackupGuardTest extends BackupTestBase {
         otherCluster.execute("backup", "restore", outputDirectory, "a/app").expectFailure();
         assertThat(otherCluster.execute("backup", "restore", outputDirectory).expectFailure())
                 .contains("--allow-live-cluster");
-        otherCluster.run("backup", "restore", outputDirectory, "a/app", "--as", "a/copy");
+        otherCluster.updateRepository("a/app", Map.of("name", "a/recreated"));
+        otherCluster.run("backup", "restore", outputDirectory, "a/app");
 
-        upstream.assertMirroredBy(otherCluster.getGitUrl("a/copy"));
-        assertThat(otherCluster.getRepository("a/copy").get("public").asBoolean())
+        upstream.assertMirroredBy(otherCluster.getGitUrl("a/app"));
+        assertThat(otherCluster.getRepository("a/app").get("public").asBoolean())
                 .isFalse();
-        assertThat(otherCluster.getRepository("a/copy").get("id"))
-                .isNotEqualTo(cluster.getRepository("a/app").get("id"));
     }
 
     @Test

@@ -130,13 +130,6 @@ public final class BackupCommand {
                             description = "Let a named repository be public if it was. Otherwise it is private.")
                     boolean keepsPublic,
             @Option(
-                            names = "--as",
-                            paramLabel = "OWNER/OTHER",
-                            description =
-                                    "Restore the one named repository as a new private repository, with a new ID.")
-                    @Nullable
-                    RepositoryName newName,
-            @Option(
                             names = "--allow-live-cluster",
                             description =
                                     "Restore everything into a cluster that is in use, with what it has deleted or revoked since.")
@@ -145,9 +138,6 @@ public final class BackupCommand {
             @Mixin TransferOptions transferOptions,
             @Mixin EndpointOptions endpointOptions)
             throws IOException, InterruptedException {
-        if (newName != null && (names == null || names.size() != 1 || keepsPublic)) {
-            throw new CommandException("--as needs exactly one OWNER/NAME, and cannot be combined with --keep-public");
-        }
         try (BackupDirectory directory = BackupDirectory.open(root, Access.READ)) {
             Snapshot snapshot = directory.readSnapshot(
                     id == null ? directory.listSnapshotIdsOrThrow().getLast() : id);
@@ -163,8 +153,6 @@ public final class BackupCommand {
                     names == null || keepsPublic);
             if (names == null) {
                 restorer.restoreCluster(allowsLiveCluster);
-            } else if (newName != null) {
-                restorer.restoreCopy(names.iterator().next(), RepositoryName.parseNew(newName.value()));
             } else {
                 restorer.restoreRepositories(names);
             }

@@ -21,12 +21,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Restores from one snapshot, by importing from a scratch copy of each pool.
@@ -47,7 +44,7 @@ record SnapshotRestorer(
                             + " restore, choose another --snapshot, or pass --allow-live-cluster");
         }
         restoreTransferRecords(_ -> true);
-        TransferBatch batch = restorePools(snapshot.pools(), snapshot.getRepositoryCount(), Stream::of);
+        TransferBatch batch = restorePools(snapshot.pools(), snapshot.getRepositoryCount(), _ -> true);
         restoreSshKeys();
         if (!isLive) {
             jobs.runJob(guard, RestoreGuard::recordEnd);
@@ -62,19 +59,7 @@ record SnapshotRestorer(
     void restoreRepositories(Set<RepositoryName> names) throws IOException, InterruptedException {
         List<Snapshot.Pool> pools = findPools(names);
         restoreTransferRecords(names.stream().map(Provenance::getKey).collect(Collectors.toSet())::contains);
-        throwIfAnyFailed(restorePools(
-                pools, names.size(), member -> names.contains(member.name()) ? Stream.of(member) : Stream.empty()));
-    }
-
-    /** Restores {@code name} as a new repository, with a new ID. */
-    void restoreCopy(RepositoryName name, RepositoryName newName) throws IOException, InterruptedException {
-        String newId = UUID.randomUUID().toString().replace("-", "");
-        throwIfAnyFailed(restorePools(
-                findPools(Set.of(name)),
-                1,
-                member -> member.name().equals(name)
-                        ? Stream.of(new SourceRepository(newName, member.origin(), newId, member.reader()))
-                        : Stream.empty()));
+        throwIfAnyFailed(restorePools(pools, names.size(), names::contains));
     }
 
     private static void throwIfAnyFailed(TransferBatch batch) {
@@ -104,9 +89,7 @@ record SnapshotRestorer(
     }
 
     private TransferBatch restorePools(
-            List<Snapshot.Pool> pools,
-            int repositoryCount,
-            Function<SourceRepository, Stream<SourceRepository>> selectTarget)
+            List<Snapshot.Pool> pools, int repositoryCount, Predicate<RepositoryName> isSelected)
             throws IOException, InterruptedException {
         RefLayers refLayers = new RefLayers(files);
         // A large pool starts with one long push, beside which the small pools can run.
@@ -127,9 +110,8 @@ record SnapshotRestorer(
                                             scratch.loadPacks(manifest.packs()),
                                             refLayers.readRefs(member.refs()),
                                             selectSettings(member))))
-                            .flatMap(selectTarget)
                             .toList();
-                    importer.importPool(new SourcePool(pool.id(), pool.id(), members), _ -> true);
+                    importer.importPool(new SourcePool(pool.id(), pool.id(), members), isSelected);
                 } catch (DamagedBackupException e) {
                     batch.reportFailure("pool " + pool.id(), pool.repositoryCount(), e);
                 }

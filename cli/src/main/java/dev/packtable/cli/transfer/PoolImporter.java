@@ -80,7 +80,7 @@ public final class PoolImporter {
         } else if (liveName != null) {
             throw createRenameError(liveName);
         } else if (existing != null && policy == ConflictPolicy.SKIP) {
-            throw new CommandException("another repository has its name; rename or delete that one, or see --as");
+            throw new CommandException("another repository has its name; rename or delete that one");
         } else if (existing != null) {
             String summary = updater.updateRepository(member, existing);
             if (policy == ConflictPolicy.ADOPT && parent.get() == null) {
