@@ -4,13 +4,19 @@ import static dev.packtable.system.GitObjects.createBlob;
 import static dev.packtable.system.GitObjects.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.cli.Main;
 import dev.packtable.store.RepositoryName;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code import --update} changes only what an import from the same source wrote. */
@@ -195,6 +201,104 @@ class ProvenanceTest extends TransferTestBase {
 
         source.assertMirroredBy(otherCluster.getGitUrl("a/app"));
         assertThat(otherCluster.getPoolId("b/app")).isEqualTo(otherCluster.getPoolId("a/app"));
+    }
+
+    /** The slow update has {@code refs/heads/temporary} in its source, which is deleted before the cut-over. */
+    @ParameterizedTest
+    @CsvSource({
+        "POST .*/git-upload-pack, 3",
+        "PUT .*/import-.*, 3",
+        "PUT .*/import-.*, 1",
+        "POST .*/git-receive-pack, 3"
+    })
+    void slowUpdateDoesNotUndoLaterOne(String delayedRequest, int finalCommitIndex) throws Exception {
+        source.setRef("refs/heads/temporary", history.get(0));
+        AtomicBoolean isCutOver = new AtomicBoolean();
+
+        try (LoadBalancer proxy = LoadBalancer.intercept(cluster.getFrontend(), exchange -> {
+            String target = exchange.getRequestURI().toString();
+            if ((exchange.getRequestMethod() + " " + target).matches(delayedRequest) && !isCutOver.get()) {
+                source.setRef(MAIN, history.get(finalCommitIndex));
+                source.run("update-ref", "-d", "refs/heads/temporary");
+                // InMemoryCluster.run would wait for the slow command.
+                isCutOver.set(
+                        Main.executeCommand(Stream.of(cluster.addEndpointOptions("import", sourceDirectory, "--update"))
+                                        .map(Object::toString)
+                                        .toArray(String[]::new))
+                                == 0);
+            }
+            return target;
+        })) {
+            cluster.executeThrough(proxy, "import", sourceDirectory, "--update").expectSuccess();
+        }
+
+        assertThat(isCutOver).isTrue();
+        source.assertMirroredBy(cluster.getGitUrl("a/app"));
+    }
+
+    @Test
+    void followsSourceThatDeletesItsDefaultBranch() throws Exception {
+        source.run("update-ref", "-d", MAIN);
+
+        cluster.run("import", sourceDirectory, "--update");
+
+        assertThat(cluster.listRefs("a/app")).containsOnlyKeys("refs/heads/next");
+        assertThat(cluster.getRepository("a/app").get("default_branch").asText())
+                .isEqualTo("main");
+    }
+
+    @Test
+    void replacesPlaceholderBranchOfKilledUpdate() throws Exception {
+        cluster.updateRepository("a/app", Map.of("default_branch", "packtable-import-" + UUID.randomUUID()));
+
+        cluster.run("import", sourceDirectory, "--update");
+
+        assertThat(cluster.getRepository("a/app").get("default_branch").asText())
+                .isEqualTo("main");
+    }
+
+    @Test
+    void firstUpdateOfEmptyRepositoryKeepsDefaultBranch() throws Exception {
+        GitClient empty = createSource("b/empty", Map.of());
+        cluster.run("import", sourceDirectory);
+        empty.setRef("refs/heads/topic", history.get(0));
+
+        cluster.run("import", sourceDirectory, "--update");
+
+        assertThat(cluster.getRepository("b/empty").get("default_branch").asText())
+                .isEqualTo("main");
+    }
+
+    @Test
+    void followsRepeatedRenamesAndReuseOfFormerName() throws Exception {
+        List<String> names = List.of("a/app", "a/second", "a/app", "a/third");
+        Path manifest = directory.resolve("manifest");
+        for (int index = 1; index < names.size(); index++) {
+            cluster.updateRepository(names.get(index - 1), Map.of("name", names.get(index)));
+            source.setRef(MAIN, history.get(index + 1));
+            Files.writeString(manifest, "{\"path\": \"a/app.git\", \"name\": \"" + names.get(index) + "\"}");
+            cluster.run("import", sourceDirectory, "--update", "--manifest", manifest);
+        }
+        GitClient successor = createSource("b/new", Map.of(MAIN, history.get(0)));
+        Files.writeString(manifest, "{\"path\": \"b/new.git\", \"name\": \"a/app\"}");
+
+        cluster.run("import", sourceDirectory, "--update", "--manifest", manifest);
+
+        source.assertMirroredBy(cluster.getGitUrl("a/third"));
+        successor.assertMirroredBy(cluster.getGitUrl("a/app"));
+    }
+
+    @Test
+    void refusesToAdoptWithoutTransferRecords() throws Exception {
+        otherCluster.setClusterVersion(2);
+        otherCluster.run("import", sourceDirectory);
+        source.run("push", otherCluster.getGitUrl("a/app"), "next:main");
+
+        assertThat(otherCluster.execute("import", sourceDirectory, "--adopt").expectFailure())
+                .contains("finalize-upgrade");
+
+        assertThat(otherCluster.listRefs("a/app"))
+                .containsEntry(MAIN, history.get(2).getId());
     }
 
     private void assertUpdateFails(InMemoryCluster target, String expectedOutput) {

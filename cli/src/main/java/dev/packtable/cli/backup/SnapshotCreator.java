@@ -217,7 +217,7 @@ final class SnapshotCreator {
                 if (!visitedRepositoryIds.contains(entry.getKey())) {
                     Optional<JsonNode> repository = jobs.runJob(() -> api.findRepository(entry.getValue()));
                     if (repository.isPresent()) {
-                        visitPool(repository.get().requiredAt("/pool/id").asText());
+                        visitPool(ApiClient.getPoolId(repository.get()));
                     }
                 }
             });

@@ -128,6 +128,11 @@ public final class ApiClient {
         return repository.required("id").asText();
     }
 
+    /** {@code repository} must not come from a listing, which omits the pool. */
+    public static String getPoolId(JsonNode repository) {
+        return repository.requiredAt("/pool/id").asText();
+    }
+
     /** Runs {@code tasks} on the repository's pool, for as long as they take, and returns the report. */
     public JsonNode runMaintenance(RepositoryName name, Collection<MaintenanceTask> tasks, ProgressListener listener)
             throws IOException, InterruptedException {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
 import dev.packtable.cli.support.Subprocess;
-import dev.packtable.frontend.request.Latin1Strings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -42,10 +41,9 @@ public record Git(Path gitDirectory, @Nullable Endpoint endpoint) {
         return Subprocess.run(createProcess(arguments), "");
     }
 
-    /** Returns the branch that HEAD names, without {@code refs/heads/}, unless HEAD is detached. */
+    /** Returns the bytes of the branch that HEAD names, without {@code refs/heads/}, unless HEAD is detached. */
     public Optional<String> findHeadBranch() throws IOException, InterruptedException {
-        String target = Latin1Strings.toText(
-                runUnchecked("symbolic-ref", "--quiet", "HEAD").output());
+        String target = runUnchecked("symbolic-ref", "--quiet", "HEAD").output();
         return target.startsWith(R_HEADS) ? Optional.of(target.substring(R_HEADS.length())) : Optional.empty();
     }
 

@@ -74,6 +74,30 @@ public final class TransferRecord<T> {
         }
     }
 
+    /** Fails like {@link #writeValue}, but writes nothing. */
+    public void requireUnchanged() throws IOException, InterruptedException {
+        long currentVersion = api.callUnlessAbsent("GET", path)
+                .map(json -> json.required("version").asLong())
+                .orElse(0L);
+        if (currentVersion != version) {
+            throw new RequestException(
+                    "another command has changed the transfer record since version " + version, Problem.CONFLICT);
+        }
+    }
+
+    /** Returns whether the cluster stores records. It sends a write with a version that no record has. */
+    public static boolean isSupported(ApiClient api) throws IOException, InterruptedException {
+        try {
+            api.call("PUT", PATH + "/probe", Map.of("version", Long.MAX_VALUE, "value", Map.of()));
+        } catch (RequestException e) {
+            if (!e.isProblem(Problem.CONFLICT)) {
+                throwUnlessUnsupported(e);
+                return false;
+            }
+        }
+        return true;
+    }
+
     private static <T> T parseValue(JsonNode json, Class<T> type) {
         return Json.MAPPER.convertValue(json.required("value"), type);
     }

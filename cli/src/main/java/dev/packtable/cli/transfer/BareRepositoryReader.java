@@ -42,11 +42,11 @@ record BareRepositoryReader(Path directory, @Nullable String expectedId) impleme
         Map<String, String> refs = git.listLocalRefs();
         ObjectNode description =
                 metadata.isPresent() ? metadata.get().repository().deepCopy() : readRefRestrictions(git, refs.keySet());
-        description.put(
-                "default_branch",
-                git.findHeadBranch()
-                        .orElseThrow(
-                                () -> new CommandException("its HEAD is detached; point it to the default branch")));
+        git.findHeadBranch()
+                .map(DefaultBranch::new)
+                .orElseThrow(() -> new CommandException("its HEAD is detached; point it to the default branch"))
+                .toFields()
+                .forEach(description::put);
         return new SourceRepository.Content(git, refs, description);
     }
 

@@ -1,6 +1,7 @@
 package dev.packtable.cli.transfer;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.support.Json;
 import dev.packtable.cli.support.PrivateFiles;
 import java.io.IOException;
@@ -32,7 +33,7 @@ record ExportMetadata(int formatVersion, JsonNode repository, boolean incomplete
     }
 
     String getPoolId() {
-        return repository.requiredAt("/pool/id").asText();
+        return ApiClient.getPoolId(repository);
     }
 
     /** Returns the repository's ID, which an export of release 0.1.0 lacks. */

@@ -82,8 +82,8 @@ record MirrorPush(Git source, GitTransport target, Jobs.Action<RefChange> before
         }
     }
 
-    /** Fetches the pushed history. What the target held before is left out, or each fork would cost a full clone. */
-    private void verifyReadable(Set<String> wants, Set<String> haves, int expectedObjectCount)
+    /** Fetches the history of {@code wants}. That of {@code haves} is left out, or each fork would cost a full clone. */
+    void verifyReadable(Set<String> wants, Set<String> haves, int expectedObjectCount)
             throws IOException, InterruptedException {
         if (!target.reachesAll(wants)) {
             throw new CommandException("the push was accepted, but its tips cannot be read back");

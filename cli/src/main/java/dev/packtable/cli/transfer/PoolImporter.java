@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,35 +37,37 @@ public final class PoolImporter {
             throws IOException, InterruptedException {
         return new PoolImporter(
                 api,
-                RepositoryImporter.open(api, /* recordsProvenance= */ policy != ConflictPolicy.SKIP),
+                jobs.runJob(() -> RepositoryImporter.open(api, /* recordsProvenance= */ policy != ConflictPolicy.SKIP)),
                 policy,
                 jobs,
                 batch);
     }
 
-    /** Imports the selected members of {@code pool}, and reports each to the batch. */
-    public void importPool(SourcePool pool, Predicate<RepositoryName> isSelected)
+    /** Imports the selected members of {@code pool}, and reports each to the batch. Returns whether all succeeded. */
+    public boolean importPool(SourcePool pool, Predicate<RepositoryName> isSelected)
             throws IOException, InterruptedException {
         Queue<SourceRepository> pending = new ArrayDeque<>(pool.members());
         pending.removeIf(member -> !isSelected.test(member.name()));
-        AtomicReference<@Nullable RepositoryName> parent = new AtomicReference<>();
+        AtomicReference<@Nullable TargetPool> target = new AtomicReference<>();
+        AtomicBoolean isComplete = new AtomicBoolean(true);
+        Jobs.Action<SourceRepository> memberImport = member -> {
+            if (!batch.runTransfer(
+                    member.name().value(), () -> jobs.runJob(() -> importMember(pool, member, target)))) {
+                isComplete.set(false);
+            }
+        };
         // Until one member is in the cluster, concurrent imports would each start a pool.
-        while (parent.get() == null && !pending.isEmpty()) {
-            runImport(pool, pending.remove(), parent);
+        while (target.get() == null && !pending.isEmpty()) {
+            memberImport.accept(pending.remove());
         }
-        jobs.forEach(pending, member -> runImport(pool, member, parent));
+        jobs.forEach(pending, memberImport);
+        return isComplete.get();
     }
 
-    private void runImport(SourcePool pool, SourceRepository member, AtomicReference<@Nullable RepositoryName> parent)
-            throws InterruptedException {
-        batch.runTransfer(member.name().value(), () -> jobs.runJob(() -> importMember(pool, member, parent)));
-    }
-
-    private String importMember(
-            SourcePool pool, SourceRepository member, AtomicReference<@Nullable RepositoryName> parent)
+    private String importMember(SourcePool pool, SourceRepository member, AtomicReference<@Nullable TargetPool> target)
             throws IOException, InterruptedException {
-        if (parent.get() == null) {
-            PoolLink.findLiveMember(api, pool).ifPresent(parent::set);
+        if (target.get() == null) {
+            PoolLink.findTarget(api, pool).ifPresent(target::set);
         }
         JsonNode existing = api.findRepository(member.name()).orElse(null);
         boolean hasSourceId = existing != null && ApiClient.getId(existing).equals(member.id());
@@ -82,24 +85,26 @@ public final class PoolImporter {
         } else if (existing != null && policy == ConflictPolicy.SKIP) {
             throw new CommandException("another repository has its name; rename or delete that one");
         } else if (existing != null) {
-            String summary = updater.updateRepository(member, existing);
-            if (policy == ConflictPolicy.ADOPT && parent.get() == null) {
-                PoolLink.linkToPoolOf(api, pool, member.name());
-                parent.set(member.name());
+            String summary = updater.updateRepository(member, ApiClient.getId(existing));
+            if (policy == ConflictPolicy.ADOPT && target.get() == null) {
+                PoolLink.linkToPool(api, pool, ApiClient.getPoolId(existing));
+                target.set(new TargetPool(ApiClient.getPoolId(existing), member.name(), /* isNew= */ false));
             }
             return summary;
         } else if (policy.isUpdate()) {
             refuseRevival(member);
         }
-        String summary = importer.createRepository(pool, member, parent.get());
-        parent.compareAndSet(null, member.name());
-        return summary;
+        RepositoryImporter.Result result = importer.createRepository(pool, member, target.get());
+        target.compareAndSet(null, new TargetPool(result.poolId(), member.name(), /* isNew= */ true));
+        return result.summary();
     }
 
     /** Throws if {@code member}, whose name is unused, has been imported under that name before. */
     private void refuseRevival(SourceRepository member) throws IOException, InterruptedException {
         Optional<Provenance> previous = Provenance.read(api, member.name()).findValue();
-        if (previous.isEmpty()) {
+        // Another origin is a new repository with a reused name, except after the move of a source that --adopt is for.
+        if (previous.isEmpty()
+                || (policy != ConflictPolicy.ADOPT && !previous.get().origin().equals(member.origin()))) {
             return;
         }
         RepositoryName liveName = getLive().nameById().get(previous.get().repositoryId());

@@ -1,13 +1,18 @@
 package dev.packtable.cli.transfer;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.cli.client.ApiClient;
-import dev.packtable.cli.client.PoolClient;
+import dev.packtable.cli.client.Git;
+import dev.packtable.cli.client.GitTransport;
 import dev.packtable.cli.client.TransferRecord;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /**
@@ -17,27 +22,70 @@ import org.apache.commons.codec.digest.DigestUtils;
 public record PoolLink(String poolId) {
     public static final String KEY_PREFIX = "pool-";
 
-    /** Returns a live member of the pool that {@code source} is or has become. Each restore adds a link to the chain. */
-    static Optional<RepositoryName> findLiveMember(ApiClient api, SourcePool source)
-            throws IOException, InterruptedException {
+    /** Returns the live pool that {@code source} is or has become. Each restore adds a link to the chain. */
+    static Optional<TargetPool> findTarget(ApiClient api, SourcePool source) throws IOException, InterruptedException {
         Set<String> visitedIds = new HashSet<>();
         Optional<String> poolId = source.id() != null ? Optional.of(source.id()) : followLink(api, source.key());
+        if (poolId.isEmpty()) {
+            return findUnlinkedTarget(api, source);
+        }
         for (; poolId.isPresent() && visitedIds.add(poolId.get()); poolId = followLink(api, poolId.get())) {
-            for (PoolClient.Member member : new PoolClient(api, poolId.get()).listMembers()) {
-                RepositoryName name = ApiClient.getName(member.repository());
-                if (!name.isStaging()) {
-                    return Optional.of(name);
-                }
+            List<JsonNode> members = TargetPool.listMembers(api, poolId.get());
+            if (!members.isEmpty() && (source.id() != null || hasMemberOf(api, members, source))) {
+                return Optional.of(
+                        new TargetPool(poolId.get(), ApiClient.getName(members.getFirst()), /* isNew= */ false));
             }
         }
         return Optional.empty();
     }
 
-    static void linkToPoolOf(ApiClient api, SourcePool source, RepositoryName member)
+    static void linkToPool(ApiClient api, SourcePool source, String poolId) throws IOException, InterruptedException {
+        read(api, source.key()).writeValue(new PoolLink(poolId));
+    }
+
+    /** A link from a path counts only if this holds, since unrelated repositories can take over the path. */
+    private static boolean hasMemberOf(ApiClient api, List<JsonNode> liveMembers, SourcePool source)
             throws IOException, InterruptedException {
-        read(api, source.key())
-                .writeValue(new PoolLink(
-                        api.getRepository(member).requiredAt("/pool/id").asText()));
+        Set<RepositoryName> liveNames =
+                liveMembers.stream().map(ApiClient::getName).collect(Collectors.toSet());
+        Set<String> liveIds = liveMembers.stream().map(ApiClient::getId).collect(Collectors.toSet());
+        for (SourceRepository member : source.members()) {
+            if (liveNames.contains(member.name())
+                    || Provenance.read(api, member.name())
+                            .findValue()
+                            .filter(found -> liveIds.contains(found.repositoryId()))
+                            .isPresent()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * An import before cluster version 3 stores no link. The repository with upstream's name then counts as its copy if it has
+     * refs, and upstream has the objects of all of them.
+     */
+    private static Optional<TargetPool> findUnlinkedTarget(ApiClient api, SourcePool source)
+            throws IOException, InterruptedException {
+        SourceRepository upstream = source.members().getFirst();
+        JsonNode live = source.members().size() == 1
+                ? null
+                : api.findRepository(upstream.name()).orElse(null);
+        if (live == null) {
+            return Optional.empty();
+        }
+        Set<String> tips = Set.copyOf(new GitTransport(api.restrictToRepository(ApiClient.getId(live)), upstream.name())
+                .listRefs()
+                .values());
+        if (tips.isEmpty()
+                || !new Git(Path.of(upstream.origin()))
+                        .findObjectTypes(tips)
+                        .keySet()
+                        .equals(tips)) {
+            return Optional.empty();
+        }
+        linkToPool(api, source, ApiClient.getPoolId(live));
+        return Optional.of(new TargetPool(ApiClient.getPoolId(live), upstream.name(), /* isNew= */ false));
     }
 
     private static Optional<String> followLink(ApiClient api, String sourceKey)

@@ -19,9 +19,15 @@ import org.apache.commons.codec.digest.DigestUtils;
  * @param published whether the repository is known to have received its name
  * @param refDigests the digest of its refs; while a push is in flight, those before and after it
  * @param settings the source's settings
+ * @param updateCount grows with each update, so that even one without changes fails a slower one's compare-and-swap
  */
 public record Provenance(
-        String origin, String repositoryId, boolean published, List<String> refDigests, JsonNode settings) {
+        String origin,
+        String repositoryId,
+        boolean published,
+        List<String> refDigests,
+        JsonNode settings,
+        long updateCount) {
     public static final String KEY_PREFIX = "import-";
 
     public static String getKey(RepositoryName name) {
@@ -53,10 +59,15 @@ public record Provenance(
                 repositoryId,
                 published,
                 possibleRefs.stream().map(Provenance::computeDigest).toList(),
-                settings);
+                settings,
+                updateCount);
     }
 
     Provenance markPublished() {
-        return new Provenance(origin, repositoryId, true, refDigests, settings);
+        return new Provenance(origin, repositoryId, true, refDigests, settings, updateCount);
+    }
+
+    Provenance withUpdateCount(long newUpdateCount) {
+        return new Provenance(origin, repositoryId, published, refDigests, settings, newUpdateCount);
     }
 }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
@@ -38,21 +39,24 @@ public final class RepositoryImporter {
         return importer;
     }
 
-    /** Imports {@code source} into the pool of {@code parent}, or into a new pool if that is null. Returns a summary. */
-    String createRepository(SourcePool pool, SourceRepository source, @Nullable RepositoryName parent)
+    record Result(String poolId, String summary) {}
+
+    /** Imports {@code source} into {@code target}, or into a new pool if that is null. */
+    Result createRepository(SourcePool pool, SourceRepository source, @Nullable TargetPool target)
             throws IOException, InterruptedException {
         SourceRepository.Content content = source.reader().run();
         Map<String, String> refs = content.selectRefs();
         // Read first, so that of two concurrent imports only one can replace it.
         TransferRecord<Provenance> record = recordsProvenance ? Provenance.read(api, source.name()) : null;
-        JsonNode created = createStagingRepository(source, parent);
+        JsonNode created = createStagingRepository(source, target);
         RepositoryName stagingName = ApiClient.getName(created);
         try {
             GitTransport staging = new GitTransport(api, stagingName);
-            Map<String, String> inheritedRefs = parent == null ? Map.of() : staging.listRefs();
+            Map<String, String> inheritedRefs = target == null ? Map.of() : staging.listRefs();
+            MirrorPush push = new MirrorPush(content.git(), staging, _ -> {});
             if (!inheritedRefs.equals(refs)) {
-                source.printWarnings(new MirrorPush(content.git(), staging, _ -> {}).pushRefs(inheritedRefs, refs));
-                if (parent != null) {
+                source.printWarnings(push.pushRefs(inheritedRefs, refs));
+                if (target != null) {
                     // The log has the names and IDs of the inherited refs, and the parent can be someone else's private
                     // fork.
                     api.clearRefLog(stagingName);
@@ -61,12 +65,14 @@ public final class RepositoryImporter {
             Map<String, Object> settings =
                     new HashMap<>(Map.of("name", source.name().value()));
             content.copySettings().forEachEntry(settings::put);
-            if (parent == null && refs.isEmpty()) {
+            if (target == null && refs.isEmpty()) {
                 // Unless it is set, the default branch of an empty repository follows the first push.
                 settings.remove("default_branch", created.get("default_branch"));
             }
-            if (parent == null) {
-                PoolLink.linkToPoolOf(api, pool, stagingName);
+            if (target == null) {
+                PoolLink.linkToPool(api, pool, ApiClient.getPoolId(created));
+            } else {
+                target.verifyInheritedHistory(push, Set.copyOf(refs.values()));
             }
             if (record != null) {
                 Provenance provenance = source.createProvenance(ApiClient.getId(created), content);
@@ -81,12 +87,15 @@ public final class RepositoryImporter {
             throw e;
         }
         stagingNames.remove(stagingName.value());
-        return "imported " + refs.size() + " refs" + (parent == null ? "" : " into the pool of " + parent)
-                + (content.refs().containsKey(R_STASH) ? ", but not " + R_STASH : "");
+        return new Result(
+                ApiClient.getPoolId(created),
+                "imported " + refs.size() + " refs"
+                        + (target == null ? "" : " into the pool of " + target.getParentName())
+                        + (content.refs().containsKey(R_STASH) ? ", but not " + R_STASH : ""));
     }
 
     /** Each attempt has a name of its own, so that it can never publish what a concurrent import is still building. */
-    private JsonNode createStagingRepository(SourceRepository source, @Nullable RepositoryName parent)
+    private JsonNode createStagingRepository(SourceRepository source, @Nullable TargetPool target)
             throws IOException, InterruptedException {
         String id = source.id();
         String prefix = STAGING_PREFIX
@@ -97,14 +106,14 @@ public final class RepositoryImporter {
         }
         RepositoryName name = new RepositoryName(prefix + UUID.randomUUID());
         Map<String, Object> fields = new HashMap<>();
-        if (parent != null) {
+        if (target != null) {
             // The default branch cannot be deleted, and the fork may have to lose any branch that it inherits.
-            fields.put("default_branch", UUID.randomUUID().toString());
+            fields.putAll(DefaultBranch.createPlaceholder().toFields());
         }
         if (id != null) {
             fields.put("id", id);
         }
         stagingNames.add(name.value());
-        return api.createRepository(name, parent, fields);
+        return target == null ? api.createRepository(name, null, fields) : target.createFork(api, name, fields);
     }
 }

@@ -4,12 +4,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.GitTransport;
+import dev.packtable.cli.client.RequestException;
 import dev.packtable.cli.client.TransferRecord;
 import dev.packtable.cli.support.CommandException;
+import dev.packtable.frontend.request.Problem;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -17,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Updates live repositories from their sources, as a compare-and-swap against their {@link Provenance}. Thread-safe. */
 final class RepositoryUpdater {
-    private static final String DEFAULT_BRANCH = "default_branch";
+    private static final int MAX_ATTEMPT_COUNT = 3;
 
     private final ApiClient api;
     private final ConflictPolicy policy;
@@ -28,15 +33,29 @@ final class RepositoryUpdater {
         this.policy = policy;
     }
 
-    /** Compares {@code source} with {@code live}, the repository of its name, and applies the policy. Returns a summary. */
-    String updateRepository(SourceRepository source, JsonNode live) throws IOException, InterruptedException {
-        String liveId = ApiClient.getId(live);
-        SourceRepository.Content content = source.reader().run();
+    /** Compares {@code source} with the repository of its name and {@code liveId}, and applies the policy. Returns a summary. */
+    String updateRepository(SourceRepository source, String liveId) throws IOException, InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return attemptUpdate(source, liveId);
+            } catch (RequestException e) {
+                if (!e.isProblem(Problem.CONFLICT) || attempt == MAX_ATTEMPT_COUNT) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Fails with 409 if another update has written the record meanwhile, since that may have read a later source. */
+    private String attemptUpdate(SourceRepository source, String liveId) throws IOException, InterruptedException {
         ApiClient restrictedApi = api.restrictToRepository(liveId);
         GitTransport target = new GitTransport(restrictedApi, source.name());
+        // In this order, the source is at least as new as whatever the record and the live state came from.
         TransferRecord<Provenance> record = Provenance.read(api, source.name());
-        Map<String, String> refs = content.selectRefs();
         Map<String, String> liveRefs = target.listRefs();
+        JsonNode live = restrictedApi.getRepository(source.name());
+        SourceRepository.Content content = source.reader().run();
+        Map<String, String> refs = content.selectRefs();
         boolean hasEqualRefs = liveRefs.equals(refs);
         if (hasEqualRefs && policy == ConflictPolicy.FAIL) {
             return "already imported";
@@ -45,7 +64,7 @@ final class RepositoryUpdater {
         } else if (policy == ConflictPolicy.FAIL) {
             throw new CommandException("it already exists with different refs, and was left unchanged; see --update");
         }
-        Provenance previous = findProvenance(record, source, liveId).orElse(null);
+        Provenance previous = findProvenance(record, source, liveId, liveRefs).orElse(null);
         if (previous == null && policy != ConflictPolicy.ADOPT) {
             throw new CommandException("the repository of its name has no record of an import from " + source.origin()
                     + ", and was left unchanged; --adopt replaces its refs");
@@ -54,6 +73,7 @@ final class RepositoryUpdater {
         if (previous != null && policy != ConflictPolicy.OVERWRITE) {
             // A push after the listing makes the ref's own compare-and-swap fail, or is left alone.
             if (!hasEqualRefs && !previous.hasRefs(liveRefs)) {
+                record.requireUnchanged();
                 throw new CommandException(
                         "it has taken pushes other than imports, and was left unchanged; --overwrite discards them");
             }
@@ -66,36 +86,96 @@ final class RepositoryUpdater {
             // Nobody has decided to publish what the source holds.
             changes.put("public", false);
         }
+        DefaultBranch sourceBranch = DefaultBranch.parse(content.description());
+        DefaultBranch branch = changes.containsKey(DefaultBranch.TEXT_FIELD) ? sourceBranch : DefaultBranch.parse(live);
+        boolean deletesDefaultBranch = branch.equals(sourceBranch)
+                && liveRefs.containsKey(branch.getRefName())
+                && !refs.containsKey(branch.getRefName());
+        if (deletesDefaultBranch) {
+            changes.remove(DefaultBranch.BASE64_FIELD);
+            changes.putAll(DefaultBranch.createPlaceholder().toFields());
+        } else if (liveRefs.isEmpty() && !hasEqualRefs) {
+            // Unless it is set, the default branch of an empty repository follows the first push.
+            changes.putAll(branch.toFields());
+        }
+        long updateCount = previous == null ? 0 : previous.updateCount() + 1;
         if (!changes.isEmpty()) {
+            record.requireUnchanged();
             restrictedApi.updateRepository(source.name(), changes);
         }
-        Provenance next = source.createProvenance(liveId, content).markPublished();
-        if (!hasEqualRefs) {
-            source.printWarnings(new MirrorPush(
-                            content.git(),
-                            target,
-                            push -> record.writeValue(next.withRefs(List.of(push.oldRefs(), push.newRefs()))))
-                    .pushRefs(liveRefs, refs));
+        Provenance next =
+                source.createProvenance(liveId, content).markPublished().withUpdateCount(updateCount);
+        try {
+            pushAndRecord(source, target, new RefChange(content.git(), liveRefs, refs), record, next);
+        } finally {
+            if (deletesDefaultBranch
+                    && DefaultBranch.parse(restrictedApi.getRepository(source.name()))
+                            .isPlaceholder()) {
+                restrictedApi.updateRepository(source.name(), branch.toFields());
+            }
         }
-        record.writeValue(next);
         if (!hasEqualRefs) {
             return "updated to " + refs.size() + " refs";
         }
         return changes.isEmpty() ? "already imported" : "updated " + String.join(", ", changes.keySet());
     }
 
-    private Optional<Provenance> findProvenance(
-            TransferRecord<Provenance> record, SourceRepository source, String liveId)
+    private void pushAndRecord(
+            SourceRepository source,
+            GitTransport target,
+            RefChange change,
+            TransferRecord<Provenance> record,
+            Provenance next)
             throws IOException, InterruptedException {
-        if (record.findValue()
-                .filter(found -> found.repositoryId().equals(liveId))
-                .isPresent()) {
-            return record.findValue().filter(found -> found.linksSourceTo(source, liveId));
+        if (!change.oldRefs().equals(change.newRefs())) {
+            source.printWarnings(new MirrorPush(
+                            change.source(),
+                            target,
+                            push -> record.writeValue(next.withRefs(List.of(push.oldRefs(), push.newRefs()))))
+                    .pushRefs(change.oldRefs(), change.newRefs()));
         }
-        // After a rename in both the manifest and the cluster, the record is under the old name.
-        return listAllProvenance().stream()
+        try {
+            record.writeValue(next);
+        } catch (RequestException e) {
+            if (e.isProblem(Problem.CONFLICT)) {
+                revertLatePush(target, change);
+            }
+            throw e;
+        }
+    }
+
+    /**
+     * A push compares only the refs that it changes. It can therefore succeed after a later update, if the source has undone
+     * {@code change} in between. The record then has the live refs without {@code change}.
+     */
+    private void revertLatePush(GitTransport target, RefChange change) throws IOException, InterruptedException {
+        Map<String, String> liveRefs = target.listRefs();
+        Map<String, String> revertedRefs = new HashMap<>(liveRefs);
+        for (String name : change.listChangedNames()) {
+            if (Objects.equals(liveRefs.get(name), change.newRefs().get(name))) {
+                revertedRefs.compute(name, (_, _) -> change.oldRefs().get(name));
+            }
+        }
+        Provenance latest = Provenance.read(api, target.name()).findValue().orElseThrow();
+        if (!latest.hasRefs(liveRefs) && latest.hasRefs(revertedRefs)) {
+            new MirrorPush(change.source(), target, _ -> {}).pushRefs(liveRefs, revertedRefs);
+        }
+    }
+
+    private Optional<Provenance> findProvenance(
+            TransferRecord<Provenance> record, SourceRepository source, String liveId, Map<String, String> liveRefs)
+            throws IOException, InterruptedException {
+        Optional<Provenance> ofName =
+                record.findValue().filter(found -> found.repositoryId().equals(liveId));
+        if (ofName.isPresent() && !ofName.get().linksSourceTo(source, liveId)) {
+            return Optional.empty();
+        } else if (ofName.isPresent() && ofName.get().hasRefs(liveRefs)) {
+            return ofName;
+        }
+        // After a rename in both the manifest and the cluster, the latest record is under a former name.
+        return Stream.concat(ofName.stream(), listAllProvenance().stream())
                 .filter(found -> found.linksSourceTo(source, liveId))
-                .findAny();
+                .max(Comparator.comparingLong(Provenance::updateCount));
     }
 
     private synchronized Collection<Provenance> listAllProvenance() throws IOException, InterruptedException {
@@ -112,14 +192,18 @@ final class RepositoryUpdater {
      */
     private static Map<String, Object> listSettingChanges(JsonNode previous, JsonNode source, JsonNode live) {
         Map<String, Object> changes = new TreeMap<>();
-        JsonNode branch = source.required(DEFAULT_BRANCH);
-        if (!branch.equals(live.required(DEFAULT_BRANCH)) && !branch.equals(previous.path(DEFAULT_BRANCH))) {
-            if (previous.has(DEFAULT_BRANCH) && !previous.get(DEFAULT_BRANCH).equals(live.get(DEFAULT_BRANCH))) {
+        DefaultBranch branch = DefaultBranch.parse(source);
+        DefaultBranch liveBranch = DefaultBranch.parse(live);
+        // A placeholder remains if an update was killed.
+        DefaultBranch previousBranch =
+                previous.isMissingNode() || liveBranch.isPlaceholder() ? liveBranch : DefaultBranch.parse(previous);
+        if (!branch.equals(liveBranch) && !branch.equals(previousBranch)) {
+            if (!previousBranch.equals(liveBranch)) {
                 throw new CommandException(
                         "its default branch has changed in both the source and the cluster, and it was"
                                 + " left unchanged; --overwrite follows the source");
             }
-            changes.put(DEFAULT_BRANCH, branch);
+            changes.putAll(branch.toFields());
         }
         if (live.required("public").asBoolean()
                 && previous.path("public").asBoolean(true)

@@ -26,7 +26,8 @@ public record SourceRepository(
                 repositoryId,
                 /* published= */ false,
                 List.of(Provenance.computeDigest(content.selectRefs())),
-                content.copySettings());
+                content.copySettings(),
+                /* updateCount= */ 0);
     }
 
     void printWarnings(List<String> warnings) {
@@ -52,7 +53,8 @@ public record SourceRepository(
             return description
                     .<ObjectNode>deepCopy()
                     .retain(
-                            "default_branch",
+                            DefaultBranch.TEXT_FIELD,
+                            DefaultBranch.BASE64_FIELD,
                             "public",
                             "allow_force_push",
                             "hidden_ref_prefixes",

@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param repositories the scope, as patterns: {@code owner/name}, {@code owner/*} (at every depth), {@code *}, or
  *     {@code id:ID} for one repository under any name
  * @param quarantineId names the pending push whose objects the pre-receive callback may read
+ * @param excludesPublic whether even a public repository is unreadable outside the scope
  */
 public record Grant(
         String subject,
         Permission permission,
         List<String> repositories,
-        @Nullable String quarantineId) {
+        @Nullable String quarantineId,
+        boolean excludesPublic) {
     /** The HTTP request header with the argument of {@link #restrictToRepository}. */
     public static final String REPOSITORY_ID_HEADER = "Packtable-Repository-Id";
 
@@ -48,6 +50,10 @@ public record Grant(
         this(subject, permission, repositories, null);
     }
 
+    public Grant(String subject, Permission permission, List<String> repositories, @Nullable String quarantineId) {
+        this(subject, permission, repositories, quarantineId, /* excludesPublic= */ false);
+    }
+
     /** Returns whether a name pattern gives {@code required} on whichever repository has {@code name}. */
     public boolean allows(Permission required, RepositoryName name) {
         return permission.compareTo(required) >= 0
@@ -60,7 +66,7 @@ public record Grant(
     }
 
     public boolean canRead(Repository repository) {
-        return repository.getSettings().isPublic() || allows(Permission.READ, repository);
+        return (repository.getSettings().isPublic() && !excludesPublic) || allows(Permission.READ, repository);
     }
 
     /** Returns this grant for only the repository with {@code repositoryId}, or unchanged if that is null. */
@@ -72,7 +78,8 @@ public record Grant(
             throw new InvalidRequestException(REPOSITORY_ID_HEADER + " must be 32 lower-case hexadecimal digits");
         }
         requireClusterAdmin();
-        return new Grant(subject, permission, List.of(ID_PREFIX + repositoryId), quarantineId);
+        return new Grant(
+                subject, permission, List.of(ID_PREFIX + repositoryId), quarantineId, /* excludesPublic= */ true);
     }
 
     public List<String> listNamePatterns() {

@@ -5,10 +5,13 @@ import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,7 @@ record RepositoryChange(
         @Nullable String name,
         @Nullable String forkOf,
         @Nullable String defaultBranch,
+        @Nullable String defaultBranchBase64,
         @JsonProperty("public") @Nullable Boolean isPublic,
         @Nullable Boolean allowForcePush,
         @Nullable List<String> hiddenRefPrefixes,
@@ -30,12 +34,30 @@ record RepositoryChange(
     RepositorySettings applyTo(RepositorySettings settings) {
         return new RepositorySettings(
                 name == null ? settings.name() : new RepositoryName(name),
-                defaultBranch == null ? settings.chosenDefaultBranch() : parseBranch(defaultBranch),
+                defaultBranch == null && defaultBranchBase64 == null
+                        ? settings.chosenDefaultBranch()
+                        : parseDefaultBranch(),
                 requireNonNullElse(isPublic, settings.isPublic()),
                 requireNonNullElse(allowForcePush, settings.allowForcePush()),
                 hiddenRefPrefixes == null ? settings.hiddenRefPrefixes() : parsePrefixes(hiddenRefPrefixes),
                 protectedRefPrefixes == null ? settings.protectedRefPrefixes() : parsePrefixes(protectedRefPrefixes),
                 maxSizeBytes == null ? settings.maxSizeBytes() : parseLimit(maxSizeBytes));
+    }
+
+    private String parseDefaultBranch() {
+        String branch = parseBranch(Json.requireField(defaultBranch, "default_branch"));
+        if (defaultBranchBase64 == null) {
+            return branch;
+        }
+        try {
+            branch = new String(Base64.getDecoder().decode(defaultBranchBase64), StandardCharsets.ISO_8859_1);
+        } catch (IllegalArgumentException e) {
+            throw new InvalidRequestException("default_branch_base64 is not valid Base64", e);
+        }
+        if (!Latin1Strings.toText(branch).equals(defaultBranch)) {
+            throw new InvalidRequestException("default_branch_base64 and default_branch name different branches");
+        }
+        return branch;
     }
 
     private static long parseLimit(JsonNode limit) {
