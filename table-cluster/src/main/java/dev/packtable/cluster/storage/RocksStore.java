@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -32,7 +33,7 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /** A {@link KeyValueStore} on RocksDB. No thread may use it during or after {@link #close}. */
-public final class RocksStore implements KeyValueStore, AutoCloseable {
+public final class RocksStore implements FlushableStore, AutoCloseable {
     /** Bloom filters cover this many leading key bytes, so they also answer scans of prefixes at least as long. */
     private static final int FILTER_PREFIX_BYTES = 24;
 
@@ -166,6 +167,16 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     @Override
     public CompletableFuture<Done> write(Batch batch) {
         return committer.submit(batch);
+    }
+
+    @Override
+    public void writeAndFlush(Batch batch) {
+        commit(List.of(batch));
+        try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+            database.flush(options);
+        } catch (RocksDBException e) {
+            throw reportFailure(e);
+        }
     }
 
     private void commit(List<Batch> batches) {

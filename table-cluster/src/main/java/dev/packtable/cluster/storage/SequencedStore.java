@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the writes of a store and raises a {@link Watermark} before it acknowledges each. A store that is behind its
- * watermark has lost acknowledged writes: it was emptied, rolled back or truncated.
+ * watermark has lost acknowledged writes: it was emptied, rolled back or truncated. So has one with a gap in its
+ * {@link WriteChain}.
  *
  * <p>The key {@code 00 00} holds the format version, the sequence number and the node's ID.
  */
@@ -38,17 +39,23 @@ public final class SequencedStore implements KeyValueStore {
 
     private final KeyValueStore store;
     private final Watermark watermark;
+    private final WriteChain chain;
     private final byte[] nodeId;
     private final Origin origin;
     private final long bootSequence;
     private final AtomicLong durableSequence = new AtomicLong();
     private long lastSequence;
 
-    public SequencedStore(KeyValueStore store, Watermark watermark, String nodeId) {
+    public SequencedStore(FlushableStore store, Watermark watermark, String nodeId) {
         this.nodeId = nodeId.getBytes(UTF_8);
         this.store = store;
         this.watermark = watermark;
         long storedSequence = readSequence(store, nodeId);
+        chain = new WriteChain(store);
+        if (chain.hasGap()) {
+            watermark.raise(storedSequence + 1);
+        }
+        chain.resumeAt(storedSequence);
         if (storedSequence < watermark.get()) {
             origin = Origin.LOST_WRITES;
             bootSequence = watermark.get() + SEQUENCE_GAP;
@@ -117,7 +124,7 @@ public final class SequencedStore implements KeyValueStore {
                 .putLong(sequence)
                 .put(nodeId)
                 .array();
-        return store.write(batchFactory.apply(sequence).put(SEQUENCE_KEY, value))
+        return store.write(chain.addMarker(batchFactory.apply(sequence).put(SEQUENCE_KEY, value), sequence))
                 .thenApply(done -> {
                     markDurable(sequence);
                     return done;

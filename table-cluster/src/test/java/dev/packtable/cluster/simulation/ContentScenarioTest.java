@@ -80,8 +80,8 @@ class ContentScenarioTest {
         assertThat(missed).allMatch(first::hasCell);
         assertThat(fetchedKeyCount).hasValue(10);
         assertThat(second.contentStore.entries.headMap(new byte[] {1}))
-                .as("no hints beside two records")
-                .hasSize(2);
+                .as("no hints beside the sequence number, the write chain's two records and the tablet map")
+                .hasSize(4);
     }
 
     @Test

@@ -3,10 +3,11 @@ package dev.packtable.cluster.simulation;
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.storage.Batch;
-import dev.packtable.cluster.storage.KeyValueStore;
+import dev.packtable.cluster.storage.FlushableStore;
 import dev.packtable.cluster.storage.SequencedStore;
 import dev.packtable.cluster.storage.Watermark;
 import dev.packtable.table.KeyRange;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
 /** A store whose writes become durable after a delay. Those still pending when its process is killed are lost. */
-final class SimulatedStore implements KeyValueStore {
+final class SimulatedStore implements FlushableStore {
     /** Each entry counts as this much, so that tablets of a few hundred cells split. */
     private static final long ENTRY_BYTES = 8 << 20;
 
@@ -33,6 +34,9 @@ final class SimulatedStore implements KeyValueStore {
     private final AtomicLong watermark = new AtomicLong();
     private SimulatedProcess process;
     private long lastSyncNanos;
+    private NavigableMap<byte[], byte[]> entriesAtPreviousFlush = new TreeMap<>(entries);
+    private NavigableMap<byte[], byte[]> entriesAtLastFlush = entriesAtPreviousFlush;
+    private final List<Batch> writeAheadLog = new ArrayList<>();
 
     SimulatedStore(Simulation simulation) {
         this.simulation = simulation;
@@ -41,6 +45,9 @@ final class SimulatedStore implements KeyValueStore {
     SequencedStore open(String nodeId, SimulatedProcess owner) {
         process = owner;
         lastSyncNanos = 0;
+        if (!writeAheadLog.isEmpty()) {
+            flush();
+        }
         return new SequencedStore(
                 this,
                 new Watermark() {
@@ -62,11 +69,32 @@ final class SimulatedStore implements KeyValueStore {
         NavigableMap<byte[], byte[]> savedEntries = new TreeMap<>(entries);
         long savedWatermark = watermark.get();
         return () -> {
-            entries = new TreeMap<>(savedEntries);
+            restoreEntries(savedEntries);
             if (includeWatermark) {
                 watermark.set(savedWatermark);
             }
         };
+    }
+
+    private void restoreEntries(NavigableMap<byte[], byte[]> savedEntries) {
+        entries = new TreeMap<>(savedEntries);
+        entriesAtPreviousFlush = savedEntries;
+        entriesAtLastFlush = savedEntries;
+        writeAheadLog.clear();
+    }
+
+    /** Turns the write-ahead log into a table file, as RocksDB does when it opens and when its write buffer is full. */
+    void flush() {
+        entriesAtPreviousFlush = entriesAtLastFlush;
+        entriesAtLastFlush = new TreeMap<>(entries);
+        writeAheadLog.clear();
+    }
+
+    /** Loses the writes between the last two flushes and keeps the later ones, as a truncated manifest does. */
+    void loseLastTableFile() {
+        entriesAtLastFlush = entriesAtPreviousFlush;
+        entries = new TreeMap<>(entriesAtLastFlush);
+        writeAheadLog.forEach(batch -> batch.getChanges().forEach(this::apply));
     }
 
     @Override
@@ -103,10 +131,17 @@ final class SimulatedStore implements KeyValueStore {
             beforeSync.run();
             if (!writer.isKilled()) {
                 batch.getChanges().forEach(this::apply);
+                writeAheadLog.add(batch);
                 writer.execute(() -> durable.complete(Done.DONE));
             }
         });
         return durable;
+    }
+
+    @Override
+    public void writeAndFlush(Batch batch) {
+        batch.getChanges().forEach(this::apply);
+        flush();
     }
 
     private void apply(Batch.Change change) {
