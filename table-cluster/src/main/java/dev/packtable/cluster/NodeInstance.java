@@ -23,6 +23,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -125,12 +126,34 @@ final class NodeInstance implements AutoCloseable {
         });
         closeActions.push(rocks::close);
         rocksStores.add(rocks);
-        SequencedStore store =
-                new SequencedStore(rocks, watermark, config.self().id());
+        SequencedStore store = new SequencedStore(
+                rocks, addFailureReporting(watermark), config.self().id());
         if (store.getOrigin() == SequencedStore.Origin.LOST_WRITES) {
             LOG.warn("the {} store is behind its watermark; it will catch up from its peers", name);
         }
         return store;
+    }
+
+    /** A write whose watermark fails is stored but unacknowledged, so the node must boot again from its disk. */
+    private Watermark addFailureReporting(Watermark watermark) {
+        return new Watermark() {
+            @Override
+            public long get() {
+                return watermark.get();
+            }
+
+            @Override
+            public void raise(long sequence) {
+                try {
+                    watermark.raise(sequence);
+                } catch (UncheckedIOException e) {
+                    StorageException failure = new StorageException(
+                            StorageException.Kind.IO_ERROR, "cannot sync a watermark in " + config.stateDirectory(), e);
+                    reportFailure(failure);
+                    throw failure;
+                }
+            }
+        };
     }
 
     void reportFailure(Throwable failure) {

@@ -33,11 +33,6 @@ final class StateDirectory implements AutoCloseable {
         }
     }
 
-    void sync() {
-        raftWatermark.sync();
-        contentWatermark.sync();
-    }
-
     @Override
     public void close() throws IOException {
         contentWatermark.close();

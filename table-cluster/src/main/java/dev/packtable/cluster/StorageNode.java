@@ -113,7 +113,6 @@ public final class StorageNode implements AutoCloseable {
     private void supervise() {
         try {
             measureFreeSpace();
-            state.sync();
             instance.setFreeDiskBytes(freeDiskBytes);
             if (instance.findRunningNode().filter(Node::isRedundant).isPresent()) {
                 deleteCorruptStores();

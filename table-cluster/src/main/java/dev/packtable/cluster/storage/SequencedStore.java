@@ -132,7 +132,10 @@ public final class SequencedStore implements KeyValueStore {
     }
 
     private void markDurable(long sequence) {
-        watermark.raise(sequence);
+        if (watermark.get() < sequence) {
+            // The stored number covers all writes that shared this one's fsync, so they share the watermark's too.
+            watermark.raise(readSequence(store, new String(nodeId, UTF_8)));
+        }
         durableSequence.accumulateAndGet(sequence, Math::max);
     }
 

@@ -4,6 +4,6 @@ package dev.packtable.cluster.storage;
 public interface Watermark {
     long get();
 
-    /** Does nothing if the watermark is already at least {@code sequence}. */
+    /** Blocks until the watermark is durably at least {@code sequence}. */
     void raise(long sequence);
 }

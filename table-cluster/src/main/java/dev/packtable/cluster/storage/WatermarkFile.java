@@ -1,6 +1,7 @@
 package dev.packtable.cluster.storage;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -12,8 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /**
- * A {@link Watermark} in a memory-mapped file, so that raising it costs no system call. It survives a crash of the
- * process at once, and a power loss after {@link #sync}. A value that is too low never causes a false alarm.
+ * A {@link Watermark} in a memory-mapped file. Raising it costs one sync. A value that is too low never causes a false alarm.
  *
  * <p>The file holds the format version and the watermark, each as 8 big-endian bytes.
  */
@@ -23,6 +23,7 @@ public final class WatermarkFile implements Watermark, AutoCloseable {
 
     private final FileChannel channel;
     private final MemorySegment fields;
+    private volatile long syncedSequence;
 
     /** Opens or creates {@code file}, and locks it against other processes. */
     public WatermarkFile(Path file) throws IOException {
@@ -40,31 +41,30 @@ public final class WatermarkFile implements Watermark, AutoCloseable {
             if (version != FORMAT_VERSION) {
                 throw new IOException(file + " has format version " + version + ", expected " + FORMAT_VERSION);
             }
-        } catch (IOException | OverlappingFileLockException e) {
+            fields.force();
+            syncedSequence = fields.getAtIndex(FIELD, 1);
+        } catch (IOException | UncheckedIOException | OverlappingFileLockException e) {
             channel.close();
             throw e;
         }
     }
 
     @Override
-    public synchronized long get() {
-        return fields.getAtIndex(FIELD, 1);
+    public long get() {
+        return syncedSequence;
     }
 
     @Override
     public synchronized void raise(long sequence) {
         if (sequence > get()) {
             fields.setAtIndex(FIELD, 1, sequence);
+            fields.force();
+            syncedSequence = sequence;
         }
-    }
-
-    public void sync() {
-        fields.force();
     }
 
     @Override
     public void close() throws IOException {
-        sync();
         channel.close();
     }
 }

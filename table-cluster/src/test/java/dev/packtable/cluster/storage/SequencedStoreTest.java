@@ -8,7 +8,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,5 +57,35 @@ class SequencedStoreTest {
         Origin origin = openAndWrite(rocks -> assertThat(HexFormat.of().formatHex(rocks.get(new byte[2])))
                 .isEqualTo("00000002" + "0000000000000008" + "6e6f6465"));
         assertThat(origin).isEqualTo(Origin.INTACT);
+    }
+
+    @Test
+    void writesWaitForWatermarkAndShareItsSync() {
+        List<Long> syncedSequences = new CopyOnWriteArrayList<>(List.of(0L));
+        Watermark watermark = new Watermark() {
+            @Override
+            public long get() {
+                return syncedSequences.getLast();
+            }
+
+            @Override
+            public void raise(long sequence) {
+                syncedSequences.add(sequence);
+            }
+        };
+        CompletableFuture<Void> commitAllowed = new CompletableFuture<>();
+        AtomicReference<Runnable> beforeCommit = new AtomicReference<>(() -> {});
+        try (RocksStore rocks =
+                new RocksStore(directory, 8 << 20, () -> beforeCommit.get().run(), _ -> {})) {
+            SequencedStore store = new SequencedStore(rocks, watermark, "node");
+            beforeCommit.set(commitAllowed::join);
+            List<CompletableFuture<Boolean>> coveredWhenAcknowledged = LongStream.rangeClosed(1, 100)
+                    .mapToObj(sequence -> store.write(new Batch()).thenApply(_ -> watermark.get() >= sequence))
+                    .toList();
+            commitAllowed.complete(null);
+
+            assertThat(coveredWhenAcknowledged).allMatch(CompletableFuture::join);
+            assertThat(syncedSequences).as("0, and one for each group commit").hasSizeBetween(2, 3);
+        }
     }
 }
