@@ -3,6 +3,7 @@ package dev.packtable.cluster.raft;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.JoinGroup;
+import dev.packtable.cluster.proto.RaftEnvelope;
 import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.runtime.Futures;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,24 +68,53 @@ final class MembershipDriver {
         } else if (!current.getVotingMembers().contains(joiner)) {
             withReport(report -> {
                 if (isFollowing(report, joiner)) {
-                    promoteOrTransfer(report, current, joiner);
+                    promoteOrTransfer(report, current, joiner, tablet);
                 }
             });
         }
     }
 
-    private void promoteOrTransfer(RaftNodeReport report, RaftGroupMembers current, Endpoint learner) {
+    private void promoteOrTransfer(RaftNodeReport report, RaftGroupMembers current, Endpoint learner, Tablet tablet) {
         List<Endpoint> voters = Endpoint.castAll(current.getVotingMembers());
         List<Endpoint> nextVoters =
                 Stream.concat(voters.stream(), Stream.of(learner)).toList();
-        boolean sharesZone =
-                nextVoters.size() == VOTER_COUNT_DURING_MOVE && countInZoneOf(replica.getEndpoint(), nextVoters) > 1;
-        voters.stream()
-                .filter(voter -> sharesZone && countInZoneOf(voter, nextVoters) == 1 && isFollowing(report, voter))
-                .findFirst()
-                .ifPresentOrElse(
-                        replica::transferLeadership,
-                        () -> changeMembers(current, learner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER));
+        Predicate<Endpoint> canFinishMove = voter -> countInZoneOf(voter, nextVoters) == 1
+                && tablet.getTargetReplicas().contains(voter.nodeId());
+        boolean needsTransfer =
+                nextVoters.size() == VOTER_COUNT_DURING_MOVE && !canFinishMove.test(replica.getEndpoint());
+        Optional<Endpoint> successor = voters.stream()
+                .filter(voter -> needsTransfer && canFinishMove.test(voter) && isFollowing(report, voter))
+                .findFirst();
+        if (successor.isPresent()) {
+            replica.transferLeadership(successor.get());
+        } else {
+            changeMembers(current, learner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER, () -> reconcile(tablet));
+        }
+    }
+
+    /**
+     * MicroRaft commits a promotion only on three of the four voters. Two of the three former voters are enough, since
+     * every election before or after the promotion needs one of them. Once they hold it, the leader therefore
+     * acknowledges it on behalf of the voter that it is about to remove.
+     */
+    private void commitPromotion(RaftNodeReport report, Endpoint source) {
+        long promotionIndex = report.getEffectiveMembers().getLogIndex();
+        List<Endpoint> formerVoters =
+                Endpoint.castAll(report.getCommittedMembers().getVotingMembers());
+        boolean isInSecondZone = formerVoters.stream()
+                .anyMatch(voter -> !isSameZone(voter, replica.getEndpoint())
+                        && report.getLog().getFollowerMatchIndices().getOrDefault(voter, 0L) >= promotionIndex);
+        if (isInSecondZone
+                && formerVoters.size() == TabletMap.REPLICATION_FACTOR
+                && report.getEffectiveMembers().getVotingMembers().size() == VOTER_COUNT_DURING_MOVE) {
+            replica.receive(RaftEnvelope.newBuilder()
+                    .setKind(RaftEnvelope.Kind.APPEND_SUCCESS)
+                    .setSender(Endpoint.encode(source))
+                    .setTargetToken(replica.getEndpoint().token())
+                    .setTerm(report.getTerm().getTerm())
+                    .setLogIndex(promotionIndex)
+                    .build());
+        }
     }
 
     /**
@@ -115,6 +146,12 @@ final class MembershipDriver {
         RaftGroupMembers current = replica.getNode().getCommittedMembers();
         List<Endpoint> voters = Endpoint.castAll(current.getVotingMembers());
         List<String> targets = tablet.getTargetReplicas();
+        if (!isLatest(current)) {
+            voters.stream()
+                    .filter(voter -> !targets.contains(voter.nodeId()) && !voter.equals(replica.getEndpoint()))
+                    .findFirst()
+                    .ifPresent(source -> withReport(report -> commitPromotion(report, source)));
+        }
         boolean targetsVote = voters.stream().map(Endpoint::nodeId).toList().containsAll(targets);
         for (Endpoint member : Endpoint.castAll(current.getMembers())) {
             if (!targets.contains(member.nodeId()) && (targetsVote || !voters.contains(member))) {
@@ -173,13 +210,21 @@ final class MembershipDriver {
     }
 
     private void changeMembers(RaftGroupMembers expected, Endpoint member, MembershipChangeMode mode) {
+        changeMembers(expected, member, mode, () -> {});
+    }
+
+    private void changeMembers(
+            RaftGroupMembers expected, Endpoint member, MembershipChangeMode mode, Runnable onCommit) {
         // If the target of a transfer is removed, MicroRaft never ends the transfer and refuses writes from then on.
         if (!isLatest(expected) || replica.isTransferringLeadership()) {
             return;
         }
         Futures.onCompletion(
                 replica.getNode().changeMembership(member, mode, expected.getLogIndex()),
-                _ -> LOG.info("group {}: {} {}", replica.getGroupId(), mode, member),
+                _ -> {
+                    LOG.info("group {}: {} {}", replica.getGroupId(), mode, member);
+                    scheduler.execute(onCommit);
+                },
                 failure -> LOG.debug("group {}: {} {} will be retried", replica.getGroupId(), mode, member, failure));
     }
 }

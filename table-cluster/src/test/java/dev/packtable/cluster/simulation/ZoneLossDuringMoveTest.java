@@ -2,15 +2,17 @@ package dev.packtable.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.packtable.cluster.client.AdminClient;
 import dev.packtable.cluster.proto.RaftEnvelope;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.table.WriteResult;
+import io.microraft.MembershipChangeMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A metadata group moves from its leader to another node of the leader's zone, and that zone is lost. */
 class ZoneLossDuringMoveTest {
@@ -19,44 +21,47 @@ class ZoneLossDuringMoveTest {
     private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
     private final Simulation simulation = cluster.simulation;
     private final SimulatedClient client = cluster.client;
-    private final SimulatedNode source = cluster.findLeader(GROUP_ID);
+    private final SimulatedNode source =
+            cluster.getNode(cluster.initialMap.getTablet(GROUP_ID).getReplicas().getFirst());
     private final List<SimulatedNode> retained = cluster.getNodesExcept(source);
     private final SimulatedNode destination = cluster.addNodeInZoneOf(source);
 
     ZoneLossDuringMoveTest() {
         client.putValue("before");
+        cluster.pollUntil(
+                "the source is leader",
+                () -> source.getReport().getReplicasList().stream()
+                        .anyMatch(replica -> replica.getTabletId() == GROUP_ID && replica.getLeader()));
         cluster.runUntilConverged(3);
         var _ = client.admin.removeNode(client.process, source.id);
     }
 
-    private static boolean hasMembershipChange(Request request, String mode) {
+    private static boolean hasMembershipChange(Request request, MembershipChangeMode mode) {
         return request.getTabletId() == GROUP_ID
                 && request.getRaft().getEntriesList().stream()
-                        .anyMatch(entry -> entry.getMembershipChange().getMode().equals(mode));
+                        .anyMatch(entry -> entry.getMembershipChange().getMode().equals(mode.name()));
     }
 
-    /** Returns the node that sends the promotion, before any follower has received it. */
-    private SimulatedNode runUntilPromotionIsSent() {
+    /** Returns the node that sends the membership change, before any follower has received it. */
+    private SimulatedNode runUntilSent(MembershipChangeMode mode) {
         List<String> senderIds = new ArrayList<>();
         cluster.network.interceptor = (_, request) -> {
-            if (hasMembershipChange(request, "ADD_OR_PROMOTE_TO_FOLLOWER")) {
+            if (hasMembershipChange(request, mode)) {
                 senderIds.add(request.getRaft().getSender().getNodeId());
             }
             return Duration.ZERO;
         };
-        simulation.runUntil("the promotion is sent", () -> !senderIds.isEmpty());
+        simulation.runUntil(mode + " is sent", () -> !senderIds.isEmpty());
         return cluster.getNode(senderIds.getFirst());
     }
 
-    private SimulatedNode runUntilPromotionIsCommitted() {
-        SimulatedNode leader = runUntilPromotionIsSent();
-        simulation.runFor(Duration.ofMillis(15));
-        AdminClient.ClusterSnapshot snapshot = client.collectNodeReports();
-        assertThat(snapshot.reports()
-                        .getReplicaReport(snapshot.map().getTablet(GROUP_ID), leader.id)
-                        .getVoterIdsList())
-                .hasSize(4);
-        return leader;
+    /** Kills the leader when the followers have learned that the promotion is committed, and nothing later. */
+    private void killLeaderOfFourVoters() {
+        SimulatedNode leader = runUntilSent(MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+        cluster.network.interceptor = (_, request) ->
+                hasMembershipChange(request, MembershipChangeMode.REMOVE_MEMBER) ? Duration.ofDays(1) : Duration.ZERO;
+        simulation.runFor(Duration.ofMillis(20));
+        leader.kill();
     }
 
     private void killZone() {
@@ -75,20 +80,29 @@ class ZoneLossDuringMoveTest {
         }
     }
 
-    @Test
-    void groupKeepsServingOnceThePromotionIsCommitted() {
-        runUntilPromotionIsCommitted();
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 4, 6})
+    void groupKeepsServingWheneverTheZoneIsLost(int millisAfterPromotion) {
+        runUntilSent(MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+        simulation.runFor(Duration.ofMillis(millisAfterPromotion));
 
         killZone();
 
         assertThat(client.getValue()).isEqualTo("before");
         client.putValue("after");
+        source.start();
+        destination.start();
+        cluster.runUntilConverged(3);
+        retained.getFirst().kill();
+        assertThat(client.getValue()).isEqualTo("after");
     }
 
     @Test
-    void operatorRecoversGroupWhosePromotionIsUncommitted() {
-        runUntilPromotionIsSent();
+    void operatorRecoversGroupWhoseLeaderRestartsAsTheZoneIsLost() {
+        SimulatedNode leader = runUntilSent(MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
         killZone();
+        leader.kill();
+        retained.forEach(SimulatedNode::start);
 
         recoverWithoutLoss();
 
@@ -99,8 +113,7 @@ class ZoneLossDuringMoveTest {
 
     @Test
     void leaderElectedInTheZoneOfTwoVotersAcknowledgesNoWriteThatOnlyThisZoneHolds() {
-        SimulatedNode formerLeader = runUntilPromotionIsCommitted();
-        formerLeader.kill();
+        killLeaderOfFourVoters();
         // Only the source can win the election, and its entries reach only the destination.
         cluster.network.interceptor = (targetId, request) -> {
             RaftEnvelope envelope = request.getRaft();
