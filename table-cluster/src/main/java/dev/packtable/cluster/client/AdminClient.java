@@ -141,7 +141,7 @@ public final class AdminClient {
             return updateMap(
                             scheduler,
                             Request.newBuilder()
-                                    .setTabletEpoch(recovery.tablet().getEpoch())
+                                    .setTabletEpoch(snapshot.map().getEpoch())
                                     .setRecoverTablet(request))
                     .thenCompose(_ -> awaitReplica(cluster.startDeadline(scheduler), tabletId))
                     .thenApply(_ -> recovery);

@@ -14,7 +14,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One request to recover a tablet, on the placement leader or, for the placement group, on the survivor. The node checks
- * the tablet's replicas itself, since the operator's machine may be the only one that cannot reach them.
+ * the tablet's replicas itself, since the operator's machine may be the only one that cannot reach them. The
+ * request's epoch is that of the command's tablet map.
  */
 final class TabletRecovery {
     private final Node node;
@@ -35,6 +36,10 @@ final class TabletRecovery {
             throw RpcException.ofRefusal(isPlacementGroup ? "not the surviving replica" : "not the leader");
         }
         TabletMap map = node.getNewestMap();
+        // A recovered placement group would undo the moves of the newer map, and their destinations would delete cells.
+        if (map.getEpoch() < request.getTabletEpoch()) {
+            throw RpcException.ofRefusal("the node has an older tablet map than the operator's command");
+        }
         Tablet tablet = map.getTablet(tabletId);
         Request ping = Request.newBuilder()
                 .setPing(Ping.newBuilder().setMapEpoch(map.getEpoch()).setIncludeReport(true))

@@ -56,6 +56,22 @@ class TabletRecoveryTest {
     }
 
     @Test
+    void survivorWithOlderMapThanTheCommandIsRefused() {
+        cluster.isolateFromNodes(survivor);
+        SimulatedNode added = cluster.addNode();
+        cluster.network.cutBothWays(added.id, survivor.id);
+        cluster.pollUntil(
+                "a move has started",
+                () -> !client.collectNodeReports()
+                        .map()
+                        .getHostedTablets(added.id)
+                        .isEmpty());
+        cluster.getNodesExcept(survivor).forEach(SimulatedNode::kill);
+
+        assertThatThrownBy(this::recoverPlacementGroup).hasMessageContaining("older tablet map");
+    }
+
+    @Test
     void repeatedRequestSucceedsWithoutSecondRecovery() {
         Tablet placement = client.collectNodeReports().map().getTablet(TabletMap.PLACEMENT_GROUP_ID);
         cluster.getNodesExcept(survivor).forEach(SimulatedNode::kill);
