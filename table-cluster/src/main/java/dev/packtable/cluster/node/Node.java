@@ -268,6 +268,7 @@ public final class Node {
             String peerId = ping.getHeartbeat().getNodeId();
             boolean peerRestarted = peerWatermarks.isNewBoot(ping.getHeartbeat());
             peerWatermarks.checkAndRecord(ping.getHeartbeat()).ifPresent(pong::setLostSequences);
+            peers.recordAdvertisedAddress(ping.getSender());
             pong.setHasHints(content.getHints().hasHints(peerId));
             if (ping.getMapEpoch() > getNewestMap().getEpoch()) {
                 peers.pingAt(ping.getSender());
@@ -294,6 +295,7 @@ public final class Node {
         ReplicaView view = content.getView();
         NodeReport.Builder report = NodeReport.newBuilder()
                 .setFreeDiskBytes(context.disk().freeBytes().getAsLong())
+                .setUsableDiskBytes(context.getUsableDiskBytes())
                 .setDiskFull(context.isDiskFull())
                 .setAdmitted(admitted)
                 .setSoftware(context.settings().software())

@@ -50,7 +50,11 @@ public record NodeContext(
         return settings.self().getId();
     }
 
+    long getUsableDiskBytes() {
+        return disk.freeBytes().getAsLong() - settings.minFreeDiskBytes();
+    }
+
     boolean isDiskFull() {
-        return disk.freeBytes().getAsLong() < settings.minFreeDiskBytes();
+        return getUsableDiskBytes() < 0;
     }
 }

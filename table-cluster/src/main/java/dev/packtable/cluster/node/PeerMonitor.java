@@ -59,6 +59,7 @@ final class PeerMonitor implements RaftNetwork {
     private final NodeContext context;
     private final Supplier<TabletMap> mapSupplier;
     private final BiConsumer<String, Reply> replyListener;
+    private final PeerAddresses addresses;
     private final long bootId;
     private final int initialMembersChecksum;
     private final Map<String, Peer> peers = new HashMap<>();
@@ -69,6 +70,7 @@ final class PeerMonitor implements RaftNetwork {
         this.context = context;
         this.mapSupplier = mapSupplier;
         this.replyListener = replyListener;
+        this.addresses = new PeerAddresses(mapSupplier, context.settings().initialMap());
         this.bootId = context.random().nextLong();
         this.initialMembersChecksum = context.settings().initialMap().getNodes().stream()
                 .map(node -> node.getId() + "/" + node.getZone())
@@ -82,6 +84,10 @@ final class PeerMonitor implements RaftNetwork {
 
     private Peer getPeer(String nodeId) {
         return peers.computeIfAbsent(nodeId, _ -> new Peer());
+    }
+
+    void recordAdvertisedAddress(NodeRecord node) {
+        addresses.recordAdvertisedAddress(node);
     }
 
     boolean isReachable(String nodeId) {
@@ -223,6 +229,9 @@ final class PeerMonitor implements RaftNetwork {
             peer.unreachableSinceNanos = context.scheduler().getNanoTime();
             LOG.info("node {} is unreachable: {}", nodeId, reply.response().getError());
         }
+        if (!reply.isOk()) {
+            addresses.selectNextAddress(nodeId);
+        }
         peer.pinging = false;
         peer.reachable = reply.isOk();
         Pong pong = reply.response().getPong();
@@ -262,7 +271,8 @@ final class PeerMonitor implements RaftNetwork {
     /** Thread-safe, unlike the other methods. */
     @Override
     public CompletableFuture<Reply> call(String nodeId, Request request, Duration timeout) {
-        NodeRecord node = mapSupplier.get().findNode(nodeId);
+        NodeRecord node =
+                nodeId.equals(context.getNodeId()) ? context.settings().self() : addresses.findAddress(nodeId);
         return node == null
                 ? CompletableFuture.completedFuture(Reply.ofError(Status.NOT_SENT, "the node is not in the tablet map"))
                 : context.transport().call(node, mapSupplier.get().addClusterId(request), timeout);
@@ -270,7 +280,7 @@ final class PeerMonitor implements RaftNetwork {
 
     @Override
     public void send(String nodeId, Request request) {
-        NodeRecord node = mapSupplier.get().findNode(nodeId);
+        NodeRecord node = addresses.findAddress(nodeId);
         if (node != null && isVerifiedBy(nodeId)) {
             context.transport().send(node, mapSupplier.get().addClusterId(request));
         }

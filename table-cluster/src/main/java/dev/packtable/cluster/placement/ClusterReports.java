@@ -160,10 +160,15 @@ public final class ClusterReports {
                 streamReplicaReports(tablet).filter(ReplicaReport::getVoting).count();
     }
 
-    /** Returns whether the tablet is not moving and all its replicas are caught up. */
+    /** Returns whether the tablet is not moving and all its replicas are caught up, as far as their disks allow. */
     boolean isConverged(Tablet tablet) {
         return !tablet.isMoving()
-                && countCaughtUp(tablet) == tablet.getReplicas().size();
+                && tablet.getReplicas().stream().allMatch(nodeId -> {
+                    ReplicaReport report = getReplicaReport(tablet, nodeId);
+                    return tablet.isContent() && getNodeReport(nodeId).getDiskFull()
+                            ? report.getVoting()
+                            : report.getCaughtUp() && !report.getHalted();
+                });
     }
 
     /** Returns the median of the replicas' estimates, since one replica may be incomplete or count its garbage. */

@@ -119,6 +119,11 @@ public final class MapEditor {
         }
     }
 
+    /** Makes the current move replace {@code sourceId}, and keep the replica that it was to replace. */
+    void changeMoveSource(Tablet tablet, String sourceId) {
+        editTablet(tablet).clearNextReplicas().addAllNextReplicas(tablet.getHostsExcept(sourceId));
+    }
+
     void finishMove(Tablet tablet) {
         setReplicas(tablet, tablet.getTargetReplicas());
     }

@@ -3,6 +3,7 @@ package dev.packtable.cluster.placement;
 import static java.util.Objects.requireNonNull;
 
 import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.proto.NodeReport;
 import dev.packtable.cluster.proto.NodeState;
 import dev.packtable.cluster.proto.ReplicaReport;
 import java.util.Comparator;
@@ -20,6 +21,9 @@ final class MovePlanner {
     /** The load of an empty tablet, so that tablet counts even out too. */
     private static final long BASE_LOAD_BYTES = 16 << 20;
 
+    /** Sizes are estimates and tablets grow, and a move that fills its destination is cancelled. */
+    private static final double REQUIRED_SPACE_RATIO = 1.25;
+
     private final MapEditor editor;
     private final TabletMap map;
     private final ClusterReports reports;
@@ -27,6 +31,7 @@ final class MovePlanner {
     private final Map<String, Long> lowestLoads = new HashMap<>();
     private final NodeLoads loads = new NodeLoads();
     private final NodeLoads incomingMoveCounts = new NodeLoads();
+    private final Map<String, Long> incomingBytes = new HashMap<>();
 
     MovePlanner(MapEditor editor, ClusterReports reports) {
         this.editor = editor;
@@ -40,12 +45,35 @@ final class MovePlanner {
         for (Tablet tablet : map.getTablets()) {
             long load = getLoad(tablet);
             tablet.getTargetReplicas().forEach(nodeId -> loads.add(tablet.getTableName(), nodeId, load));
-            tablet.findDestination().ifPresent(nodeId -> incomingMoveCounts.add(tablet.getTableName(), nodeId, 1));
+            tablet.findDestination().ifPresent(nodeId -> recordIncomingMove(tablet, nodeId));
         }
     }
 
+    private void recordIncomingMove(Tablet tablet, String destinationId) {
+        incomingMoveCounts.add(tablet.getTableName(), destinationId, 1);
+        incomingBytes.merge(destinationId, getContentBytes(tablet), Long::sum);
+    }
+
+    private long getContentBytes(Tablet tablet) {
+        return tablet.isContent() ? reports.getStoredBytes(tablet) : 0;
+    }
+
+    private List<NodeRecord> listNodesWithSpace(Tablet tablet) {
+        long tabletBytes = getContentBytes(tablet);
+        return usableNodes.stream()
+                .filter(node -> tabletBytes == 0 || hasSpace(node.getId(), tabletBytes))
+                .toList();
+    }
+
+    private boolean hasSpace(String nodeId, long tabletBytes) {
+        NodeReport report = reports.getNodeReport(nodeId);
+        long requiredBytes =
+                (long) (REQUIRED_SPACE_RATIO * (double) (tabletBytes + incomingBytes.getOrDefault(nodeId, 0L)));
+        return !report.hasUsableDiskBytes() || report.getUsableDiskBytes() >= requiredBytes;
+    }
+
     private long getLoad(Tablet tablet) {
-        return BASE_LOAD_BYTES + (tablet.isContent() ? reports.getStoredBytes(tablet) : 0);
+        return BASE_LOAD_BYTES + getContentBytes(tablet);
     }
 
     private NodeRecord getNode(String nodeId) {
@@ -58,14 +86,35 @@ final class MovePlanner {
 
     void endMoves() {
         for (Tablet tablet : map.getTablets()) {
-            if (tablet.isMoving() && isMoveComplete(tablet)) {
-                editor.finishMove(tablet);
-            } else if (tablet.findDestination()
-                    .filter(nodeId -> !isActive(nodeId) && canCancelMove(tablet, nodeId))
-                    .isPresent()) {
-                editor.cancelMove(tablet);
-            }
+            tablet.findDestination().ifPresent(destinationId -> endMoveIfDue(tablet, destinationId));
         }
+    }
+
+    private void endMoveIfDue(Tablet tablet, String destinationId) {
+        boolean isDestinationFull =
+                tablet.isContent() && reports.getNodeReport(destinationId).getDiskFull();
+        if (isMoveComplete(tablet)) {
+            editor.finishMove(tablet);
+        } else if (isDestinationFull || (!isActive(destinationId) && canCancelMove(tablet, destinationId))) {
+            editor.cancelMove(tablet);
+        } else if (!tablet.isContent() && getVoterIds(tablet).contains(destinationId)) {
+            skipDeadLearner(tablet);
+        }
+    }
+
+    /** A replica that lost its log and died before its promotion would make the move wait for that promotion forever. */
+    private void skipDeadLearner(Tablet group) {
+        Set<String> voterIds = getVoterIds(group);
+        group.getTargetReplicas().stream()
+                .filter(nodeId -> !voterIds.contains(nodeId) && !isActive(nodeId) && !reports.isReachable(nodeId))
+                .findFirst()
+                .ifPresent(learnerId -> {
+                    if (group.getTargetReplicas().containsAll(voterIds)) {
+                        editor.finishMove(group);
+                    } else {
+                        editor.changeMoveSource(group, learnerId);
+                    }
+                });
     }
 
     private boolean isMoveComplete(Tablet tablet) {
@@ -97,7 +146,7 @@ final class MovePlanner {
                     .orElse(null);
             boolean needsReplica = sourceId != null || tablet.getReplicas().size() < TabletMap.REPLICATION_FACTOR;
             if (needsReplica && !tablet.isMoving() && reports.countVoting(tablet) >= tablet.getCatchUpSourceCount()) {
-                loads.selectNode(tablet, getPeers(tablet, sourceId), usableNodes)
+                loads.selectNode(tablet, getPeers(tablet, sourceId), listNodesWithSpace(tablet))
                         .ifPresent(destination -> startMove(tablet, sourceId, destination.getId()));
             }
         }
@@ -128,7 +177,7 @@ final class MovePlanner {
                     && !reducesImbalance(tablet, sourceId, getLowestLoad(table))) {
                 continue;
             }
-            Optional<NodeRecord> destination = loads.selectNode(tablet, peers, usableNodes);
+            Optional<NodeRecord> destination = loads.selectNode(tablet, peers, listNodesWithSpace(tablet));
             if (destination.isPresent() && isImprovement(tablet, peers, getNode(sourceId), destination.get())) {
                 startMove(tablet, sourceId, destination.get().getId());
                 return;
@@ -174,7 +223,7 @@ final class MovePlanner {
             return;
         }
         editor.startMove(tablet, sourceId, destinationId);
-        incomingMoveCounts.add(table, destinationId, 1);
+        recordIncomingMove(tablet, destinationId);
         loads.add(table, destinationId, getLoad(tablet));
         if (sourceId != null) {
             loads.add(table, sourceId, -getLoad(tablet));

@@ -205,6 +205,40 @@ class PlacementScenarioTest {
     }
 
     @Test
+    void groupMoveEndsIfAnotherReplicaDiesAsLearner() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3);
+        SimulatedClient client = cluster.client;
+        SimulatedNode leader = cluster.findLeader(SimulatedCluster.METADATA_GROUP_ID);
+        SimulatedNode source = cluster.getNodesExcept(leader).getFirst();
+        SimulatedNode emptied = cluster.getNodesExcept(leader).getLast();
+        client.putValue("value");
+        cluster.addNodeInZoneOf(source);
+        cluster.addNodeInZoneOf(emptied);
+        cluster.runUntilConverged(3);
+        cluster.network.interceptor = (_, request) -> request.hasJoinGroup() ? Duration.ofDays(1) : Duration.ZERO;
+        CompletableFuture<Done> removal = client.admin.removeNode(client.process, source.id);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.network.interceptor = (targetId, request) -> (request.hasRaft() && targetId.equals(emptied.id))
+                        || (request.hasJoinGroup()
+                                && !request.getJoinGroup()
+                                        .getEndpoint()
+                                        .getNodeId()
+                                        .equals(emptied.id))
+                ? Duration.ofDays(1)
+                : Duration.ZERO;
+        emptied.emptyDisk();
+        emptied.start();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        emptied.kill();
+        cluster.network.interceptor = (_, _) -> Duration.ZERO;
+
+        client.await(removal);
+        cluster.runUntilConverged(3);
+        assertThat(client.getValue()).isEqualTo("value");
+    }
+
+    @Test
     void removalRequestedWithoutPlacementQuorumWaitsForIt() {
         SimulatedCluster fourNodes = new SimulatedCluster(1, 4);
         SimulatedClient operator = new SimulatedClient(fourNodes, "operator");

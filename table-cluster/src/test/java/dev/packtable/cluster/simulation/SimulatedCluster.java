@@ -29,7 +29,7 @@ final class SimulatedCluster {
     final SimulatedNetwork network;
     final MeterRegistry meters = new SimpleMeterRegistry();
     final List<SimulatedNode> nodes = new ArrayList<>();
-    final TabletMap initialMap;
+    TabletMap initialMap;
     final SimulatedClient client;
 
     SimulatedCluster(long seed, int nodeCount) {

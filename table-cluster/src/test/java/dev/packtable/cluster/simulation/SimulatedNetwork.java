@@ -19,7 +19,7 @@ final class SimulatedNetwork {
     private static final long TYPICAL_LATENCY_NANOS = 200_000;
     private static final long KEEPALIVE_TIMEOUT_NANOS = 5_000_000_000L;
 
-    private record Listener(SimulatedProcess process, RequestHandler handler) {}
+    private record Listener(int port, SimulatedProcess process, RequestHandler handler) {}
 
     private record Link(String sourceId, String targetId) {}
 
@@ -40,8 +40,8 @@ final class SimulatedNetwork {
         this.simulation = simulation;
     }
 
-    void listen(String nodeId, SimulatedProcess process, RequestHandler handler) {
-        listeners.put(nodeId, new Listener(process, handler));
+    void listen(NodeRecord node, SimulatedProcess process, RequestHandler handler) {
+        listeners.put(node.getId(), new Listener(node.getPort(), process, handler));
     }
 
     /** Makes the address of {@code nodeId} lead to the node that has the same ID in {@code other}. */
@@ -75,7 +75,7 @@ final class SimulatedNetwork {
                 });
                 deliver(
                         sourceId,
-                        node.getId(),
+                        node,
                         request,
                         reply -> transmit(
                                 new Link(node.getId(), sourceId), Duration.ZERO, () -> result.complete(reply)));
@@ -84,15 +84,18 @@ final class SimulatedNetwork {
 
             @Override
             public void send(NodeRecord node, Request request) {
-                deliver(sourceId, node.getId(), request, _ -> {});
+                deliver(sourceId, node, request, _ -> {});
             }
         };
     }
 
     /** As with TCP, a request reaches only the process that was listening when it was sent. */
-    private void deliver(String sourceId, String targetId, Request request, Consumer<Reply> replyConsumer) {
+    private void deliver(String sourceId, NodeRecord target, Request request, Consumer<Reply> replyConsumer) {
+        String targetId = target.getId();
         Listener listener = listeners.get(targetId);
-        if (listener == null || listener.process().isKilled()) {
+        if (listener == null
+                || listener.port() != target.getPort()
+                || listener.process().isKilled()) {
             replyConsumer.accept(Reply.ofError(Status.NOT_SENT, "connection refused"));
             return;
         }

@@ -26,11 +26,11 @@ final class SimulatedNode {
     static final long REQUEST_BUDGET_BYTES = 4 << 20;
     private static final long MIN_FREE_DISK_BYTES = 1 << 20;
 
-    final NodeRecord record;
+    NodeRecord record;
     final String id;
     final SimulatedStore raftStore;
     final SimulatedStore contentStore;
-    long freeDiskBytes = 1 << 30;
+    long freeDiskBytes = 1L << 40;
     Software software = ClusterVersions.THIS_BUILD;
     SimulatedProcess process;
     private final SimulatedCluster cluster;
@@ -88,7 +88,7 @@ final class SimulatedNode {
                 cluster.simulation.random.split(),
                 cluster.meters,
                 failure -> handleFailure(started, failure)));
-        cluster.network.listen(id, process, new RequestDispatcher(node));
+        cluster.network.listen(record, process, new RequestDispatcher(node));
         node.start();
     }
 

@@ -1,0 +1,42 @@
+package dev.packtable.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.NodeRecord;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Nodes restart at new addresses, so that the placement group has no quorum at those in the tablet map. */
+class AddressChangeTest {
+    @ParameterizedTest
+    @CsvSource({"2, false", "3, true"})
+    void nodesRegisterTheirNewAddresses(int movedNodeCount, boolean areInitialMembersUpdated) {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3);
+        cluster.client.putValue("value");
+        cluster.nodes.forEach(SimulatedNode::kill);
+        for (SimulatedNode node : cluster.nodes.subList(0, movedNodeCount)) {
+            node.record = node.record.toBuilder().setPort(2).build();
+        }
+        List<NodeRecord> records =
+                cluster.nodes.stream().map(node -> node.record).toList();
+        if (areInitialMembersUpdated) {
+            cluster.initialMap = new TabletMap(cluster.initialMap.getRecord().toBuilder()
+                    .clearNodes()
+                    .addAllNodes(records)
+                    .build());
+        }
+
+        cluster.nodes.forEach(SimulatedNode::start);
+        cluster.runUntilCaughtUp();
+
+        SimulatedClient client = new SimulatedClient(cluster, "restarted");
+        assertThat(client.getValue()).isEqualTo("value");
+        cluster.pollUntil(
+                "the client reaches every node",
+                () -> records.stream()
+                        .map(NodeRecord::getId)
+                        .allMatch(client.collectNodeReports().reports()::isReachable));
+    }
+}
