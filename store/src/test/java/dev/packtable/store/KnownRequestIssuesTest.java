@@ -1,0 +1,249 @@
+package dev.packtable.store;
+
+import static dev.packtable.store.MaintenanceTask.DETACH;
+import static dev.packtable.store.MaintenanceTask.GC;
+import static dev.packtable.store.StoreFixture.FORK;
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPDATED;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static dev.packtable.store.StoreFixture.fetchPack;
+import static dev.packtable.store.StoreFixture.pushPack;
+import static dev.packtable.table.KnownIssue.assertFixed;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+
+import dev.packtable.store.format.EntryHeader;
+import dev.packtable.store.format.ObjectHasher;
+import dev.packtable.store.layout.TestPack;
+import dev.packtable.table.KnownIssue;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.Deflater;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The README's known issues of pushes, fetches and deletions. */
+class KnownRequestIssuesTest {
+    private static final String TOPIC = "refs/heads/topic";
+
+    private StoreFixture fixture;
+    private TestHistory history;
+    private ObjectId base;
+
+    @BeforeEach
+    void pushBase(@TempDir Path directory) throws IOException {
+        fixture = new StoreFixture(directory);
+        history = fixture.history;
+        base = history.createCommit(Map.of("a", TestHistory.createText(1)));
+        fixture.push(UPSTREAM, MAIN, base);
+    }
+
+    @AfterEach
+    void closeStore() {
+        fixture.store.close();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void packSizeHidesSiblingContent() throws IOException {
+        fixture.store.fork(UPSTREAM, FORK);
+        fixture.push(UPSTREAM, MAIN, history.createCommit(Map.of("settings", formatSettings(7391)), base));
+
+        int wrongGuessBytes = pushAndFetchUncompressed(formatSettings(1234)).length;
+        int rightGuessBytes = pushAndFetchUncompressed(formatSettings(7391)).length;
+
+        assertFixed(
+                "[pack size]", () -> assertThat(rightGuessBytes).as("pack size").isEqualTo(wrongGuessBytes));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void pushSurvivesDetach() throws IOException {
+        ObjectId tip = history.createCommit(Map.of("b", "b"), base);
+        byte[] pack = history.createThinPack(List.of(tip), List.of(base));
+        Repository repository = fixture.store.open(UPSTREAM);
+        fixture.runMaintenance(UPSTREAM, DETACH);
+
+        assertFixed(
+                "detached or deleted during the request",
+                () -> assertThat(pushPack(repository, MAIN, tip, pack)).isEqualTo(UPDATED));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void unconnectedPushIsRejectedAfterGc() throws IOException {
+        ObjectId topic = history.createCommit(Map.of("b", TestHistory.createText(2)), base);
+        ObjectId tip = history.createCommit(Map.of("b", TestHistory.createText(2) + "edit"), topic);
+        byte[] pack = history.createThinPack(List.of(tip), List.of(topic));
+        fixture.push(UPSTREAM, TOPIC, history.createCommit(Map.of("unrelated", "unrelated"), base));
+        Repository repository = fixture.store.open(UPSTREAM);
+        collectTopic();
+
+        assertFixed(
+                "GC removed objects of the pool",
+                () -> assertThatThrownBy(() -> pushPack(repository, MAIN, tip, pack))
+                        .isInstanceOf(InvalidRequestException.class));
+    }
+
+    /** The pack is a chain of deltas from the blob of {@code main}. The topic also reaches the blobs inside the chain. */
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void thinPushUsesItsOwnDeltaBase() throws IOException {
+        String text = TestHistory.createText(1);
+        Map<String, String> versions = new HashMap<>();
+        TestPack pack = new TestPack();
+        for (int index = 0; index < 20; index++) {
+            String version = text + "x".repeat(index);
+            versions.put("version" + index, version);
+            pack.addDelta(history.createBlob(version), TestPack.createDelta(version.length(), 1, new byte[] {'x'}));
+        }
+        ObjectId newBlob = history.createBlob(text + "x".repeat(versions.size()));
+        fixture.push(UPSTREAM, TOPIC, history.createCommit(versions, base));
+        Repository repository = fixture.store.open(UPSTREAM);
+        PushPolicy collectBeforeCommit = _ -> {
+            collectTopic();
+            return Map.of();
+        };
+        var commands = List.of(new RefCommand("refs/tags/blob", ObjectId.zeroId(), newBlob));
+
+        List<RefResult> results = repository.push(
+                new PushRequest(commands, false, /* isAdmin= */ true, collectBeforeCommit, "test"),
+                new ByteArrayInputStream(pack.toBytes()),
+                ProgressListener.NONE);
+
+        assertFixed("missing necessary objects", () -> assertThat(results).containsExactly(UPDATED));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void deletionSucceedsDuringConstantPushes() {
+        AtomicInteger pushCount = new AtomicInteger();
+        try (RepositoryStore store = fixture.createHookedStore(() -> {
+            if (!fixture.store.list("", "", 1).isEmpty()) {
+                updateRef("refs/tags/" + pushCount.incrementAndGet(), base);
+            }
+        })) {
+            assertFixed("conflicted with other writes", () -> store.delete(UPSTREAM));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void mergeCommitsDoNotExpandInStorage() throws IOException {
+        ObjectId everyOtherFile =
+                history.createCommit(createFiles(IntStream.range(0, 2_000).map(index -> 2 * index)));
+        fixture.push(UPSTREAM, "refs/heads/all", history.createCommit(createFiles(IntStream.range(0, 4_000))));
+        fixture.push(UPSTREAM, TOPIC, everyOtherFile);
+        TestPack pack = new TestPack();
+        List<ObjectId> merges = new ArrayList<>();
+        for (int index = 0; index < 2_000; index++) {
+            merges.add(addMerge(pack, List.of(base, everyOtherFile), index));
+        }
+        ObjectId tip = addMerge(pack, merges, 0);
+        long maxBytes = getStoredBytes() + 10L * pack.toBytes().length + (1 << 20);
+
+        pack.pushTag(fixture.store.open(UPSTREAM), tip);
+
+        assertFixed(
+                "[stored bytes]",
+                () -> assertThat(getStoredBytes()).as("stored bytes").isLessThanOrEqualTo(maxBytes));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void corruptPackIsRefusedOnAnOpenStream() throws IOException {
+        TestPack pack = new TestPack();
+        for (int index = 0; index <= 10_000; index++) {
+            pack.addObject(OBJ_BLOB, Integer.toString(index).getBytes(ISO_8859_1));
+        }
+        byte[] bytes = pack.toBytes();
+        bytes[bytes.length - 1] ^= 1;
+        InputStream idleClient = new InputStream() {
+            @Override
+            public int read() throws IOException {
+                throw new SocketTimeoutException("the server waited for bytes after the pack");
+            }
+
+            @Override
+            public int read(byte[] buffer, int offset, int length) throws IOException {
+                return read();
+            }
+        };
+        var commands = List.of(new RefCommand("refs/tags/blob", ObjectId.zeroId(), history.createBlob("0")));
+        var request = new PushRequest(commands, false, /* isAdmin= */ true, PushPolicy.ALLOW_ALL, "test");
+        var input = new SequenceInputStream(new ByteArrayInputStream(bytes), idleClient);
+
+        assertFixed(
+                "waited for bytes after the pack",
+                () -> assertThatThrownBy(() -> fixture.store.open(UPSTREAM).push(request, input, ProgressListener.NONE))
+                        .isInstanceOf(InvalidRequestException.class));
+    }
+
+    private static String formatSettings(int pin) {
+        return "# settings\n".repeat(5) + "PIN=" + pin;
+    }
+
+    private byte[] pushAndFetchUncompressed(String text) throws IOException {
+        byte[] content = text.getBytes(ISO_8859_1);
+        ObjectId id = TestPack.computeBlobId(content);
+        new TestPack()
+                .addEntry(
+                        EntryHeader.ofWholeObject(OBJ_BLOB, content.length),
+                        TestPack.deflate(content, Deflater.NO_COMPRESSION))
+                .pushTag(fixture.store.open(FORK), id);
+        return fetchPack(fixture.store.open(FORK), List.of(id), List.of());
+    }
+
+    private static Map<String, String> createFiles(IntStream indexes) {
+        return indexes.boxed().collect(Collectors.toMap("file%05d"::formatted, Object::toString));
+    }
+
+    private ObjectId addMerge(TestPack pack, List<ObjectId> parents, int index) throws IOException {
+        String parentLines =
+                parents.stream().map(parent -> "parent " + parent.name() + "\n").collect(Collectors.joining());
+        String identity = "test <test@example.com> 1700000000 +0000";
+        byte[] commit = "tree %s\n%sauthor %s\ncommitter %s\n\nMerge %d\n"
+                .formatted(history.getTree(base).name(), parentLines, identity, identity, index)
+                .getBytes(ISO_8859_1);
+        pack.addObject(OBJ_COMMIT, commit);
+        return ObjectHasher.SHA_1.computeId(OBJ_COMMIT, ByteBuffer.wrap(commit));
+    }
+
+    private long getStoredBytes() {
+        return fixture.store.open(UPSTREAM).getPoolStatistics().storedBytes();
+    }
+
+    private void collectTopic() {
+        updateRef(TOPIC, ObjectId.zeroId());
+        assertThat(fixture.runMaintenance(UPSTREAM, GC).removedObjectCount()).isPositive();
+    }
+
+    private void updateRef(String name, ObjectId newId) {
+        try {
+            assertThat(pushPack(fixture.store.open(UPSTREAM), name, newId, null))
+                    .isEqualTo(UPDATED);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,335 @@
+package dev.packtable.store.maintenance;
+
+import static dev.packtable.store.MaintenanceTask.COMPACT;
+import static dev.packtable.store.MaintenanceTask.DETACH;
+import static dev.packtable.store.MaintenanceTask.GC;
+import static dev.packtable.store.MaintenanceTask.VERIFY;
+import static dev.packtable.store.StoreFixture.FORK;
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPDATED;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static dev.packtable.table.KnownIssue.assertFixed;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+
+import dev.packtable.store.MaintenanceReport;
+import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.MemoryLayout;
+import dev.packtable.store.MemoryPool;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.RefCommand;
+import dev.packtable.store.Repository;
+import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.RepositoryStore;
+import dev.packtable.store.SalvageListener;
+import dev.packtable.store.SalvagedRepository;
+import dev.packtable.store.StoreFixture;
+import dev.packtable.store.TestHistory;
+import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.layout.TestPack;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.refs.RefDamage;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.repository.TableRepositoryStore;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.SystemRuntime;
+import dev.packtable.store.runtime.Tasks;
+import dev.packtable.store.runtime.Threshold;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.KnownIssue;
+import dev.packtable.table.memory.InMemoryMetadataTable;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.internal.storage.pack.DeltaEncoder;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The README's known issues of GC, the sweep, detach, verify and salvage. */
+class KnownMaintenanceIssuesTest {
+    private static final String TOPIC = "refs/heads/topic";
+
+    @TempDir
+    Path directory;
+
+    private StoreFixture fixture;
+    private TestHistory history;
+    private ObjectId base;
+
+    @BeforeEach
+    void pushBase() throws IOException {
+        fixture = new StoreFixture(directory);
+        history = fixture.history;
+        base = history.createCommit(Map.of("a", "a"));
+        fixture.push(UPSTREAM, MAIN, base);
+    }
+
+    @AfterEach
+    void closeStore() {
+        fixture.store.close();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void recoveryKeepsRepositoryPrivate() {
+        setPublic(true);
+        Runnable rollback = ((InMemoryMetadataTable) fixture.tables.metadata()).createRollback();
+        setPublic(false);
+        rollback.run();
+        salvagePool();
+
+        boolean isPublic = fixture.store.open(UPSTREAM).getSettings().isPublic();
+
+        assertFixed("[is public]", () -> assertThat(isPublic).as("is public").isFalse());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void salvageKeepsInheritedRefs() throws IOException {
+        pushTags(70);
+        fixture.store.fork(UPSTREAM, FORK);
+        ChunkAddress.listKeys(ChunkAddress.listParts(
+                        readState().getRecord().getSharedRefs().getLayers(0)))
+                .forEach(fixture.chunks.getValues()::remove);
+
+        salvagePool();
+
+        try (RepositoryStore store = fixture.createColdStore()) {
+            assertThat(store.open(UPSTREAM).listRefs("refs/tags/", "")).hasSize(70);
+            assertFixed(
+                    "[inherited tags]",
+                    () -> assertThat(store.open(FORK).listRefs("refs/tags/", ""))
+                            .as("inherited tags")
+                            .hasSize(70));
+        }
+    }
+
+    /** Release 0.1.0 could publish refs with wrong object numbers, after which GC declared their objects dead. */
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void verifyRestoresStoredObjectsOfDamagedRef() throws IOException {
+        RoaringBitmap baseNumbers = readState().getReachable();
+        fixture.push(UPSTREAM, "refs/tags/tree", history.getTree(history.createCommit(Map.of("directory/b", "b"))));
+        RoaringBitmap treeNumbers = RoaringBitmap.andNot(readState().getReachable(), baseNumbers);
+        RefDamage.replaceNumbers(readState(), number -> baseNumbers.contains(number) ? number : number + 1_000_000);
+        Pool pool = readState().getPool();
+        var epoch =
+                pool.getManifest().getEpoch().toBuilder().setDead(pool.writeValue(Codecs.encodeBitmap(treeNumbers)));
+        assertThat(readState().startWrite().putEpoch(epoch).tryCommit()).isTrue();
+
+        var unrepaired = fixture.runMaintenance(UPSTREAM, VERIFY).affectedRepositories();
+
+        assertFixed(
+                "[unrepaired]", () -> assertThat(unrepaired).as("unrepaired").isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void gcErasesDeadDeltaBase() throws IOException {
+        String secret = TestHistory.createRandomBytes(new Random(2), 32);
+        String tag = pushBaseAndDeltas(TestHistory.createRandomBytes(new Random(1), 100_000), secret, 30);
+        runWithoutDeltaSearch(COMPACT);
+        collectWithoutDeltaSearch(tag);
+        sweepTwice();
+
+        boolean isStored = fixture.chunks.getValues().values().stream()
+                .anyMatch(chunk -> new String(chunk, ISO_8859_1).contains(secret));
+
+        assertFixed(
+                "[secret is stored]",
+                () -> assertThat(isStored).as("secret is stored").isFalse());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void gcOfDeltaBaseDoesNotExpandStorage() throws IOException {
+        int baseBytes = 100_000;
+        collectWithoutDeltaSearch(pushBaseAndDeltas(TestHistory.createRandomBytes(new Random(1), baseBytes), "", 60));
+
+        long storedBytes = fixture.store.open(UPSTREAM).getPoolStatistics().storedBytes();
+
+        assertFixed(
+                "[stored bytes]",
+                () -> assertThat(storedBytes).as("stored bytes").isLessThan(10L * baseBytes + (1 << 20)));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void readSurvivesSweepOfCompactedSegments() throws IOException {
+        fixture.push(UPSTREAM, MAIN, history.createCommit(Map.of("b", "b"), base));
+        try (RepositoryStore store = fixture.createColdStore()) {
+            Repository repository = store.open(UPSTREAM);
+            fixture.runMaintenance(UPSTREAM, COMPACT);
+            sweepTwice();
+
+            assertFixed(
+                    "outlasted the grace period",
+                    () -> assertThat(repository.findObject(base).orElseThrow().openStream())
+                            .hasBinaryContent(history.readObject(base)));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void automaticGcRunsAfterOverlappingCompaction() throws IOException {
+        long baseObjectCount = fixture.getObjectCount(UPSTREAM);
+        fixture.push(UPSTREAM, TOPIC, history.createCommit(Map.of("b", "b"), base));
+        Queue<Runnable> scheduledTasks = new ConcurrentLinkedQueue<>();
+        StoreRuntime runtime = createRuntime("schedule", arguments -> scheduledTasks.add((Runnable) arguments[1]));
+        try (var store =
+                new TableRepositoryStore(fixture.tables, StoreFixture.createOptions(directory, true), runtime)) {
+            // Discards the sweep, which would run the GC up to 6 hours later.
+            scheduledTasks.clear();
+            assertThat(StoreFixture.pushPack(store.open(UPSTREAM), TOPIC, ObjectId.zeroId(), null))
+                    .isEqualTo(UPDATED);
+            assertThat(scheduledTasks).isNotEmpty();
+            Pool pool = readState().getPool();
+            try (var _ = Lease.acquire(pool.getMetadata(), runtime, pool.getId(), Lease.Kind.MAJOR)) {
+                runQueuedTasks(scheduledTasks);
+            }
+            runQueuedTasks(scheduledTasks);
+        }
+
+        assertFixed(
+                "[object count]",
+                () -> assertThat(fixture.getObjectCount(UPSTREAM))
+                        .as("object count")
+                        .isEqualTo(baseObjectCount));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void detachAcceptsManyRefs() throws IOException {
+        pushTags(6_000);
+        var memory =
+                new MemoryPool(MemoryLayout.forHeap(8L << 20), duration -> Tasks.sleep(StoreFixture.RUNTIME, duration));
+        try (var store = new TableRepositoryStore(
+                fixture.tables,
+                StoreFixture.createOptions(directory, false),
+                createRuntime("getMemory", _ -> memory))) {
+            assertFixed(
+                    "refs exceed the limit",
+                    () -> store.runMaintenance(UPSTREAM, Set.of(DETACH), ProgressListener.NONE));
+        }
+    }
+
+    /** Pushes and tags a blob, and then {@code deltaCount} deltas that copy its {@code prefix}. Returns the blob's tag. */
+    private String pushBaseAndDeltas(String prefix, String suffix, int deltaCount) throws IOException {
+        byte[] content = (prefix + suffix).getBytes(ISO_8859_1);
+        ObjectId baseId = TestPack.computeBlobId(content);
+        new TestPack().addObject(OBJ_BLOB, content).pushTag(fixture.store.open(UPSTREAM), baseId);
+        TestPack pack = new TestPack();
+        List<RefCommand> commands = new ArrayList<>();
+        for (int index = 0; index < deltaCount; index++) {
+            byte[] version = (prefix + index).getBytes(ISO_8859_1);
+            ByteArrayOutputStream delta = new ByteArrayOutputStream();
+            DeltaEncoder encoder = new DeltaEncoder(delta, content.length, version.length);
+            encoder.copy(0, prefix.length());
+            encoder.insert(Integer.toString(index));
+            pack.addDelta(baseId, delta.toByteArray());
+            commands.add(new RefCommand("refs/tags/" + index, ObjectId.zeroId(), TestPack.computeBlobId(version)));
+        }
+        assertThat(StoreFixture.pushCommands(fixture.store.open(UPSTREAM), commands, pack.toBytes()))
+                .containsOnly(UPDATED);
+        return "refs/tags/" + baseId.name();
+    }
+
+    private void collectWithoutDeltaSearch(String tag) throws IOException {
+        fixture.push(UPSTREAM, tag, ObjectId.zeroId());
+        assertThat(runWithoutDeltaSearch(GC).removedObjectCount()).isOne();
+    }
+
+    /** Runs {@code task} as in a pool that is too large for a delta search. */
+    private MaintenanceReport runWithoutDeltaSearch(MaintenanceTask task) {
+        StoreRuntime runtime = createRuntime(
+                "exceeds",
+                arguments -> arguments[0] == Threshold.DELTA_SEARCH_OBJECT_COUNT
+                        || StoreFixture.RUNTIME.exceeds((Threshold) arguments[0], (long) arguments[1]));
+        try (var store =
+                new TableRepositoryStore(fixture.tables, StoreFixture.createOptions(directory, false), runtime)) {
+            return store.runMaintenance(UPSTREAM, Set.of(task), ProgressListener.NONE);
+        }
+    }
+
+    private void pushTags(int count) throws IOException {
+        List<RefCommand> commands = IntStream.range(0, count)
+                .mapToObj(index -> new RefCommand("refs/tags/" + index, ObjectId.zeroId(), base))
+                .toList();
+        assertThat(StoreFixture.pushCommands(fixture.store.open(UPSTREAM), commands, null))
+                .allMatch(UPDATED::equals);
+    }
+
+    private void setPublic(boolean isPublic) {
+        fixture.store.updateSettings(
+                UPSTREAM, _ -> new RepositorySettings(UPSTREAM, "main", isPublic, true, List.of(), List.of()));
+    }
+
+    private RepositoryState readState() {
+        return RepositoryState.read(fixture.createPools(), fixture.getMemberId(UPSTREAM))
+                .orElseThrow();
+    }
+
+    /** The first pass only records the write floor, below which the second one deletes. */
+    private void sweepTwice() {
+        for (int pass = 0; pass < 2; pass++) {
+            Sweeper sweeper = new Sweeper(fixture.tables, fixture.createPools(), StoreFixture.RUNTIME);
+            sweeper.findGarbage();
+            sweeper.deleteGarbage();
+        }
+    }
+
+    private void salvagePool() {
+        var listener = new SalvageListener() {
+            @Override
+            public void onChange(SalvagedRepository repository) {}
+
+            @Override
+            public Path createPackFile(int objectCount) throws IOException {
+                return Files.createTempFile(directory, "salvaged", ".pack");
+            }
+        };
+        try (var store = (TableRepositoryStore) fixture.createColdStore()) {
+            store.createSalvager().salvagePool(fixture.getMemberId(UPSTREAM).pool(), ProgressListener.NONE, listener);
+        }
+    }
+
+    /** Runs the tasks that are in {@code tasks} now, and not those that they add. */
+    private static void runQueuedTasks(Queue<Runnable> tasks) {
+        for (int count = tasks.size(); count > 0; count--) {
+            tasks.remove().run();
+        }
+    }
+
+    /** Returns a {@link SystemRuntime} in which {@code replacement} implements the method {@code methodName}. */
+    private StoreRuntime createRuntime(String methodName, Function<Object[], Object> replacement) {
+        StoreRuntime runtime = new SystemRuntime(fixture.metrics);
+        return (StoreRuntime) Proxy.newProxyInstance(
+                StoreRuntime.class.getClassLoader(), new Class<?>[] {StoreRuntime.class}, (_, method, arguments) -> {
+                    try {
+                        return method.getName().equals(methodName)
+                                ? replacement.apply(arguments)
+                                : method.invoke(runtime, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
+    }
+}
