@@ -119,6 +119,13 @@ final class NameRegistry {
         }
     }
 
+    boolean isFenced(Reservation reservation) {
+        return pools.getMetadata()
+                .read(reservation.id().pool(), PoolCell.NAME_FENCE.createQuery(reservation.nonce()))
+                .find(PoolCell.NAME_FENCE, reservation.nonce())
+                .isPresent();
+    }
+
     /** Makes the reservation of {@code name} skip the pointers of detaches. Returns whether it needs none of them now. */
     boolean tryRedirect(RepositoryName name) {
         return tryResolveName(name).stream().allMatch(resolved -> {

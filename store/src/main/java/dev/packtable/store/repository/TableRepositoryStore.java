@@ -142,23 +142,30 @@ public final class TableRepositoryStore implements RepositoryStore {
             UnaryOperator<RepositorySettings> change,
             @Nullable String restoredId) {
         EventFeed.Notifier notifier = events.startChange();
-        MemberId id = null;
+        NameRegistry.Reservation reservation = null;
         for (Backoff backoff = new Backoff(runtime, "creating " + name); ; backoff.awaitRetry()) {
+            // A push conflicts with this write from the read of the parent on, so a retry does all else before that
+            // read.
+            // A concurrent fork may have drawn the same member ID.
+            if (reservation != null
+                    && (names.isFenced(reservation)
+                            || RepositoryState.read(pools, reservation.id()).isPresent())) {
+                reservation = null;
+            }
             RepositoryState parent = names.getState(parentName);
             parentCheck.accept(toRepository(parent));
-            // A concurrent fork may have drawn the same member ID.
-            if (id == null
-                    || !id.pool().equals(parent.getId().pool())
-                    || RepositoryState.read(pools, id).isPresent()) {
-                id = parent.getId().createSibling(runtime);
-            }
+
             RepositorySettings settings = change.apply(new RepositorySettings(
                     name, parent.getSettings().chosenDefaultBranch(), false, false, List.of(), List.of()));
             InheritedRefs refs = InheritedRefs.create(parent);
             RepositoryRecord record = applySettings(startRecord(restoredId).setSharedRefs(refs.snapshot()), settings);
-            Condition reserved = names.reserve(settings.name(), id).requireUnfenced();
+            if (reservation == null
+                    || !reservation.id().pool().equals(parent.getId().pool())) {
+                reservation = names.reserve(settings.name(), parent.getId().createSibling(runtime));
+            }
+            MemberId id = reservation.id();
             PoolWrite write = parent.startWrite()
-                    .require(reserved)
+                    .require(reservation.requireUnfenced())
                     .require(Condition.requireAbsent(PoolCell.REPOSITORY.getKey(id.member())))
                     .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_HEADS)))
                     .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_TAGS)))
