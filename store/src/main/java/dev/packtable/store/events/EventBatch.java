@@ -2,6 +2,8 @@ package dev.packtable.store.events;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.Event;
+import dev.packtable.store.MemoryPool;
+import dev.packtable.store.MemoryUse;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.proto.EventMark;
@@ -15,6 +17,7 @@ import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.SettingsChanges;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.MetadataTable;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -25,6 +28,11 @@ import org.slf4j.LoggerFactory;
 final class EventBatch {
     private static final int MAX_EVENT_BYTES = 32 << 10;
     private static final int MAX_BATCH_BYTES = MetadataTable.MAX_WRITE_BYTES / 2;
+
+    /** Covers a record's chunks, its parsed updates and their object headers. */
+    private static final long HEAP_BYTES_PER_STORED_BYTE = 4;
+
+    private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(10);
 
     private final EventProgress.Builder progress;
     private final long epochMillis;
@@ -70,9 +78,10 @@ final class EventBatch {
         if (!isFirstBatch && !publishedDigest.equals(progress.getSettingsDigest())) {
             addEvent(startEvent(Event.Type.UPDATE));
         }
-        try {
+        try (MemoryPool.Reservation memory =
+                state.getPool().getRuntime().getMemory().createReservation(MemoryUse.INGEST)) {
             RefLog.read(state)
-                    .streamRecords(progress.getSequence(), _ -> {})
+                    .streamRecords(progress.getSequence(), storedBytes -> reserveRecords(memory, storedBytes))
                     .takeWhile(record -> !isFull() && record.getSequence() <= endSequence)
                     .forEach(record -> {
                         addSettingsChanges(state, record.getSequence() - 1);
@@ -96,6 +105,14 @@ final class EventBatch {
         if (!progress.getIsDeleted()) {
             progress.setSource(mark.getSource()).setIsDeleted(true);
             addEvent(startEvent(Event.Type.DELETE).setEpochMillis(mark.getEpochMillis()));
+        }
+    }
+
+    /** A record is parsed whole, and can have every update of a push. */
+    private static void reserveRecords(MemoryPool.Reservation memory, int storedBytes) {
+        if (storedBytes > MAX_BATCH_BYTES) {
+            memory.awaitSize(
+                    Math.min(HEAP_BYTES_PER_STORED_BYTE * storedBytes, memory.getLimitBytes()), MEMORY_TIMEOUT);
         }
     }
 
