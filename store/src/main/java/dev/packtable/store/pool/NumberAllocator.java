@@ -15,6 +15,8 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -40,16 +42,29 @@ public final class NumberAllocator {
     /** Returns the first of {@code count} consecutive numbers. */
     public int allocate(Pool pool, int count) {
         Block block = blocks.get(pool.getId(), _ -> new Block(pool.getRuntime()));
-        return block.mutex.callLocked(() -> {
-            if (block.end - block.next < count) {
-                int size = count + block.nextSize;
+        int failureCount = block.failureCount.get();
+        // Without a quorum, each holder of the mutex would wait for its own timeout in turn.
+        return block.mutex
+                .callLocked(() -> block.failureCount.get() == failureCount
+                        ? OptionalInt.of(takeNumbers(pool, block, count))
+                        : OptionalInt.empty())
+                .orElseGet(() -> reserveBlock(pool, count));
+    }
+
+    private static int takeNumbers(Pool pool, Block block, int count) {
+        if (block.end - block.next < count) {
+            int size = count + block.nextSize;
+            try {
                 block.next = reserveBlock(pool, size);
-                block.end = block.next + size;
-                block.nextSize = Math.min(MAX_BLOCK_SIZE, 2 * block.nextSize);
+            } catch (UnavailableException e) {
+                block.failureCount.incrementAndGet();
+                throw e;
             }
-            block.next += count;
-            return block.next - count;
-        });
+            block.end = block.next + size;
+            block.nextSize = Math.min(MAX_BLOCK_SIZE, 2 * block.nextSize);
+        }
+        block.next += count;
+        return block.next - count;
     }
 
     private static int reserveBlock(Pool pool, int size) {
@@ -87,6 +102,7 @@ public final class NumberAllocator {
 
     private static final class Block {
         final Mutex mutex;
+        final AtomicInteger failureCount = new AtomicInteger();
         int next;
         int end;
         int nextSize;

@@ -3,20 +3,30 @@ package dev.packtable.store.pool;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.StoreFixture;
+import dev.packtable.store.Tables;
 import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.runtime.Mutex;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.table.KeyRange;
+import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +58,52 @@ class NumberAllocatorTest {
         assertThat(pool.refresh().getManifest().getVersion()).isEqualTo(version);
         assertThat(allocator.allocate(pool, 1)).isEqualTo(3 + SPARE_COUNT);
         assertThat(pool.refresh().getManifest().getVersion()).isGreaterThan(version);
+    }
+
+    /** Without a quorum, each table call takes a whole timeout, so the waiters must not make theirs in sequence. */
+    @Test
+    void waitersOfAFailedReservationCallTheTableConcurrently(@TempDir Path directory) throws InterruptedException {
+        AtomicInteger callCount = new AtomicInteger();
+        Semaphore timeouts = new Semaphore(0);
+        StoreFixture fixture = new StoreFixture(directory);
+        MetadataTable withoutQuorum = new InMemoryMetadataTable() {
+            @Override
+            @SuppressWarnings(
+                    "UnsynchronizedOverridesSynchronized") // it reads no state, and must block several threads
+            public ReadResult read(ByteString partition, List<RangeQuery> queries) {
+                callCount.incrementAndGet();
+                timeouts.acquireUninterruptibly();
+                throw new UnavailableException("no quorum");
+            }
+        };
+        Pools pools = new Pools(
+                new Tables(fixture.chunks, fixture.objectIndex, withoutQuorum),
+                pool.getRuntime(),
+                pool.getCaches(),
+                pool.getScratch(),
+                pool.getHasher());
+        Pool unavailablePool = new Pool(pools, pool.getId(), pool.getManifest());
+        List<FutureTask<Integer>> allocations = Stream.generate(
+                        () -> new FutureTask<>(() -> allocator.allocate(unavailablePool, 1)))
+                .limit(4)
+                .toList();
+        List<Thread> threads =
+                allocations.stream().map(Thread::startVirtualThread).toList();
+        await().until(() -> callCount.get() == 1 && threads.stream().allMatch(NumberAllocatorTest::isInMutex));
+
+        timeouts.release();
+
+        await().untilAsserted(() -> assertThat(callCount).hasValue(threads.size()));
+        timeouts.release(threads.size());
+        for (Thread thread : threads) {
+            thread.join();
+        }
+        assertThat(allocations).map(FutureTask::exceptionNow).hasOnlyElementsOfType(UnavailableException.class);
+    }
+
+    private static boolean isInMutex(Thread thread) {
+        return Stream.of(thread.getStackTrace())
+                .anyMatch(frame -> frame.getClassName().equals(Mutex.class.getName()));
     }
 
     @Test
