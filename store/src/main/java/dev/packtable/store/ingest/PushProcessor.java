@@ -39,10 +39,10 @@ public final class PushProcessor {
         this.stager = stager;
     }
 
-    /** Returns a processor of packs that were read from another pool, and so need no collision detection and may have any defect. */
+    /** Returns a processor of packs that were read from another pool, and so need no collision detection and may have any size or defect. */
     public PushProcessor forStoredPacks() {
         return new PushProcessor(
-                runtime, memory, maxPackBytes, new SegmentStager(stager.numbers(), /* needsCollisionCheck= */ false));
+                runtime, memory, Long.MAX_VALUE, new SegmentStager(stager.numbers(), /* needsCollisionCheck= */ false));
     }
 
     /**
