@@ -16,7 +16,7 @@ final class ErrorClassifier {
             createRule("data loss|did not send all necessary objects", Outcome.MISSING_OBJECTS),
             createRule("outcome unknown", Outcome.UNKNOWN),
             createRule(
-                    "deleted during the request|pool \\S+ was deleted|preempted|"
+                    "deleted during the request|pool \\S+ was deleted|"
                             + "outlasted the grace period|source repository \\S+ is not in the pool of",
                     Outcome.PREEMPTED),
             createRule("HTTP 503|retry later", Outcome.REFUSED),

@@ -3,7 +3,6 @@ package dev.packtable.store.maintenance;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.RepositoryVersion;
-import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.graph.TreeWalker;
 import dev.packtable.store.pool.Pool;
@@ -17,7 +16,6 @@ import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.Mutation;
-import dev.packtable.table.UnavailableException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -100,7 +98,7 @@ final class GarbageCollector {
         otherMutations.forEach(write::add);
         if (!write.putEpoch(pool.getManifest().getEpoch().toBuilder().setCondemned(condemned))
                 .tryCommit()) {
-            throw createPreemptedError(pool.getId());
+            throw new PreemptedException();
         }
         return condemned;
     }
@@ -113,7 +111,7 @@ final class GarbageCollector {
             Pool pool = read.pool();
             EpochRecord epoch = pool.getManifest().getEpoch();
             if (!epoch.getCondemned().equals(condemned)) {
-                throw createPreemptedError(pool.getId());
+                throw new PreemptedException();
             }
             read.cells().list(PoolCell.RESCUE).forEach(rescue -> garbage.andNot(PoolCell.RESCUE.decode(rescue)));
             StoredValue dead = pool.writeValue(Codecs.encodeBitmap(RoaringBitmap.or(pool.getDead(), garbage)));
@@ -130,7 +128,6 @@ final class GarbageCollector {
         }
     }
 
-    private static UnavailableException createPreemptedError(PoolId pool) {
-        return new UnavailableException("other maintenance of pool " + pool + " preempted GC");
-    }
+    /** Another writer has changed the epoch. No object has died, and a new GC can start at once. */
+    static final class PreemptedException extends RuntimeException {}
 }

@@ -126,11 +126,7 @@ public final class Maintenance {
 
     /** Schedules one GC for all the deletions of a grace period. */
     public void scheduleGarbageCollection(PoolId pool) {
-        scheduleAutomatic(
-                "gc",
-                pool,
-                options.gracePeriod(),
-                () -> createPoolMaintenance(pool).collectIfDue());
+        scheduleAutomatic("gc", pool, options.gracePeriod(), () -> collectIfDue(pool));
     }
 
     /** Runs {@code requested}, except {@link MaintenanceTask#DETACH}, after any running maintenance of the pool. */
@@ -177,6 +173,12 @@ public final class Maintenance {
         }
     }
 
+    private void collectIfDue(PoolId pool) {
+        if (!createPoolMaintenance(pool).collectIfDue()) {
+            scheduleGarbageCollection(pool);
+        }
+    }
+
     private void compactIfDue(PoolId pool) {
         if (compactingPools.add(pool)) {
             try {
@@ -206,7 +208,7 @@ public final class Maintenance {
             // Repeats what a crashed front end had scheduled.
             pools.forEach(pool -> tasks.runNow("catch up", pool, () -> {
                 interruptedWorkResolver.accept(pool);
-                createPoolMaintenance(pool).collectIfDue();
+                collectIfDue(pool);
                 compactIfDue(pool);
             }));
         }

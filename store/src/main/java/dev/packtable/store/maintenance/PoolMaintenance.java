@@ -60,23 +60,33 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
         });
     }
 
-    /** Runs GC if refs have lost history or a GC was interrupted. Deletes a pool that has no members. */
-    void collectIfDue() {
+    /**
+     * Runs GC if refs have lost history or a GC was interrupted. Deletes a pool that has no members. Returns false if GC is
+     * still due, because other maintenance holds the lease.
+     */
+    boolean collectIfDue() {
         RangeQuery anyMember = new RangeQuery(PoolCell.REPOSITORY.getRange(), 0, 1);
-        pools.read(poolId, anyMember, PoolCell.GARBAGE.createQuery()).ifPresent(read -> {
-            if (read.cells().list(PoolCell.REPOSITORY).isEmpty()) {
-                deletePool(read.pool());
-            } else if (!read.cells().list(PoolCell.GARBAGE).isEmpty()
-                    || read.pool().getManifest().getEpoch().hasCondemned()) {
-                Lease.tryAcquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MAJOR)
-                        .ifPresent(lease -> {
-                            try (lease) {
-                                new GarbageCollector(readPool()).collect();
-                                dropDeadObjects(lease, AUTOMATIC_GARBAGE_FRACTION, ProgressListener.NONE);
-                            }
-                        });
+        PoolRead read =
+                pools.read(poolId, anyMember, PoolCell.GARBAGE.createQuery()).orElse(null);
+        if (read == null) {
+            return true;
+        }
+        if (read.cells().list(PoolCell.REPOSITORY).isEmpty()) {
+            deletePool(read.pool());
+            return true;
+        }
+        if (read.cells().list(PoolCell.GARBAGE).isEmpty()
+                && !read.pool().getManifest().getEpoch().hasCondemned()) {
+            return true;
+        }
+        Optional<Lease> majorLease = Lease.tryAcquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MAJOR);
+        majorLease.ifPresent(lease -> {
+            try (lease) {
+                collectGarbage();
+                dropDeadObjects(lease, AUTOMATIC_GARBAGE_FRACTION, ProgressListener.NONE);
             }
         });
+        return majorLease.isPresent();
     }
 
     /** Returns the number of objects that GC removed. */
@@ -85,7 +95,7 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
             return 0;
         }
         try (Lease lease = Lease.acquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MAJOR)) {
-            int removedCount = shouldCollect ? new GarbageCollector(readPool()).collect() : 0;
+            int removedCount = shouldCollect ? collectGarbage() : 0;
             if (shouldCompact) {
                 Backoff backoff = new Backoff(runtime, "the compaction");
                 while (!compactClaimed(lease, progress)) {
@@ -99,6 +109,16 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                 }
             }
             return removedCount;
+        }
+    }
+
+    private int collectGarbage() {
+        for (Backoff backoff = new Backoff(runtime, "GC"); ; backoff.awaitRetry()) {
+            try {
+                return new GarbageCollector(readPool()).collect();
+            } catch (GarbageCollector.PreemptedException _) {
+                LOG.debug("other maintenance of pool {} preempted GC", poolId);
+            }
         }
     }
 

@@ -131,7 +131,8 @@ final class Sweeper {
         long version = metadata.read(poolId, PoolCell.EPOCH.createQuery()).getVersion();
         // A detach stores a chunk before it creates its pool, so an absent pool can still gain later writes.
         long absentPoolFloor = version + 1;
-        pools.read(poolId, PoolCell.SWEEP.createQuery()).ifPresent(Sweeper::raiseWriteFloor);
+        pools.read(poolId, PoolCell.SWEEP.createQuery(), PoolCell.LEASE.createQuery())
+                .ifPresent(Sweeper::raiseWriteFloor);
         Optional<Pool> pool = pools.read(poolId).map(PoolRead::pool);
         long floor = pool.map(found -> found.getManifest().getEpoch().getWriteFloor())
                 .orElse(absentPoolFloor);
@@ -154,8 +155,14 @@ final class Sweeper {
     private static void raiseWriteFloor(PoolRead read) {
         EpochRecord epoch = read.pool().getManifest().getEpoch();
         PoolWrite write = new PoolWrite(read.pool()).put(PoolCell.SWEEP.getKey(), ByteString.EMPTY);
+        // Maintenance can take longer than the sweep interval, and would start again after each fence.
+        long maxFloor = read.cells().list(PoolCell.LEASE).stream()
+                .flatMap(cell -> Lease.findActive(read.pool().getRuntime(), List.of(cell)).stream())
+                .mapToLong(LeaseRecord::getMaxRank)
+                .min()
+                .orElse(Long.MAX_VALUE);
         for (VersionedCell previousSweep : read.cells().list(PoolCell.SWEEP)) {
-            long floor = Math.max(epoch.getWriteFloor(), previousSweep.version());
+            long floor = Math.max(epoch.getWriteFloor(), Math.min(previousSweep.version(), maxFloor));
             write.putEpoch(epoch.toBuilder().setWriteFloor(floor))
                     .add(new Mutation.Delete(PoolCell.SEGMENT_FENCE.getRange(), floor));
         }

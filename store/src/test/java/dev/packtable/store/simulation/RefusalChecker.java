@@ -35,7 +35,7 @@ record RefusalChecker(Scheduler scheduler, Duration gracePeriod, StepChecker ste
         if (message.startsWith("the detach lost its lease")) {
             return hasLostCopy(operation);
         }
-        if (message.matches(".* preempted GC|.* conflicted with other writes .*")) {
+        if (message.matches(".* conflicted with other writes .*")) {
             return operation.listStates(operation.name).stream()
                     .anyMatch(state -> steps.hasCompetingWrite(operation, state.pool()));
         }

@@ -1,0 +1,131 @@
+package dev.packtable.store.maintenance;
+
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.RepositoryStore;
+import dev.packtable.store.StoreFixture;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.Pools;
+import dev.packtable.store.runtime.InlineRuntime;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.support.MemoryBudget;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OverlappingMaintenanceTest {
+    @TempDir
+    private Path directory;
+
+    private StoreFixture fixture;
+    private Pools pools;
+    private PoolId poolId;
+
+    /** The pool gets unreferenced chunks for the sweep, and three unreachable objects for GC. */
+    @BeforeEach
+    void createPoolWithGarbage() throws IOException {
+        fixture = new StoreFixture(directory);
+        pools = fixture.createPools();
+        poolId = fixture.getMemberId(UPSTREAM).pool();
+        fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(Map.of("a", "a")));
+        fixture.push(UPSTREAM, "refs/heads/topic", fixture.history.createCommit(Map.of("b", "b")));
+        fixture.push(UPSTREAM, "refs/heads/topic", ObjectId.zeroId());
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
+    }
+
+    @Test
+    void automaticGcRunsAfterTheHolderOfItsLease() {
+        Queue<Runnable> deferredTasks = new ArrayDeque<>();
+        StoreRuntime runtime = new InlineRuntime() {
+            @Override
+            public long getEpochMillis() {
+                return pools.getRuntime().getEpochMillis();
+            }
+
+            /** The only such task is the renewal of a lease. */
+            @Override
+            public void startIoTask(Runnable task) {}
+
+            @Override
+            public void schedule(Duration delay, Runnable task) {
+                deferredTasks.add(task);
+            }
+        };
+        new Maintenance(
+                        fixture.tables,
+                        pools,
+                        runtime,
+                        StoreFixture.createOptions(directory, true),
+                        new MemoryBudget(runtime.getMemory()),
+                        _ -> {},
+                        (_, _) -> {})
+                .scheduleGarbageCollection(poolId);
+        deferredTasks.remove(); // the sweep
+
+        try (var _ = acquireMajorLease()) {
+            deferredTasks.remove().run();
+        }
+
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(6);
+        assertThat(deferredTasks).hasSize(1);
+        deferredTasks.remove().run();
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
+    }
+
+    @Test
+    void sweepsDoNotFenceACompactionThatHoldsItsLease() {
+        try (var _ = acquireMajorLease()) {
+            Pool pool = pools.readOrThrow(poolId).pool();
+            sweepTwice();
+
+            assertThat(TestMaintenance.create(fixture)
+                            .compactor()
+                            .compact(pool, pool.getManifest().getSegments(), ProgressListener.NONE))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void requestedGcSucceedsBesideSweepsAtAnyTableCall() throws IOException {
+        AtomicInteger callCount = new AtomicInteger(1);
+        for (int callIndex = 0; callIndex < callCount.getAndSet(0); callIndex++) {
+            createPoolWithGarbage();
+            int sweepCallIndex = callIndex;
+            try (RepositoryStore store = fixture.createHookedStore(() -> {
+                if (callCount.getAndIncrement() == sweepCallIndex) {
+                    sweepTwice();
+                }
+            })) {
+                assertThat(store.runMaintenance(UPSTREAM, Set.of(MaintenanceTask.GC), ProgressListener.NONE)
+                                .removedObjectCount())
+                        .isEqualTo(3);
+            }
+            fixture.assertCloneIsExact(UPSTREAM);
+        }
+    }
+
+    private Lease acquireMajorLease() {
+        return Lease.acquire(pools.getMetadata(), pools.getRuntime(), poolId, Lease.Kind.MAJOR);
+    }
+
+    /** The second pass raises the write floor. Their deletions would follow after the grace period. */
+    private void sweepTwice() {
+        for (int pass = 0; pass < 2; pass++) {
+            new Sweeper(fixture.tables, pools, pools.getRuntime()).findGarbage();
+        }
+    }
+}
