@@ -2,14 +2,19 @@ package dev.packtable.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.cli.client.Git;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.RepositoryName;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,13 +63,23 @@ class BackupGuardTest extends BackupTestBase {
 
     @Test
     void restoreFailsUntilSkippedPoolIsRestored() throws Exception {
+        addSshKey();
         String fullId = createSnapshot();
+        cluster.deleteRepository("b/app");
+        Frontend frontend = cluster.getFrontend();
+        String keyId = cluster.getApi().listSshKeys().getFirst().get("id").asText();
+        frontend.send(frontend.createRequest("/api/v1/ssh-keys/" + keyId).DELETE(), BodyHandlers.discarding());
         createSnapshot("--skip-pool", cluster.getPoolId("c/tool"));
 
         assertThat(otherCluster.execute("backup", "restore", outputDirectory).expectFailure())
                 .contains(cluster.getPoolId("c/tool"));
         otherCluster.run("backup", "restore", outputDirectory, "--snapshot", fullId);
+        assertThat(otherCluster
+                        .execute("backup", "restore", outputDirectory, "--snapshot", fullId)
+                        .expectFailure())
+                .contains("--allow-live-cluster");
 
+        assertThat(otherCluster.getApi().listSshKeys()).isEmpty();
         assertThat(readState(otherCluster)).isEqualTo(readState(cluster));
     }
 
@@ -239,6 +254,108 @@ class BackupGuardTest extends BackupTestBase {
         assertThat(callRecords(cluster.getFrontend(), "PUT", "/KEY", creation)).isEqualTo(400);
         assertThat(callRecords(cluster.getFrontend(), "PUT", "/key", creation)).isEqualTo(200);
         assertThat(callRecords(cluster.getFrontend(), "PUT", "/key", creation)).isEqualTo(409);
+    }
+
+    @Test
+    void fullBackupResumesOnlyFromPoolsThatAreUnchanged() throws Exception {
+        try (LoadBalancer proxy = LoadBalancer.intercept(
+                cluster.getFrontend(),
+                exchange -> exchange.getRequestURI()
+                        .toString()
+                        .replace("transfer-records?page_size=1000", "transfer-records?page_size=0"))) {
+            cluster.executeThrough(proxy, "backup", "create", outputDirectory, "--full")
+                    .expectFailure();
+        }
+        assertThat(listFiles(".full")).hasSize(2);
+        cluster.deleteRepository("b/app");
+
+        assertThat(cluster.run("backup", "create", outputDirectory, "--full")).contains("c/tool: unchanged");
+        executeBackup("prune", "--keep=1").expectSuccess();
+
+        Git contents = new Git(directory.resolve("contents.git"));
+        contents.initBareRepository();
+        for (Path pack : listFiles(".pack")) {
+            contents.indexPack(pack);
+        }
+        String keptId = upstream.run("rev-parse", MAIN);
+        assertThat(contents.findObjectTypes(List.of(keptId, fork.run("rev-parse", MAIN))))
+                .containsOnlyKeys(keptId);
+    }
+
+    @Test
+    void verifyNamesEveryDamagedPackOfOnePool() throws Exception {
+        createSnapshot();
+        forcePush("c/tool", sharedCommit);
+        createSnapshot();
+        for (Path pack : listFiles(".pack")) {
+            Files.write(pack, new byte[0]);
+        }
+
+        assertThat(executeBackup("verify").output())
+                .contains(listFiles(".pack").stream().map(Path::toString).toList());
+    }
+
+    @Test
+    void damagedTransferRecordsFailNoRepository() throws Exception {
+        String snapshot = Files.readString(outputDirectory.resolve("snapshots", createSnapshot()));
+        Files.delete(outputDirectory.resolve(snapshot.replaceFirst("(?s).*transfer-records (\\S+).*", "$1")));
+        cluster.deleteRepository("c/tool");
+
+        cluster.run("backup", "restore", outputDirectory, "c/tool");
+
+        assertThat(otherCluster.execute("backup", "restore", outputDirectory).expectFailure())
+                .contains("all repositories were restored");
+        assertThat(readState(otherCluster)).isEqualTo(readState(cluster));
+    }
+
+    @Test
+    void backupIgnoresUnfinishedImportWhoseSettingsChange() throws Exception {
+        String stagingName = "_import/" + UUID.randomUUID() + "." + UUID.randomUUID();
+        cluster.getApi().createRepository(new RepositoryName(stagingName), null);
+        cluster.runBefore("list", () -> cluster.updateRepository(stagingName, Map.of("default_branch", "master")));
+
+        assertThat(cluster.run("backup", "create", outputDirectory)).doesNotContain(stagingName);
+    }
+
+    @Test
+    void everyTransferKeepsDefaultBranchThatIsNotUtf8() throws Exception {
+        String refName = "refs/heads/caf\u00e9";
+        Path source = createSource("d/latin", Map.of(MAIN, history.get(0))).directory();
+        Files.writeString(
+                source.resolve("packed-refs"),
+                history.get(0).getId() + " " + refName + "\n",
+                StandardCharsets.ISO_8859_1);
+        Files.writeString(source.resolve("HEAD"), "ref: " + refName + "\n", StandardCharsets.ISO_8859_1);
+        cluster.run("import", sourceDirectory, "--only=d/latin");
+        createSnapshot();
+
+        otherCluster.run("backup", "restore", outputDirectory, "d/latin");
+        otherCluster.run("export", directory.resolve("export"));
+
+        assertThat(directory.resolve("export/d/latin.git/HEAD")).hasSameBinaryContentAs(source.resolve("HEAD"));
+    }
+
+    @Test
+    void commandsRetryTheRequestsThatPrecedeTheirTransfers() throws Exception {
+        Set<String> refusedTargets = ConcurrentHashMap.newKeySet();
+        try (LoadBalancer proxy = LoadBalancer.intercept(cluster.getFrontend(), exchange -> {
+            String target = exchange.getRequestURI().toString();
+            if (target.matches("/api/v1/(ssh-keys|repositories)\\?.*") && refusedTargets.add(target)) {
+                exchange.sendResponseHeaders(503, -1);
+                return null;
+            }
+            // Git's first connection is closed without a response.
+            return target.contains("/info/refs") && refusedTargets.add(target) ? null : target;
+        })) {
+            cluster.executeThrough(proxy, "backup", "create", outputDirectory).expectSuccess();
+            cluster.executeThrough(proxy, "import", sourceDirectory, "--only=c/tool")
+                    .expectSuccess();
+            Execution export = cluster.executeThrough(proxy, "export", "--prefix=c/", directory.resolve("export"));
+            export.expectSuccess();
+            assertThat(export.errorOutput()).containsPattern("retrying in .*git fetch");
+        }
+
+        assertThat(refusedTargets).hasSize(5);
     }
 
     private static int callRecords(Frontend frontend, String method, String path, String body) throws Exception {

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -243,6 +244,94 @@ class ExportTest extends TransferTestBase {
         assertThat(cluster.execute("export", "--prefix=update/", sourceDirectory)
                         .output())
                 .contains("left unchanged");
+    }
+
+    @Test
+    void followsRepositoryThatTakesTheNameOfAnExportedOneDuringTheExport() throws Exception {
+        GitClient first = createSource("a/first", Map.of(MAIN, history.get(0)));
+        GitClient second = createSource("a/second", Map.of(MAIN, history.get(1)));
+        cluster.run("import", sourceDirectory);
+        cluster.updateRepository("a/first", Map.of("name", "a/initial"));
+        cluster.getApi().createRepository(new RepositoryName("a/first"), null);
+        cluster.run("export", outputDirectory);
+        // The next export therefore moves two copies away from this name.
+        cluster.deleteRepository("a/first");
+        cluster.updateRepository("a/initial", Map.of("name", "a/first"));
+
+        try (LoadBalancer proxy = LoadBalancer.intercept(cluster.getFrontend(), exchange -> {
+            String target = exchange.getRequestURI().toString();
+            if (target.endsWith("/a/second") && cluster.listNames().contains("a/second")) {
+                cluster.updateRepository("a/first", Map.of("name", "a/third"));
+                cluster.updateRepository("a/second", Map.of("name", "a/first"));
+            }
+            return target;
+        })) {
+            cluster.executeThrough(proxy, "export", "--jobs=1", outputDirectory).expectSuccess();
+        }
+
+        first.assertMirroredBy(outputDirectory.resolve("a/third.git").toString());
+        second.assertMirroredBy(outputDirectory.resolve("a/first.git").toString());
+        assertThat(outputDirectory.resolve("a/second.git")).doesNotExist();
+    }
+
+    @Test
+    void takesNoRefsOfPublicRepositoryThatBrieflyHasTheName() throws Exception {
+        GitClient source = createSource("a/app", Map.of(MAIN, history.get(0)));
+        cluster.run("import", sourceDirectory);
+        AtomicBoolean isReplaced = new AtomicBoolean();
+
+        try (LoadBalancer proxy = LoadBalancer.intercept(cluster.getFrontend(), exchange -> {
+            String target = exchange.getRequestURI().toString();
+            if (target.endsWith("/git-upload-pack") && !isReplaced.getAndSet(true)) {
+                cluster.updateRepository("a/app", Map.of("name", "a/renamed"));
+                cluster.getApi().createRepository(new RepositoryName("a/app"), null, Map.of("public", true));
+            } else if (cluster.listNames().contains("a/renamed")) {
+                cluster.deleteRepository("a/app");
+                cluster.updateRepository("a/renamed", Map.of("name", "a/app"));
+            }
+            return target;
+        })) {
+            cluster.executeThrough(proxy, "export", outputDirectory).expectSuccess();
+        }
+
+        assertThat(isReplaced).isTrue();
+        source.assertMirroredBy(outputDirectory.resolve("a/app.git").toString());
+    }
+
+    @Test
+    void groupWithSubgroupsObjectsAndRefsIsNoRepository() throws Exception {
+        createSource("a/app", Map.of(MAIN, history.get(0)));
+        cluster.run("import", sourceDirectory);
+        cluster.getApi().createRepository(new RepositoryName("a/objects/app"), null);
+        cluster.getApi().createRepository(new RepositoryName("a/refs/app"), null);
+        cluster.run("export", outputDirectory);
+        cluster.deleteRepository("a/app");
+        cluster.getApi().createRepository(new RepositoryName("a/app"), null);
+
+        cluster.run("export", outputDirectory);
+
+        assertThat(openRetiredCopy("a/app").run("rev-parse", "main"))
+                .isEqualTo(history.get(0).getId());
+        otherCluster.run("import", outputDirectory);
+        assertThat(otherCluster.listNames()).isEqualTo(cluster.listNames());
+    }
+
+    @Test
+    void restoreOfOlderBackupLeavesRetiredCopyUnchanged() throws Exception {
+        Path backupDirectory = directory.resolve("backup");
+        GitClient source = createSource("a/app", Map.of(MAIN, history.get(0)));
+        cluster.run("import", sourceDirectory);
+        cluster.run("backup", "create", backupDirectory);
+        source.setRef(MAIN, history.get(1));
+        source.run("push", cluster.getGitUrl("a/app"), "main");
+        cluster.run("export", outputDirectory);
+        cluster.deleteRepository("a/app");
+        cluster.run("export", outputDirectory);
+        cluster.run("backup", "restore", backupDirectory, "a/app");
+
+        cluster.run("export", outputDirectory);
+
+        source.assertMirroredBy(openRetiredCopy("a/app").directory().toString());
     }
 
     /** Release 0.1.0 wrote no ID, and loose refs. */

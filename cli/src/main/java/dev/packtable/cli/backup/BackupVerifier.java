@@ -44,9 +44,7 @@ final class BackupVerifier {
             try {
                 Snapshot snapshot = directory.readSnapshot(id);
                 snapshotById.put(id, snapshot);
-                for (DataFile file : snapshot.listClusterFiles()) {
-                    verifyFile(file);
-                }
+                findDefects(snapshot.listClusterFiles()).forEach(System.out::println);
             } catch (DamagedBackupException e) {
                 System.out.println(e.getMessage());
             }
@@ -101,8 +99,10 @@ final class BackupVerifier {
                 try {
                     PoolManifest manifest = PoolManifest.read(files, state.manifest());
                     intactFiles.add(state.manifest());
-                    for (DataFile file : manifest.listFiles()) {
-                        verifyFile(file);
+                    List<String> fileDefects = findDefects(manifest.listFiles());
+                    if (!fileDefects.isEmpty()) {
+                        defects.addAll(fileDefects);
+                        continue;
                     }
                     if (scratch != null) {
                         verifyConnectivity(manifest, scratch, completeTips);
@@ -134,10 +134,19 @@ final class BackupVerifier {
         }
     }
 
-    private void verifyFile(DataFile file) throws IOException {
-        if (!intactFiles.contains(file)) {
-            files.verifyDigest(file);
-            intactFiles.add(file);
+    /** Returns a message for each damaged file. */
+    private List<String> findDefects(Collection<DataFile> candidates) throws IOException {
+        List<String> defects = new ArrayList<>();
+        for (DataFile file : candidates) {
+            try {
+                if (!intactFiles.contains(file)) {
+                    files.verifyDigest(file);
+                    intactFiles.add(file);
+                }
+            } catch (DamagedBackupException e) {
+                defects.add(String.valueOf(e.getMessage()));
+            }
         }
+        return defects;
     }
 }

@@ -2,6 +2,7 @@ package dev.packtable.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.cli.client.ApiClient;
+import dev.packtable.cli.client.PoolClient;
 import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.support.Json;
 import dev.packtable.frontend.request.Latin1Strings;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -69,6 +71,15 @@ record PoolManifest(List<DataFile> packs, List<DataFile> baseRefFiles, List<Memb
                     .forEach((refName, id) -> text.append("ref " + name + " " + id + " " + refName + "\n"));
         }
         return text.toString();
+    }
+
+    boolean hasRefsOf(List<PoolClient.Member> liveMembers) {
+        return members.stream()
+                .map(member -> Map.entry(member.getId(), member.fingerprint()))
+                .toList()
+                .equals(liveMembers.stream()
+                        .map(live -> Map.entry(ApiClient.getId(live.repository()), live.fingerprint()))
+                        .toList());
     }
 
     List<StoredRefs> listRefs() {

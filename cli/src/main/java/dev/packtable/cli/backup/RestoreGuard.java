@@ -9,6 +9,7 @@ import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -19,12 +20,24 @@ import org.jspecify.annotations.Nullable;
  * purpose.
  */
 record RestoreGuard(ApiClient api) {
+    /** More IDs do not fit into a transfer record. */
+    private static final int MAX_REMAINDER_POOL_COUNT = 6_000;
+
     /**
      * {@code contentDigest} covers the IDs that the last restore left. Until that reaches its end, there is only {@code
-     * startCursor}, the position of the event feed at its start.
+     * startCursor}, the position of the event feed at its start. {@code remainder} is null if the cluster was left empty.
      */
     record Progress(
-            @Nullable String contentDigest, @Nullable String startCursor) {}
+            @Nullable String contentDigest,
+            @Nullable String startCursor,
+            @Nullable Remainder remainder) {}
+
+    /** What the restore of the cluster's first snapshot has skipped or failed. */
+    record Remainder(String snapshotDigest, Set<String> poolIds) {}
+
+    Optional<Remainder> findRemainder() throws IOException, InterruptedException {
+        return readProgress().findValue().map(Progress::remainder);
+    }
 
     boolean isClusterLive(Snapshot snapshot) throws IOException, InterruptedException {
         Progress progress = readProgress().findValue().orElse(null);
@@ -37,15 +50,22 @@ record RestoreGuard(ApiClient api) {
         }
         return progress.startCursor() != null
                 ? mayHaveDeletionSince(progress.startCursor())
-                : !computeContentDigest().equals(progress.contentDigest());
+                : !computeDigest(listContentIds()).equals(progress.contentDigest());
     }
 
     void recordStart() throws IOException, InterruptedException {
-        readProgress().writeValue(new Progress(null, api.readEvents("", _ -> {})));
+        readProgress()
+                .writeValue(new Progress(
+                        null, api.readEvents("", _ -> {}), findRemainder().orElse(null)));
     }
 
-    void recordEnd() throws IOException, InterruptedException {
-        readProgress().writeValue(new Progress(computeContentDigest(), null));
+    void recordEnd(Remainder remainder) throws IOException, InterruptedException {
+        Set<String> contentIds = listContentIds();
+        // Without the IDs, another snapshot is refused.
+        Remainder bounded = remainder.poolIds().size() <= MAX_REMAINDER_POOL_COUNT
+                ? remainder
+                : new Remainder(remainder.snapshotDigest(), Set.of());
+        readProgress().writeValue(new Progress(computeDigest(contentIds), null, contentIds.isEmpty() ? null : bounded));
     }
 
     private boolean mayHaveDeletionSince(String cursor) throws IOException, InterruptedException {
@@ -71,8 +91,8 @@ record RestoreGuard(ApiClient api) {
         return TransferRecord.read(api, "restore", Progress.class);
     }
 
-    private String computeContentDigest() throws IOException, InterruptedException {
-        return DigestUtils.sha256Hex(String.join("\n", listContentIds()));
+    private static String computeDigest(Set<String> contentIds) {
+        return DigestUtils.sha256Hex(String.join("\n", contentIds));
     }
 
     private Set<String> listContentIds() throws IOException, InterruptedException {

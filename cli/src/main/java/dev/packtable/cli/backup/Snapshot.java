@@ -4,6 +4,8 @@ import dev.packtable.cli.support.CommandException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -70,6 +72,12 @@ record Snapshot(
                 pool -> text.append("pool " + pool.id() + " " + pool.repositoryCount() + " " + pool.manifest() + "\n"));
         skippedPoolIds.forEach(id -> text.append("skipped-pool " + id + "\n"));
         return text.toString();
+    }
+
+    /** Includes the skipped pools. */
+    Set<String> listPoolIds() {
+        return Stream.concat(pools.stream().map(Pool::id), skippedPoolIds.stream())
+                .collect(Collectors.toSet());
     }
 
     int getRepositoryCount() {

@@ -8,6 +8,7 @@ import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.transfer.Jobs;
 import dev.packtable.cli.transfer.PoolLink;
 import dev.packtable.cli.transfer.Provenance;
+import dev.packtable.cli.transfer.RepositoryLister;
 import dev.packtable.cli.transfer.TransferBatch;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
@@ -65,7 +66,7 @@ final class SnapshotCreator {
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
         deletePartialFiles();
         // This fails at once for a token that could list only some of the repositories.
-        DataFile sshKeys = files.writeJson(api.listSshKeys());
+        DataFile sshKeys = files.writeJson(jobs.runJob(api::listSshKeys));
         String clusterId =
                 jobs.runJob(() -> ClusterIdentity.findOrCreateId(api)).orElse(Snapshot.NO_CLUSTER);
         Map<String, DataFile> previousManifests = readPreviousManifests();
@@ -123,14 +124,14 @@ final class SnapshotCreator {
 
     private void copyAllPools(Set<String> knownPoolIds) throws IOException, InterruptedException {
         RepositoryLister lister = jobs.runJob(() -> RepositoryLister.open(api));
-        Map<String, RepositoryName> pending = jobs.runJob(lister::listNamesById);
+        Map<String, RepositoryName> pending = jobs.runJob(() -> lister.listNamesById(""));
         Set<String> requiredIds = new HashSet<>(pending.keySet());
         Set<String> poolIds = knownPoolIds;
         try (TransferBatch batch = new TransferBatch(pending.size())) {
             for (int round = 1; round <= MAX_ROUND_COUNT; round++) {
                 new Round(batch).copyPools(poolIds, pending);
                 batch.throwIfAnyFailed("no snapshot was added. Run the command again to resume, or see --skip-pool");
-                pending = jobs.runJob(lister::listNamesById);
+                pending = jobs.runJob(() -> lister.listNamesById(""));
                 if (round == 1) {
                     // What first appears in a later listing is new, and waiting for all of that would never end.
                     requiredIds.addAll(pending.keySet());
@@ -179,6 +180,10 @@ final class SnapshotCreator {
         PoolManifest manifest;
         try {
             base = baseFile == null ? PoolManifest.EMPTY : PoolManifest.read(files, baseFile);
+            if (checkpoints.isFull() && !base.hasRefsOf(members)) {
+                // Its packs may hold history that has been deleted since.
+                base = PoolManifest.EMPTY;
+            }
             manifest = backup.copyChanges(base, members);
         } catch (DamagedBackupException e) {
             System.err.println("warning: " + e.getMessage() + "; copying pool " + poolId + " in full");

@@ -20,10 +20,14 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /**
  * Restores from one snapshot, by importing from a scratch copy of each pool.
@@ -35,31 +39,55 @@ record SnapshotRestorer(
     void restoreCluster(boolean allowsLiveCluster) throws IOException, InterruptedException {
         RestoreGuard guard = new RestoreGuard(api);
         boolean isLive = jobs.runJob(() -> guard.isClusterLive(snapshot));
-        if (!isLive) {
-            jobs.runJob(guard, RestoreGuard::recordStart);
-        } else if (!allowsLiveCluster) {
+        String digest = DigestUtils.sha256Hex(snapshot.format());
+        // The rest of a second snapshot may have been deleted or revoked before the first one was taken.
+        Optional<RestoreGuard.Remainder> remainder = jobs.runJob(guard::findRemainder)
+                .filter(found -> !allowsLiveCluster && !found.snapshotDigest().equals(digest));
+        if ((isLive && !allowsLiveCluster)
+                || (remainder.isPresent() && remainder.get().poolIds().isEmpty())) {
             throw new CommandException(
                     "nothing was restored: the cluster is in use, or is the one that this snapshot was"
                             + " taken from, so deleted repositories and revoked SSH keys would return; name the repositories to"
                             + " restore, choose another --snapshot, or pass --allow-live-cluster");
         }
-        restoreTransferRecords(_ -> true);
-        TransferBatch batch = restorePools(snapshot.pools(), snapshot.getRepositoryCount(), _ -> true);
-        restoreSshKeys();
         if (!isLive) {
-            jobs.runJob(guard, RestoreGuard::recordEnd);
+            jobs.runJob(guard, RestoreGuard::recordStart);
+        }
+        Set<String> missingPoolIds = new ConcurrentSkipListSet<>(
+                remainder.map(RestoreGuard.Remainder::poolIds).orElseGet(snapshot::listPoolIds));
+        List<Snapshot.Pool> pools = snapshot.pools().stream()
+                .filter(pool -> missingPoolIds.contains(pool.id()))
+                .toList();
+        boolean hasRecords = remainder.isPresent() || restoreTransferRecords(_ -> true);
+        TransferBatch batch = restorePools(
+                pools,
+                pools.stream().mapToInt(Snapshot.Pool::repositoryCount).sum(),
+                _ -> true,
+                missingPoolIds::remove);
+        boolean hasKeys = remainder.isPresent() || restoreSshKeys();
+        if (!isLive) {
+            jobs.runJob(
+                    new RestoreGuard.Remainder(
+                            remainder
+                                    .map(RestoreGuard.Remainder::snapshotDigest)
+                                    .orElse(digest),
+                            missingPoolIds),
+                    guard::recordEnd);
         }
         throwIfAnyFailed(batch);
-        if (!snapshot.skippedPoolIds().isEmpty()) {
-            throw new CommandException("the repositories of pools " + snapshot.skippedPoolIds()
-                    + " are missing, because this snapshot skipped them; restore them from an earlier --snapshot");
+        if (!missingPoolIds.isEmpty()) {
+            throw new CommandException("the repositories of pools " + missingPoolIds
+                    + " are missing, because this snapshot lacks them; restore them from another --snapshot");
+        } else if (!hasRecords || !hasKeys) {
+            throw new CommandException("all repositories were restored, but the "
+                    + (hasKeys ? "records of imports" : "SSH keys") + " are damaged");
         }
     }
 
     void restoreRepositories(Set<RepositoryName> names) throws IOException, InterruptedException {
         List<Snapshot.Pool> pools = findPools(names);
         restoreTransferRecords(names.stream().map(Provenance::getKey).collect(Collectors.toSet())::contains);
-        throwIfAnyFailed(restorePools(pools, names.size(), names::contains));
+        throwIfAnyFailed(restorePools(pools, names.size(), names::contains, _ -> {}));
     }
 
     private static void throwIfAnyFailed(TransferBatch batch) {
@@ -89,7 +117,10 @@ record SnapshotRestorer(
     }
 
     private TransferBatch restorePools(
-            List<Snapshot.Pool> pools, int repositoryCount, Predicate<RepositoryName> isSelected)
+            List<Snapshot.Pool> pools,
+            int repositoryCount,
+            Predicate<RepositoryName> isSelected,
+            Consumer<String> onPoolRestored)
             throws IOException, InterruptedException {
         RefLayers refLayers = new RefLayers(files);
         // A large pool starts with one long push, beside which the small pools can run.
@@ -111,7 +142,9 @@ record SnapshotRestorer(
                                             refLayers.readRefs(member.refs()),
                                             selectSettings(member))))
                             .toList();
-                    importer.importPool(new SourcePool(pool.id(), pool.id(), members), isSelected);
+                    if (importer.importPool(new SourcePool(pool.id(), pool.id(), members), isSelected)) {
+                        onPoolRestored.accept(pool.id());
+                    }
                 } catch (DamagedBackupException e) {
                     batch.reportFailure("pool " + pool.id(), pool.repositoryCount(), e);
                 }
@@ -126,17 +159,28 @@ record SnapshotRestorer(
                 : member.repository().<ObjectNode>deepCopy().put("public", false);
     }
 
-    /** A record that the cluster has is newer than the snapshot's, and stays. */
-    private void restoreTransferRecords(Predicate<String> isKeySelected) throws IOException, InterruptedException {
-        if (snapshot.transferRecords().isEmpty()) {
-            return;
+    /** Returns nothing if {@code file} is damaged, which must not fail any repository. */
+    private Optional<JsonNode> readClusterFile(DataFile file) throws IOException {
+        try {
+            return Optional.of(files.readJson(file));
+        } catch (DamagedBackupException e) {
+            System.err.println("warning: " + e.getMessage());
+            return Optional.empty();
         }
-        List<Map.Entry<String, JsonNode>> entries = files.readJson(
-                        snapshot.transferRecords().get())
-                .propertyStream()
+    }
+
+    /** Returns false if the file is damaged. A record that the cluster has is newer than the snapshot's, and stays. */
+    private boolean restoreTransferRecords(Predicate<String> isKeySelected) throws IOException, InterruptedException {
+        if (snapshot.transferRecords().isEmpty()) {
+            return true;
+        }
+        Optional<JsonNode> records = readClusterFile(snapshot.transferRecords().get());
+        List<Map.Entry<String, JsonNode>> entries = records.stream()
+                .flatMap(JsonNode::propertyStream)
                 .filter(entry -> isKeySelected.test(entry.getKey()))
                 .toList();
         jobs.forEach(entries, entry -> jobs.runJob(entry, this::addTransferRecord));
+        return records.isPresent();
     }
 
     private void addTransferRecord(Map.Entry<String, JsonNode> entry) throws IOException, InterruptedException {
@@ -146,8 +190,12 @@ record SnapshotRestorer(
         }
     }
 
-    private void restoreSshKeys() throws IOException, InterruptedException {
-        JsonNode keys = files.readJson(snapshot.sshKeys());
+    /** Returns false if the file is damaged. */
+    private boolean restoreSshKeys() throws IOException, InterruptedException {
+        JsonNode keys = readClusterFile(snapshot.sshKeys()).orElse(null);
+        if (keys == null) {
+            return false;
+        }
         AtomicInteger restoredCount = new AtomicInteger();
         jobs.forEach(keys.valueStream().toList(), key -> {
             if (jobs.runJob(() -> api.addSshKey(key))) {
@@ -156,5 +204,6 @@ record SnapshotRestorer(
         });
         System.out.println("restored " + restoredCount + " SSH keys, and skipped " + (keys.size() - restoredCount.get())
                 + " that are live");
+        return true;
     }
 }

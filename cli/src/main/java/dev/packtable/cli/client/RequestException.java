@@ -7,8 +7,9 @@ import java.util.regex.Pattern;
 /** A request that a front end refused or did not answer. */
 public final class RequestException extends CommandException {
     private static final int NO_RESPONSE = 0;
-    private static final Pattern RETRYABLE_GIT_ERROR =
-            Pattern.compile("retry later|outcome unknown|returned error: 50[234]");
+    private static final Pattern RETRYABLE_GIT_ERROR = Pattern.compile(
+            "retry later|outcome unknown|returned error: 50[234]"
+                    + "|Failed to connect|Empty reply from server|(Recv|Send) failure|RPC failed; (curl|HTTP 50[234])|early EOF");
 
     private final int status;
     private final boolean isFromFrontend;

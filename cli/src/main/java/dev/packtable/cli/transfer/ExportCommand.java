@@ -3,11 +3,8 @@ package dev.packtable.cli.transfer;
 import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.Endpoint;
 import dev.packtable.cli.client.EndpointOptions;
-import dev.packtable.cli.support.CommandException;
-import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,22 +40,10 @@ public final class ExportCommand implements Callable<Integer> {
         Jobs jobs = transferOptions.createJobs();
         Endpoint endpoint = endpointOptions.resolveEndpoint();
         ApiClient api = new ApiClient(endpoint);
-        LiveRepositories live = LiveRepositories.read(api, prefix);
-        try (ExportDirectory output = ExportDirectory.open(outputDirectory);
-                TransferBatch batch = new TransferBatch(live.idByName().size())) {
-            Map<RepositoryName, ExportMetadata> copies = output.scanCopies();
-            if (live.idByName().isEmpty()
-                    && copies.keySet().stream().noneMatch(name -> name.value().startsWith(prefix))) {
-                throw new CommandException("no repository has a name that starts with '" + prefix + "'");
-            }
-            RepositoryExporter exporter = new RepositoryExporter(output, endpoint, api);
-            exporter.retireStaleCopies(copies, live, prefix);
-            jobs.forEach(
-                    live.idByName().entrySet(),
-                    entry -> batch.runTransfer(
-                            entry.getKey().value(),
-                            () -> jobs.runJob(() -> exporter.exportRepository(entry.getKey(), entry.getValue()))));
-            batch.throwIfAnyFailed("run the command again to retry them");
+        RepositoryLister lister = jobs.runJob(() -> RepositoryLister.open(api));
+        try (ExportDirectory output = ExportDirectory.open(outputDirectory)) {
+            new ClusterExporter(new RepositoryExporter(output, endpoint, api), lister, jobs, prefix)
+                    .exportRepositories();
         }
         return 0;
     }

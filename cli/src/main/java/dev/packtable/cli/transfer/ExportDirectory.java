@@ -18,11 +18,12 @@ import java.time.format.DateTimeFormatter;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * The output directory of an export, which it locks. Thread-safe. A copy whose repository no longer has its name is
- * retired: it moves to {@code @retired/TIME/OWNER/NAME.git}, which an import skips. Nothing is ever deleted.
+ * retired: it moves to {@code @retired/TIME/OWNER/NAME.git}, which an import skips. No later export changes
+ * it, since a restore can bring back its ID with older refs.
  */
 final class ExportDirectory implements Closeable {
     static final String RETIRED = "@retired";
@@ -33,13 +34,11 @@ final class ExportDirectory implements Closeable {
 
     private final Path root;
     private final FileChannel lockChannel;
-    private final Path retiredRoot;
-    private final Map<String, Path> retiredCopyById = new ConcurrentHashMap<>();
+    private final Instant startTime = Instant.now();
 
     private ExportDirectory(Path root, FileChannel lockChannel) {
         this.root = root;
         this.lockChannel = lockChannel;
-        this.retiredRoot = root.resolve(RETIRED, TIME_FORMAT.format(Instant.now()));
     }
 
     static ExportDirectory open(Path root) throws IOException {
@@ -58,16 +57,17 @@ final class ExportDirectory implements Closeable {
         return root.resolve(name + ".git");
     }
 
-    /** Returns the metadata of the copies that are not retired, and indexes the others for {@link #reinstateCopy}. */
+    /** Returns the metadata of the copies that are not retired. */
     Map<RepositoryName, ExportMetadata> scanCopies() throws IOException {
         Map<RepositoryName, ExportMetadata> copies = new LinkedHashMap<>();
         for (Path directory : GitDirectories.findAll(root)) {
+            if (directory.startsWith(root.resolve(RETIRED))) {
+                continue;
+            }
             try {
                 Optional<ExportMetadata> metadata = ExportMetadata.read(directory);
                 String path = root.relativize(directory).toString();
-                if (directory.startsWith(root.resolve(RETIRED))) {
-                    metadata.flatMap(ExportMetadata::findId).ifPresent(id -> retiredCopyById.put(id, directory));
-                } else if (metadata.isPresent() && path.endsWith(".git")) {
+                if (metadata.isPresent() && path.endsWith(".git")) {
                     copies.put(new RepositoryName(path.replaceFirst("\\.git$", "")), metadata.get());
                 }
             } catch (CommandException | InvalidRequestException e) {
@@ -77,18 +77,23 @@ final class ExportDirectory implements Closeable {
         return copies;
     }
 
-    void retireCopy(RepositoryName name, ExportMetadata metadata) throws IOException {
-        Path target = retiredRoot.resolve(name + ".git");
+    /** Returns the new path of the copy. */
+    Path retireCopy(RepositoryName name) throws IOException {
+        // One export can retire several copies of a name.
+        Path target = Stream.iterate(startTime, time -> time.plusMillis(1))
+                .map(time -> root.resolve(RETIRED, TIME_FORMAT.format(time), name + ".git"))
+                .filter(path -> !Files.exists(path))
+                .findFirst()
+                .orElseThrow();
         moveDirectory(getPath(name), target);
-        metadata.findId().ifPresent(id -> retiredCopyById.put(id, target));
         System.out.println(name + ": moved the earlier copy to " + target);
+        return target;
     }
 
-    /** Gives the retired copy of repository {@code id}, if there is one, the path of {@code name}. */
-    void reinstateCopy(String id, RepositoryName name) throws IOException {
-        Path copy = retiredCopyById.remove(id);
-        if (copy != null && !Files.exists(getPath(name))) {
-            moveDirectory(copy, getPath(name));
+    /** Gives {@code retiredCopy} the path of {@code name}, if that is free. */
+    void reinstateCopy(Path retiredCopy, RepositoryName name) throws IOException {
+        if (!Files.exists(getPath(name))) {
+            moveDirectory(retiredCopy, getPath(name));
         }
     }
 

@@ -45,11 +45,15 @@ final class GitDirectories {
         return directories;
     }
 
+    /** A group can have subgroups with the names of Git's entries, but no file and no {@code .git} suffix. */
     private static boolean isGitDirectory(Path directory) {
+        long entryCount = Stream.of("HEAD", "objects", "refs")
+                .filter(name -> Files.exists(directory.resolve(name), LinkOption.NOFOLLOW_LINKS))
+                .count();
+        boolean hasFile = Stream.of("HEAD", "config", "packed-refs")
+                .map(directory::resolve)
+                .anyMatch(path -> Files.exists(path, LinkOption.NOFOLLOW_LINKS) && !Files.isDirectory(path));
         return Files.isRegularFile(directory.resolve(ExportMetadata.FILE_NAME))
-                || Stream.of("HEAD", "objects", "refs")
-                                .filter(name -> Files.exists(directory.resolve(name), LinkOption.NOFOLLOW_LINKS))
-                                .count()
-                        >= 2;
+                || (entryCount >= 2 && (hasFile || directory.toString().endsWith(".git")));
     }
 }

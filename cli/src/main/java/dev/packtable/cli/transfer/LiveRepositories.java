@@ -4,18 +4,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.cli.client.ApiClient;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** The names and IDs in one listing of a cluster, without unfinished imports. */
-public record LiveRepositories(Map<RepositoryName, String> idByName, Map<String, RepositoryName> nameById) {
+public record LiveRepositories(Map<String, RepositoryName> nameById) {
     public static LiveRepositories read(ApiClient api, String prefix) throws IOException, InterruptedException {
-        LiveRepositories live = new LiveRepositories(new LinkedHashMap<>(), new HashMap<>());
+        LiveRepositories live = new LiveRepositories(new LinkedHashMap<>());
         for (JsonNode repository : api.describeRepositories(prefix)) {
             RepositoryName name = ApiClient.getName(repository);
             if (!name.isStaging()) {
-                live.idByName.put(name, ApiClient.getId(repository));
                 live.nameById.put(ApiClient.getId(repository), name);
             }
         }

@@ -1,7 +1,6 @@
 package dev.packtable.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.cli.client.ApiClient;
@@ -16,65 +15,76 @@ import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** Brings the copies in an export directory up to date. A copy only ever takes the refs of one repository ID. */
 record RepositoryExporter(ExportDirectory output, Endpoint endpoint, ApiClient api) {
-    /** A fetch fails if a force push has just removed one of its tips. */
     private static final int MAX_ATTEMPT_COUNT = 3;
 
-    /** Retires the copies of renamed and deleted repositories. {@code live} lists the names that start with {@code prefix}. */
-    void retireStaleCopies(Map<RepositoryName, ExportMetadata> copies, LiveRepositories live, String prefix)
+    /** A fetch fails at its start if a force push has just removed one of its tips, or a rename its name. */
+    private static final Pattern RACE_ERROR = Pattern.compile("not our ref|not found");
+
+    private static final int MAX_RACE_COUNT = 20;
+
+    /**
+     * Moves the copies of renamed repositories, and retires those of deleted ones. {@code nameById} has the repositories to
+     * export, whose names are distinct. {@code liveNameById} has all repositories with {@code prefix}.
+     */
+    void moveStaleCopies(
+            Map<RepositoryName, ExportMetadata> copies,
+            Map<String, RepositoryName> nameById,
+            Map<String, RepositoryName> liveNameById,
+            String prefix)
             throws IOException, InterruptedException {
+        Set<RepositoryName> names = Set.copyOf(nameById.values());
+        Set<RepositoryName> liveNames = Set.copyOf(liveNameById.values());
+        Map<RepositoryName, Path> retiredCopyByNewName = new HashMap<>();
         for (Map.Entry<RepositoryName, ExportMetadata> copy : copies.entrySet()) {
             RepositoryName name = copy.getKey();
             Optional<String> id = copy.getValue().findId();
-            String liveId = live.idByName().get(name);
-            boolean isStale = liveId != null
-                    ? !id.orElse(liveId).equals(liveId)
-                    : id.filter(live.nameById()::containsKey).isPresent()
-                            || (name.value().startsWith(prefix) && isUnused(name));
-            if (isStale) {
-                output.retireCopy(name, copy.getValue());
+            RepositoryName newName = id.map(nameById::get).orElse(null);
+            if (newName != null) {
+                if (!newName.equals(name)) {
+                    retiredCopyByNewName.put(newName, output.retireCopy(name));
+                }
+            } else if (names.contains(name)
+                    ? id.isPresent()
+                    : (id.filter(liveNameById::containsKey).isEmpty()
+                            && name.value().startsWith(prefix)
+                            && (liveNames.contains(name) || isUnused(name)))) {
+                output.retireCopy(name);
             }
+        }
+        for (Map.Entry<RepositoryName, Path> copy : retiredCopyByNewName.entrySet()) {
+            output.reinstateCopy(copy.getValue(), copy.getKey());
         }
     }
 
-    /** Returns a summary. */
-    String exportRepository(RepositoryName name, String id) throws IOException, InterruptedException {
-        for (int attempt = 1; ; attempt++) {
-            Optional<JsonNode> repository = findRepository(name, id);
-            if (repository.isEmpty()) {
-                return retireAbsentRepository(name, id);
-            }
+    /** Returns a summary, or nothing if {@code name} no longer leads to repository {@code id}. */
+    Optional<String> exportRepository(RepositoryName name, String id) throws IOException, InterruptedException {
+        Optional<JsonNode> repository = findRepository(name, id);
+        for (int attempt = 1; repository.isPresent(); attempt++) {
             try {
-                return updateCopy(name, repository.get());
+                return Optional.of(updateCopy(name, repository.get()));
             } catch (CommandException e) {
-                if (attempt == MAX_ATTEMPT_COUNT || (e instanceof RequestException failure && failure.isRetryable())) {
+                if (e instanceof RequestException failure && failure.isRetryable()) {
+                    throw e;
+                }
+                repository = findRepository(name, id);
+                boolean isRace = e instanceof RequestException
+                        && RACE_ERROR.matcher(String.valueOf(e.getMessage())).find();
+                if (repository.isPresent() && attempt >= (isRace ? MAX_RACE_COUNT : MAX_ATTEMPT_COUNT)) {
                     throw e;
                 }
             }
         }
-    }
-
-    /** A gateway can send a problem document of its own, so only a successful listing proves the absence. */
-    private String retireAbsentRepository(RepositoryName name, String id) throws IOException, InterruptedException {
-        RepositoryName liveName = LiveRepositories.read(api, "").nameById().get(id);
-        if (name.equals(liveName)) {
-            throw new CommandException("it is listed, but " + endpoint + " does not find it; its copy is unchanged");
-        }
-        Optional<ExportMetadata> copy = ExportMetadata.read(output.getPath(name));
-        if (copy.isPresent()) {
-            output.retireCopy(name, copy.get());
-        }
-        if (liveName != null) {
-            throw new CommandException("it was renamed to " + liveName + " during the export");
-        }
-        return "skipped: it was deleted during the export";
+        return Optional.empty();
     }
 
     /** A name outside the token's scope is not listed either, but its ref log gets 403 instead of 404. */
@@ -95,9 +105,20 @@ record RepositoryExporter(ExportDirectory output, Endpoint endpoint, ApiClient a
                 .filter(repository -> ApiClient.getId(repository).equals(id));
     }
 
+    /** Only an admin of all repositories can name the ID. Otherwise, the caller's checks before and after must do. */
+    private Map<String, String> listRefs(RepositoryName name, String id) throws IOException, InterruptedException {
+        try {
+            return new GitTransport(api.restrictToRepository(id), name).listRefs();
+        } catch (RequestException e) {
+            if (e.getStatus() != Problem.FORBIDDEN) {
+                throw e;
+            }
+            return new GitTransport(api, name).listRefs();
+        }
+    }
+
     private String updateCopy(RepositoryName name, JsonNode initial) throws IOException, InterruptedException {
-        Map<String, String> refs = new GitTransport(api, name).listRefs();
-        // The name led to this ID before and after the listing, so the refs are this repository's.
+        Map<String, String> refs = listRefs(name, ApiClient.getId(initial));
         JsonNode repository = findRepository(name, ApiClient.getId(initial))
                 .orElseThrow(() -> new CommandException("it was deleted or renamed during the export"));
         if (!repository.required("hidden_ref_prefixes").isEmpty()) {
@@ -120,10 +141,10 @@ record RepositoryExporter(ExportDirectory output, Endpoint endpoint, ApiClient a
             git.fetchObjects(endpoint.getGitUrl(name), wants);
             replaceRefs(git, refs);
         }
-        git.run(
-                "symbolic-ref",
-                "HEAD",
-                R_HEADS + repository.required("default_branch").asText());
+        // An argument of git symbolic-ref could hold only UTF-8.
+        PrivateFiles.writeBytes(
+                directory.resolve("HEAD"),
+                ("ref: " + DefaultBranch.parse(repository).getRefName() + "\n").getBytes(ISO_8859_1));
         ExportMetadata.write(directory, repository, /* incomplete= */ false);
         return "exported " + refs.size() + " refs";
     }
@@ -131,7 +152,6 @@ record RepositoryExporter(ExportDirectory output, Endpoint endpoint, ApiClient a
     /** Leaves nothing but a copy of {@code repository} at its path. Returns whether a complete one is there. */
     private boolean prepareCopy(Git git, JsonNode repository) throws IOException, InterruptedException {
         RepositoryName name = ApiClient.getName(repository);
-        output.reinstateCopy(ApiClient.getId(repository), name);
         ExportMetadata copy = ExportMetadata.read(git.gitDirectory()).orElse(null);
         if (copy == null) {
             if (Files.exists(git.gitDirectory().resolve("HEAD"))) {
@@ -140,12 +160,13 @@ record RepositoryExporter(ExportDirectory output, Endpoint endpoint, ApiClient a
             }
             return false;
         }
-        // A copy without an ID may be of an earlier repository of this name. It is updated only if that loses no
-        // history.
-        if (!copy.incomplete()
-                && copy.findId().isEmpty()
-                && !new GitTransport(api, name).reachesAll(git.listLocalRefs().values())) {
-            output.retireCopy(name, copy);
+        // A copy without an ID may be of an earlier repository of this name. It is updated only if that loses nothing.
+        if (copy.findId().isPresent()
+                ? !copy.findId().get().equals(ApiClient.getId(repository))
+                : (!copy.incomplete()
+                        && !new GitTransport(api, name)
+                                .reachesAll(git.listLocalRefs().values()))) {
+            output.retireCopy(name);
             return false;
         }
         return !copy.incomplete();

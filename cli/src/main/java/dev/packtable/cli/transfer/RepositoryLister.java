@@ -1,33 +1,52 @@
-package dev.packtable.cli.backup;
+package dev.packtable.cli.transfer;
 
 import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.RequestException;
 import dev.packtable.cli.client.TransferRecord;
-import dev.packtable.cli.transfer.LiveRepositories;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists all repositories. A listing by name misses one that is renamed from an unread page to a read one, so this adds the
  * renames from the event feed. Not thread-safe.
  */
-final class RepositoryLister {
-    /** Where the last backup started, so that only the first one reads all retained events. */
+public final class RepositoryLister {
+    /** Where the last command started, so that only the first one reads all retained events. */
     record FeedPosition(String cursor) {}
 
     private final ApiClient api;
     private final Map<String, RepositoryName> updatedNameById = new HashMap<>();
-    private String cursor;
 
-    private RepositoryLister(ApiClient api, String cursor) {
+    /** Null if the feed is not used. */
+    private @Nullable String cursor;
+
+    private RepositoryLister(ApiClient api, @Nullable String cursor) {
         this.api = api;
         this.cursor = cursor;
     }
 
-    static RepositoryLister open(ApiClient api) throws IOException, InterruptedException {
+    /** Uses the feed if the token may read it. */
+    public static RepositoryLister open(ApiClient api) throws IOException, InterruptedException {
+        try {
+            return openWithFeed(api);
+        } catch (RequestException e) {
+            if (!e.isProblem(Problem.FORBIDDEN)) {
+                throw e;
+            }
+            return openWithoutFeed(api);
+        }
+    }
+
+    public static RepositoryLister openWithoutFeed(ApiClient api) {
+        return new RepositoryLister(api, null);
+    }
+
+    private static RepositoryLister openWithFeed(ApiClient api) throws IOException, InterruptedException {
         TransferRecord<FeedPosition> position = TransferRecord.read(api, "backup-feed-position", FeedPosition.class);
         RepositoryLister lister = new RepositoryLister(
                 api, position.findValue().map(FeedPosition::cursor).orElse(""));
@@ -43,9 +62,9 @@ final class RepositoryLister {
         }
         lister.updatedNameById.clear();
         try {
-            position.writeValue(new FeedPosition(lister.cursor));
+            position.writeValue(new FeedPosition(Objects.requireNonNull(lister.cursor)));
         } catch (RequestException e) {
-            // The position of a concurrent backup is as good.
+            // The position of a concurrent command is as good.
             if (!e.isProblem(Problem.CONFLICT)) {
                 throw e;
             }
@@ -53,15 +72,21 @@ final class RepositoryLister {
         return lister;
     }
 
-    /** Returns every repository that exists throughout the call. A name may be outdated. */
-    Map<String, RepositoryName> listNamesById() throws IOException, InterruptedException {
-        Map<String, RepositoryName> nameById = LiveRepositories.read(api, "").nameById();
+    /** Returns every repository that has a name with {@code prefix} throughout the call. A name may be outdated. */
+    public Map<String, RepositoryName> listNamesById(String prefix) throws IOException, InterruptedException {
+        Map<String, RepositoryName> nameById =
+                LiveRepositories.read(api, prefix).nameById();
         readNewEvents();
         nameById.putAll(updatedNameById);
+        nameById.values().removeIf(name -> name.isStaging() || !name.value().startsWith(prefix));
+        updatedNameById.clear();
         return nameById;
     }
 
     private void readNewEvents() throws IOException, InterruptedException {
+        if (cursor == null) {
+            return;
+        }
         cursor = api.readEvents(cursor, event -> {
             String id = event.required("repository_id").asText();
             switch (event.required("type").asText()) {
