@@ -78,6 +78,17 @@ class KnownRequestIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
+    void creationRefusesIdThatIsInUse() {
+        String id = fixture.store.open(UPSTREAM).getId();
+
+        assertFixed(
+                "Expecting code to raise a throwable",
+                () -> assertThatThrownBy(() -> fixture.store.create(RepositorySettings.createDefault(FORK), id))
+                        .hasMessageContaining(id));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
     void pushSurvivesDetach() throws IOException {
         ObjectId tip = history.createCommit(Map.of("b", "b"), base);
         byte[] pack = history.createThinPack(List.of(tip), List.of(base));

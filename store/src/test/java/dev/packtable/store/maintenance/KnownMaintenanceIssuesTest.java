@@ -37,7 +37,11 @@ import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.table.CellKey;
+import dev.packtable.table.ContentTable;
 import dev.packtable.table.KnownIssue;
+import dev.packtable.table.memory.InMemoryContentTable;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -45,6 +49,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +58,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.internal.storage.pack.DeltaEncoder;
 import org.eclipse.jgit.lib.ObjectId;
@@ -85,6 +91,30 @@ class KnownMaintenanceIssuesTest {
     @AfterEach
     void closeStore() {
         fixture.store.close();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void pausedDeletionKeepsRecoveredChunks() {
+        Runnable rollback = ((InMemoryMetadataTable) fixture.tables.metadata()).createRollback();
+        ContentTable pausingChunks = new InMemoryContentTable() {
+            @Override
+            public void delete(List<CellKey> keys) {
+                rollback.run();
+                fixture.chunks.delete(keys);
+            }
+        };
+        Queue<Runnable> scheduledTasks = new ConcurrentLinkedQueue<>();
+        StoreRuntime runtime = createRuntime("schedule", arguments -> scheduledTasks.add((Runnable) arguments[1]));
+        var deletions = new DeletionQueue(pausingChunks, Duration.ZERO, new BackgroundTasks(runtime), 1 << 20);
+        var compactor = new Compactor(new MemoryBudget(runtime.getMemory()), deletions);
+        Pool pool = readState().getPool();
+        assertThat(compactor.compact(pool, pool.getManifest().getSegments(), ProgressListener.NONE))
+                .isTrue();
+
+        runQueuedTasks(scheduledTasks);
+
+        assertFixed("no replica has a good copy", () -> fixture.assertCloneIsExact(UPSTREAM));
     }
 
     @Test
@@ -218,16 +248,33 @@ class KnownMaintenanceIssuesTest {
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
     void detachAcceptsManyRefs() throws IOException {
-        pushTags(6_000);
+        pushTags(2_000);
+
+        assertFixed("refs exceed the limit", () -> runWithSmallHeap(DETACH));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void gcAcceptsSegmentOfLargerFrontend() throws IOException {
+        ObjectId tip = history.createCommit(
+                IntStream.range(0, 6_000).boxed().collect(Collectors.toMap("file%d"::formatted, Object::toString)),
+                base);
+        fixture.push(UPSTREAM, MAIN, history.createCommit(Map.of("a", "garbage"), tip));
+        fixture.push(UPSTREAM, MAIN, tip);
+
+        assertFixed("objects exceed the limit", () -> runWithSmallHeap(GC));
+    }
+
+    private void runWithSmallHeap(MaintenanceTask task) {
         var memory =
-                new MemoryPool(MemoryLayout.forHeap(8L << 20), duration -> Tasks.sleep(StoreFixture.RUNTIME, duration));
-        try (var store = new TableRepositoryStore(
-                fixture.tables,
-                StoreFixture.createOptions(directory, false),
-                createRuntime("getMemory", _ -> memory))) {
-            assertFixed(
-                    "refs exceed the limit",
-                    () -> store.runMaintenance(UPSTREAM, Set.of(DETACH), ProgressListener.NONE));
+                new MemoryPool(MemoryLayout.forHeap(2L << 20), duration -> Tasks.sleep(StoreFixture.RUNTIME, duration));
+        runWithRuntime(task, createRuntime("getMemory", _ -> memory));
+    }
+
+    private MaintenanceReport runWithRuntime(MaintenanceTask task, StoreRuntime runtime) {
+        try (var store =
+                new TableRepositoryStore(fixture.tables, StoreFixture.createOptions(directory, false), runtime)) {
+            return store.runMaintenance(UPSTREAM, Set.of(task), ProgressListener.NONE);
         }
     }
 
@@ -263,10 +310,7 @@ class KnownMaintenanceIssuesTest {
                 "exceeds",
                 arguments -> arguments[0] == Threshold.DELTA_SEARCH_OBJECT_COUNT
                         || StoreFixture.RUNTIME.exceeds((Threshold) arguments[0], (long) arguments[1]));
-        try (var store =
-                new TableRepositoryStore(fixture.tables, StoreFixture.createOptions(directory, false), runtime)) {
-            return store.runMaintenance(UPSTREAM, Set.of(task), ProgressListener.NONE);
-        }
+        return runWithRuntime(task, runtime);
     }
 
     private void pushTags(int count) throws IOException {
