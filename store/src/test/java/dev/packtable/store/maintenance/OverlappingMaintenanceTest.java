@@ -56,7 +56,7 @@ class OverlappingMaintenanceTest {
                 return pools.getRuntime().getEpochMillis();
             }
 
-            /** The only such task is the renewal of a lease. */
+            // The only such task is the renewal of a lease.
             @Override
             public void startIoTask(Runnable task) {}
 
