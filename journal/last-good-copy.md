@@ -1,0 +1,15 @@
+# A move deleted the last good copy
+
+**Found by** a model tester of the replicated table.
+
+**Symptom.** B missed a push. C went down with a good disk, and a bit flipped in A's copy. D replaced C after `dead_node_timeout`. C returned and deleted the chunk, and clones got 500.
+
+**Cause.** `CellCopier` treated a cell with only a corrupt copy like a deleted one. D's catch-up therefore completed, which ended the move. Anti-entropy dropped its hint in the same way.
+
+**Fix.** A cell of which only corrupt copies were found is deferred until every replica has answered. The catch-up stays incomplete, and the hint stays with the peer. A cell that is corrupt everywhere blocks nothing.
+
+**Rejected without building it:** finishing the move, and having C hand over its cells before it deletes them. Until C returned, B and D would be a read quorum that calls an acknowledged cell absent. C would also bring back everything that was deleted while it was down.
+
+**Cost.** The move waits while C is down. Meanwhile the tablet needs both A and B, although D has all its other cells, and D scans its keys again after every 5 s. `remove-node` ends the wait once C has been unreachable for `dead_node_timeout`; if C returns after that, it still deletes its copy. `PullHints.after_sequence`, which pages past kept hints, is sent from cluster version 3.
+
+**Tests.** `LastGoodCopyTest`: four of its six cases fail without the fix, and the other two check that the wait ends.

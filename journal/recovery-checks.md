@@ -1,0 +1,15 @@
+# `recover-tablet` discarded serving replicas
+
+**Found by** a model tester of disk faults. The stale map below was found by reading every place that deletes cells.
+
+**Symptom.** Run from a machine that could not reach two serving nodes, the command reduced healthy tablets to one replica. In 1 of 6 runs, that undid 28 acknowledged pushes.
+
+**Cause.** The command trusted its own pings, and the node checked nothing.
+
+**Fix.** `TabletRecovery` collects the replicas' reports on the node. It refuses if they have a quorum, if the group still has a working leader, or if another replica is better than the survivor. It also refuses while the node's map is older than the command's: a placement group recovered from that map would undo finished moves, and their destinations would delete their cells. A resent request succeeds without a second recovery.
+
+If a partition separates the command and the survivor together from the other nodes, nothing can tell that from their loss. The runbook's first step, stopping the lost nodes, covers it.
+
+**Cost.** One more round of pings per tablet, which times out after 2 s.
+
+**Tests.** `TabletRecoveryTest`.

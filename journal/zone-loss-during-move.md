@@ -1,0 +1,21 @@
+# The loss of one zone stopped a group that was moving
+
+**Found by** model testers of the replicated table and of the operator's tools.
+
+**Symptom.** A zone was lost just after `add-node` had promoted a node in it. Up to 25 of 60 repositories stayed unreadable, and `recover-tablet` said that every tablet had a quorum.
+
+**Cause.** A move from C to D passes through the voters A, B, C and D, of which C and D share a zone. MicroRaft then elects with three, and commits on two, so C and D alone could also acknowledge a write. `ClusterReports.hasQuorum` counted the three replicas in the map.
+
+**Options.**
+
+1. Remove C before promoting D. Rejected by reasoning: with two voters, the loss of either node stops the group, which is worse.
+2. Promote only under a leader outside the zone, which can remove C with B alone. This was the first fix, and it was not enough: in the simulation, the group still stopped if the zone was lost before the promotion had committed, since that takes three of four.
+3. In addition, commit the promotion once A and B hold it. That is safe because every majority of the former three voters, and every three of the four, includes A or B. MicroRaft has no such option, so the leader delivers an acknowledgement of exactly that entry in C's name, and removes C as soon as it commits.
+
+**Fix.** Option 3. A leader that an election puts into the shared zone ignores the acknowledgements of the other voter there. `hasQuorum` counts the voters in the most complete reachable log, and a recovery compares logs by term before length.
+
+**What remains.** If A also loses its leadership in those milliseconds, A and B cannot elect a leader. Nor may they restart the group by themselves, since B could still form a quorum with C and D when a partition ends. The group waits for the zone, or for `recover-tablet`, which loses nothing.
+
+**Cost.** Up to one more leadership transfer per move. Reports have two new fields, which 0.2.0 ignores. A leader that runs 0.2.0 still has the bug.
+
+**Tests.** `ZoneLossDuringMoveTest`. Five cases fail on the former code. The sixth fails when the rule on acknowledgements is removed.
