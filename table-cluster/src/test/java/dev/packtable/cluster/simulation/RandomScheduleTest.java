@@ -14,7 +14,15 @@ class RandomScheduleTest {
     private static final int FAULT_COUNT = 15;
 
     static LongStream getSeeds() {
-        String[] bounds = System.getProperty("simulation.seeds", "1..200").split("\\.\\.", 2);
+        return parseSeeds("1..200");
+    }
+
+    static LongStream getOverlappingFaultSeeds() {
+        return parseSeeds("1..40");
+    }
+
+    private static LongStream parseSeeds(String defaultRange) {
+        String[] bounds = System.getProperty("simulation.seeds", defaultRange).split("\\.\\.", 2);
         return LongStream.rangeClosed(Long.parseLong(bounds[0]), Long.parseLong(bounds[1]));
     }
 
@@ -28,6 +36,22 @@ class RandomScheduleTest {
     @ValueSource(longs = {1, 2, 3, 4, 5})
     void invariantsHoldWhenPeersArePingedRoundRobin(long seed) {
         runSchedule(new SimulatedCluster(seed, 18, 36));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("getOverlappingFaultSeeds")
+    void invariantsHoldWhenFaultsOverlapMoves(long seed) {
+        SimulatedCluster cluster = new SimulatedCluster(seed, 3 + (int) (seed % 2));
+        Workload workload = new Workload(cluster);
+        OverlappingFaults faults = new OverlappingFaults(cluster, workload.acknowledgedCells);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+
+        for (int count = 0; count < FAULT_COUNT; count++) {
+            faults.runStep();
+        }
+        faults.endFaults();
+
+        assertRecovery(cluster, workload);
     }
 
     @Test
@@ -48,14 +72,18 @@ class RandomScheduleTest {
             faults.injectFault();
             simulation.runFor(Duration.ofMillis(simulation.random.nextInt(3000)));
         }
+        assertRecovery(cluster, workload);
+        return simulation.getEventCount();
+    }
+
+    private static void assertRecovery(SimulatedCluster cluster, Workload workload) {
         workload.stop();
-        simulation.runFor(SimulatedNode.DEAD_NODE_TIMEOUT.multipliedBy(2));
+        cluster.simulation.runFor(SimulatedNode.DEAD_NODE_TIMEOUT.multipliedBy(2));
         cluster.runUntilCaughtUp();
         cluster.assertFullyReplicated(workload.acknowledgedCells);
         cluster.client.assertRowsReadable(workload.acknowledgedCells);
         int countBefore = workload.getHighestCount();
         cluster.client.await(workload.incrementCounter(cluster.client));
         assertThat(countBefore).isGreaterThan(10).isLessThan(workload.getHighestCount());
-        return simulation.getEventCount();
     }
 }
