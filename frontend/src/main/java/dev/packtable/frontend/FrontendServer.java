@@ -3,6 +3,7 @@ package dev.packtable.frontend;
 import dev.packtable.frontend.access.Authenticator;
 import dev.packtable.frontend.access.ForgeClient;
 import dev.packtable.frontend.access.LfsServer;
+import dev.packtable.frontend.access.NameHistory;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.access.SshAuthorizer;
@@ -64,7 +65,8 @@ public final class FrontendServer implements AutoCloseable {
         Heartbeats heartbeats = new Heartbeats();
         AdmissionController admission = new AdmissionController(limits.admission(), memory, services.registry());
         TokenSigner signer = new TokenSigner(config.tokenSigningKey());
-        Authenticator authenticator = new Authenticator(config.adminToken(), signer);
+        NameHistory names = new NameHistory(services.metadata());
+        Authenticator authenticator = new Authenticator(config.adminToken(), signer, names);
         RepositoryAccess access = new RepositoryAccess(services.store());
         ForgeClient forge = new ForgeClient(signer, ForgeClient.DEFAULT_TIMEOUT);
         PushAuthorizer pushAuthorizer = new PushAuthorizer(config.forge().preReceiveUrl(), forge);
@@ -75,7 +77,7 @@ public final class FrontendServer implements AutoCloseable {
         RequestStatistics statistics = new RequestStatistics(services.registry());
 
         routes.addAll(new SmartHttpRoutes(authenticator, protocol).listRoutes());
-        routes.addAll(new ApiRoutes(authenticator, admission)
+        routes.addAll(new ApiRoutes(authenticator, admission, names)
                 .listRoutes(services.store(), access, pushAuthorizer, sshKeys, services.metadata(), heartbeats));
         routes.addAll(new LfsRoutes(authenticator, admission, lfs).listRoutes());
         routes.addAll(new OperatorRoutes(services, authenticator, statistics, isDraining::get).listRoutes());

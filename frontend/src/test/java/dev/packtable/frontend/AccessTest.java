@@ -9,6 +9,8 @@ import dev.packtable.frontend.access.ForgeUrls;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.TokenSigner;
+import dev.packtable.store.MaintenanceReport;
+import dev.packtable.store.RepositoryName;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
@@ -227,6 +229,25 @@ final class AccessTest extends FrontendTestBase {
                         Duration.ZERO,
                         FrontendLimits.createDefault()))
                 .hasMessageContaining("without TLS");
+    }
+
+    @Test
+    void maintenanceReportNamesRepositoryOfIdPattern() throws Exception {
+        frontend.start(directory);
+        frontend.callApi("POST", "/repositories", "{'name':'user/sibling','fork_of':'acme/app'}")
+                .assertStatus(201);
+        String token = createToken(
+                Permission.ADMIN,
+                "id:" + frontend.callApi("GET", APP, "").getJson().get("id").asText());
+        List<RepositoryName> names = Stream.of("acme/app", "user/sibling", "user/deleted")
+                .map(RepositoryName::new)
+                .toList();
+        frontend.interceptor.replacements.put(
+                "runMaintenance", () -> new MaintenanceReport(0, 1, 0, 1, List.of(), names, List.of()));
+
+        assertThat(frontend.callApi(token, "POST", APP + "/-/maintenance", "{'tasks':['verify']}")
+                        .getText())
+                .contains("\"affected_repositories\":[\"acme/app\"]");
     }
 
     private List<String> collectAnswers(String token) throws Exception {

@@ -8,6 +8,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import dev.packtable.frontend.access.ForgeClient;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.PushPolicy;
+import dev.packtable.store.PushRequest;
+import dev.packtable.store.RefCommand;
+import dev.packtable.store.RepositoryName;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import java.io.IOException;
@@ -16,6 +21,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -169,6 +175,49 @@ final class PreReceiveTest extends FrontendTestBase {
         inspection = () -> runningCounts.add(frontend.readGauge("packtable.admission.running", "workload", "small"));
         createTopicBranch().assertStatus(200);
         assertThat(runningCounts).containsExactly(0.0);
+    }
+
+    @Test
+    void tokenReadsBranchThatIsDeletedDuringCallbackUntilGc() throws Exception {
+        String newId = commitFile("directory/file", "content");
+        runGit("-C work push " + frontend.getGitUrl() + " main:topic");
+        RepositoryName name = new RepositoryName("acme/app");
+        var deletion = new RefCommand("refs/heads/topic", ObjectId.fromString(newId), ObjectId.zeroId());
+        List<String> answers = new CopyOnWriteArrayList<>();
+        inspection = () -> {
+            String mergeId =
+                    new ObjectMapper().readTree(requestBody).findValue("new_id").asText();
+            frontend.store
+                    .open(name)
+                    .push(
+                            new PushRequest(List.of(deletion), true, /* isAdmin= */ true, PushPolicy.ALLOW_ALL, "test"),
+                            null,
+                            ProgressListener.NONE);
+            answers.add(readFile(getObjectToken(), mergeId, "directory/file"));
+            frontend.callApi("POST", APP + "/-/maintenance", "{'tasks':['gc']}");
+            return answers.add(readFile(getObjectToken(), mergeId, "directory/file"));
+        };
+        frontend.callApi(
+                "POST",
+                APP + "/-/merge",
+                "{'ref':'refs/heads/main','old_id':'%s','revision':'topic','message':'m','author':{'name':'A','email':'a@example.com'}}"
+                        .formatted(tipId));
+        assertThat(answers).containsExactly("content", "503");
+    }
+
+    @Test
+    void tokenReadsArchiveThatDescribesPushedCommit() throws Exception {
+        commitFile(".gitattributes", "VERSION export-subst\n");
+        commitFile("VERSION", "<$Format:%(describe)$>");
+        runScript("git tag -m v1 v1 HEAD~; git branch topic $(git commit-tree -p HEAD~ -m topic HEAD~:)");
+        pushAll();
+        String newId = runScript("git commit -q --allow-empty -m new; git merge -q -m merge topic; git rev-parse HEAD");
+        List<String> archives = new CopyOnWriteArrayList<>();
+        inspection = () -> archives.add(
+                frontend.callApi(getObjectToken(), "GET", APP + "/-/archive?format=tar&revision=" + newId, "")
+                        .getText());
+        pushAll();
+        assertThat(archives.getFirst()).contains("<" + runGit("-C work describe") + ">");
     }
 
     private TestFrontend.Response createTopicBranch() throws Exception {

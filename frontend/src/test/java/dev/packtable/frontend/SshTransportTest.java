@@ -169,6 +169,31 @@ final class SshTransportTest extends TransportTestBase {
     }
 
     @Test
+    void keyThatIsDeletedDuringUploadPushesNothing() throws Exception {
+        runGit("init -q -b main work");
+        String commitId = commitFile("file", "content");
+        runScript("echo main | git pack-objects -q --revs --stdout > ../pack");
+        String commandLine = environment.get("GIT_SSH_COMMAND") + " -p "
+                + frontend.server.getSshPort().orElseThrow() + " git@127.0.0.1 git-receive-pack acme/app.git";
+        Process client = new ProcessBuilder(commandLine.split(" ")).start();
+        try {
+            try (OutputStream input = client.getOutputStream()) {
+                input.write(
+                        TestFrontend.encodeLines(ZERO_ID + " " + commitId + " refs/heads/main\0report-status", "0000")
+                                .getBytes(UTF_8));
+                input.flush();
+                waitUntil(() -> frontend.interceptor.openCount.get() == 2);
+                frontend.callApi("DELETE", "/ssh-keys/" + keyId, "").assertStatus(204);
+                Files.copy(directory.resolve("pack"), input);
+            }
+            assertThat(client.getInputStream()).asString(UTF_8).contains("not registered");
+        } finally {
+            client.destroyForcibly();
+        }
+        assertThat(read("refs").getText()).doesNotContain(commitId);
+    }
+
+    @Test
     void refusesBadKeysAndPagesTheRest() throws Exception {
         addKey(generateKey("rsa", 1024)).assertStatus(400);
         addKey("ssh-ed25519 AAAA").assertStatus(400);

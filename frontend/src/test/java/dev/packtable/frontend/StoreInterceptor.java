@@ -7,11 +7,13 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** Counts and replaces calls of a store and of its repositories, by method name. */
 final class StoreInterceptor {
     final Map<String, Callable<Object>> replacements = new ConcurrentHashMap<>();
     final AtomicInteger openCount = new AtomicInteger();
+    volatile Consumer<String> beforeCall = _ -> {};
 
     void injectFailure(String methodName, RuntimeException failure) {
         replacements.put(methodName, () -> {
@@ -22,6 +24,7 @@ final class StoreInterceptor {
     <T> T wrap(Class<T> type, T target) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    beforeCall.accept(method.getName());
                     if (method.getName().equals("open")) {
                         openCount.incrementAndGet();
                     }

@@ -13,6 +13,7 @@ import dev.packtable.store.RefCommand;
 import dev.packtable.store.RepositoryName;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -183,6 +184,27 @@ final class WireProtocolTest extends FrontendTestBase {
         runGit("-c protocol.version=2 clone -q "
                 + frontend.getGitUrl(TestFrontend.createToken(Permission.READ, "*"), "acme/app") + " clone");
         assertThat(runGit("-C clone symbolic-ref HEAD")).doesNotContain("embargo");
+    }
+
+    @Test
+    void goGitGetsObjectsThatItsUndeclaredShallowCloneLacks() throws Exception {
+        commitFile("unchanged", "content\n");
+        String haveId = commitFile("README", "second\n");
+        pushAll();
+        runGit("clone -q --depth=1 " + frontend.getGitUrl() + " clone");
+        String revertId = commitFile("README", "first\n");
+        pushAll();
+
+        String response = frontend.callService(
+                        "upload-pack",
+                        0,
+                        encodeLines("want " + revertId + " agent=go-git/4.x", "0000", "have " + haveId, "done"))
+                .getText();
+        String pack = response.substring(response.indexOf("PACK"));
+        Files.writeString(directory.resolve("pack"), pack, ISO_8859_1);
+        assertThat(runScript("cd ../clone; git unpack-objects -q < ../pack; git cat-file blob " + revertId + ":README"))
+                .isEqualTo("first");
+        assertThat(pack).as("a pack of 3 objects").startsWith("PACK\0\0\0\2\0\0\0\3");
     }
 
     private String listRefs(String... arguments) throws Exception {

@@ -3,6 +3,10 @@ package dev.packtable.frontend;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.frontend.access.Permission;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.table.UnavailableException;
+import java.io.IOException;
 import java.net.Socket;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +33,57 @@ final class WriteOutcomeTest extends FrontendTestBase {
                     .contains("ok refs/heads/topic");
         }
         assertThat(runGit("ls-remote " + frontend.getGitUrl())).doesNotContain("topic");
+    }
+
+    @Test
+    void resentPushIsNeitherRejectedNorAcknowledged() throws Exception {
+        assertThat(sendTopicDeletion(TestFrontend.ADMIN_TOKEN)).contains("ok refs/heads/topic");
+        commitFile("file", "later");
+        runGit("-C work push -q " + frontend.getGitUrl() + " main:topic");
+
+        assertThat(sendTopicDeletion(TestFrontend.ADMIN_TOKEN))
+                .contains("outcome unknown")
+                .doesNotContain("refs/heads/topic");
+        assertThat(sendTopicDeletion(TestFrontend.createToken(Permission.WRITE, "*")))
+                .contains("ng refs/heads/topic");
+    }
+
+    @Test
+    void olderEqualPushDoesNotHideLostRace() throws Exception {
+        sendTopicDeletion(TestFrontend.ADMIN_TOKEN);
+        runGit("-C work push -q " + frontend.getGitUrl() + " main:topic");
+        commitFile("file", "later");
+        runGit("-C work push -q " + frontend.getGitUrl() + " main:topic");
+
+        assertThat(sendTopicDeletion(TestFrontend.ADMIN_TOKEN)).contains("ng refs/heads/topic");
+    }
+
+    @Test
+    void maintenanceIsRefusedOnlyBeforeItsDetach() throws Exception {
+        String body = "{'tasks':['detach','gc','compact']}";
+        frontend.storeMetadataInterceptor.injectFailure("read", new UnavailableException("no quorum"));
+        frontend.callApi("POST", APP + "/-/maintenance", body).assertStatus(503);
+        frontend.storeMetadataInterceptor.replacements.clear();
+
+        long oldPoolId = readPoolId();
+        frontend.storeMetadataInterceptor.beforeCall = methodName -> {
+            if (methodName.equals("write") && readPoolId() != oldPoolId) {
+                frontend.storeMetadataInterceptor.injectFailure("read", new UnavailableException("no quorum"));
+            }
+        };
+        frontend.callApi("POST", APP + "/-/maintenance", body).assertStatus(504);
+    }
+
+    private long readPoolId() {
+        return frontend.store.open(new RepositoryName("acme/app")).getVersion().poolId();
+    }
+
+    private String sendTopicDeletion(String token) throws IOException {
+        String commands = encodeTopicDeletion();
+        try (Socket socket = frontend.sendRaw(
+                formatPushHead(token) + "Content-Length: " + commands.length() + "\r\n\r\n" + commands)) {
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
     }
 
     private String encodeTopicDeletion() {

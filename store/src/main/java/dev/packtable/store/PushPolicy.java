@@ -2,11 +2,14 @@ package dev.packtable.store;
 
 import java.util.Map;
 
-/** The caller's veto over a push. It runs once, after the store's own checks and before anything is published. */
+/** The caller's veto over a push. */
 @FunctionalInterface
 public interface PushPolicy {
     PushPolicy ALLOW_ALL = _ -> Map.of();
 
-    /** Returns the reason for each rejected command, by ref name. */
+    /** Returns the reason for each rejected command, by ref name. It runs once, after the store's own checks. */
     Map<String, String> findRejections(PendingPush push);
+
+    /** Throws if the pusher has lost its access. It runs just before each attempt to commit. */
+    default void checkAccess() {}
 }

@@ -32,6 +32,7 @@ public final class RequestContext {
     private final BooleanSupplier isCancelled;
     private final Account input;
     private final Account query;
+    private volatile boolean hasCommitted;
 
     /** {@code maxRequestBytes} limits the request's parsed input, and separately the data of its query. */
     public RequestContext(
@@ -72,6 +73,17 @@ public final class RequestContext {
     public static void checkCancelled() {
         yieldCpu();
         throwIfCancelled();
+    }
+
+    /** Records that the request has changed a repository, so that no later failure is reported as a refusal. */
+    public static void recordCommit() {
+        if (CURRENT.isBound()) {
+            CURRENT.get().context.hasCommitted = true;
+        }
+    }
+
+    public static boolean hasCommitted() {
+        return CURRENT.isBound() && CURRENT.get().context.hasCommitted;
     }
 
     private static void throwIfCancelled() {

@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 public final class Authenticator {
     private final byte[] adminToken;
     private final TokenSigner signer;
+    private final NameHistory names;
 
-    public Authenticator(String adminToken, TokenSigner signer) {
+    public Authenticator(String adminToken, TokenSigner signer, NameHistory names) {
+        this.names = names;
         this.adminToken = adminToken.getBytes(UTF_8);
         this.signer = signer;
     }
@@ -47,7 +49,7 @@ public final class Authenticator {
     private Optional<Grant> findGrant(String token) {
         return MessageDigest.isEqual(token.getBytes(UTF_8), adminToken)
                 ? Optional.of(Grant.CLUSTER_ADMIN)
-                : signer.verifyToken(token);
+                : signer.verifyToken(token, names);
     }
 
     private static String decodeBase64(String credentials) {

@@ -8,6 +8,7 @@ import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +19,15 @@ import org.jspecify.annotations.Nullable;
  *     {@code id:ID} for one repository under any name
  * @param quarantineId names the pending push whose objects the pre-receive callback may read
  * @param excludesPublic whether even a public repository is unreadable outside the scope
+ * @param nameBinding is null if an exact name matches whichever repository has it
  */
 public record Grant(
         String subject,
         Permission permission,
         List<String> repositories,
         @Nullable String quarantineId,
-        boolean excludesPublic) {
+        boolean excludesPublic,
+        NameHistory.@Nullable Binding nameBinding) {
     /** The HTTP request header with the argument of {@link #restrictToRepository}. */
     public static final String REPOSITORY_ID_HEADER = "Packtable-Repository-Id";
 
@@ -51,18 +54,39 @@ public record Grant(
     }
 
     public Grant(String subject, Permission permission, List<String> repositories, @Nullable String quarantineId) {
-        this(subject, permission, repositories, quarantineId, /* excludesPublic= */ false);
+        this(subject, permission, repositories, quarantineId, /* excludesPublic= */ false, null);
     }
 
-    /** Returns whether a name pattern gives {@code required} on whichever repository has {@code name}. */
+    /** Returns whether a name pattern gives {@code required} on {@code name} itself. Check an existing repository with the overload. */
     public boolean allows(Permission required, RepositoryName name) {
         return permission.compareTo(required) >= 0
                 && repositories.stream().anyMatch(pattern -> matchesPattern(pattern, name.value()));
     }
 
     public boolean allows(Permission required, Repository repository) {
-        return allows(required, repository.getSettings().name())
-                || (permission.compareTo(required) >= 0 && repositories.contains(ID_PREFIX + repository.getId()));
+        RepositoryName name = repository.getSettings().name();
+        return (permission.compareTo(required) >= 0 && repositories.contains(ID_PREFIX + repository.getId()))
+                || (allows(required, name)
+                        && findNameBinding(name)
+                                .map(binding -> binding.accepts(repository))
+                                .orElse(true));
+    }
+
+    /** Returns the binding unless a wildcard pattern matches {@code name}. */
+    Optional<NameHistory.Binding> findNameBinding(RepositoryName name) {
+        return Optional.ofNullable(nameBinding)
+                .filter(_ -> repositories.stream()
+                        .noneMatch(pattern -> pattern.endsWith("*") && matchesPattern(pattern, name.value())));
+    }
+
+    boolean hasExactName() {
+        return listNamePatterns().stream().anyMatch(pattern -> !pattern.endsWith("*"));
+    }
+
+    Grant bindNames(NameHistory.Binding binding) {
+        return hasExactName()
+                ? new Grant(subject, permission, repositories, quarantineId, excludesPublic, binding)
+                : this;
     }
 
     public boolean canRead(Repository repository) {
@@ -79,7 +103,7 @@ public record Grant(
         }
         requireClusterAdmin();
         return new Grant(
-                subject, permission, List.of(ID_PREFIX + repositoryId), quarantineId, /* excludesPublic= */ true);
+                subject, permission, List.of(ID_PREFIX + repositoryId), quarantineId, /* excludesPublic= */ true, null);
     }
 
     public List<String> listNamePatterns() {

@@ -1,5 +1,6 @@
 package dev.packtable.frontend.access;
 
+import dev.packtable.store.PendingPush;
 import dev.packtable.store.PushPolicy;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
@@ -8,6 +9,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +29,13 @@ public final class PushAuthorizer {
         callback = preReceiveUrl == null ? null : new PreReceiveCallback(preReceiveUrl, forge);
     }
 
-    /** {@code grant} must have write permission on {@code repository}. */
-    public PushRequest createRequest(Repository repository, Grant grant, Proposal proposal) {
+    /** {@code grant} must have write permission on {@code repository}. At the commit, {@code grantReader} must give no less. */
+    public PushRequest createRequest(
+            Repository repository, Grant grant, Supplier<Grant> grantReader, Proposal proposal) {
         return createRequest(
                 repository,
                 grant,
+                grantReader,
                 proposal,
                 proposal.isImport()
                         ? proposal.commands().stream().map(RefCommand::name).collect(Collectors.toSet())
@@ -40,17 +44,32 @@ public final class PushAuthorizer {
 
     /** Throws if there are {@code forcedRefNames} and {@code grant} lacks admin permission. */
     public PushRequest createRequest(
-            Repository repository, Grant grant, Proposal proposal, Set<String> forcedRefNames) {
+            Repository repository,
+            Grant grant,
+            Supplier<Grant> grantReader,
+            Proposal proposal,
+            Set<String> forcedRefNames) {
         if (!forcedRefNames.isEmpty()) {
             grant.requirePermission(Permission.ADMIN, repository);
         }
-        PushPolicy policy = push -> callback == null
-                ? Map.of()
-                : callback.findRejections(repository.getSettings().name(), grant, push, proposal.options());
+        boolean isAdmin = grant.allows(Permission.ADMIN, repository);
+        PushPolicy policy = new PushPolicy() {
+            @Override
+            public Map<String, String> findRejections(PendingPush push) {
+                return callback == null
+                        ? Map.of()
+                        : callback.findRejections(repository.getSettings().name(), grant, push, proposal.options());
+            }
+
+            @Override
+            public void checkAccess() {
+                grantReader.get().requirePermission(isAdmin ? Permission.ADMIN : Permission.WRITE, repository);
+            }
+        };
         return new PushRequest(
                 proposal.commands(),
                 proposal.isAtomic(),
-                grant.allows(Permission.ADMIN, repository),
+                isAdmin,
                 policy,
                 (proposal.isImport() ? "import:" : "") + grant.subject(),
                 forcedRefNames,

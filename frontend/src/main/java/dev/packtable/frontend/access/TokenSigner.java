@@ -14,9 +14,11 @@ import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.packtable.store.InvalidRequestException;
+import java.math.BigDecimal;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Date;
 import java.util.List;
 import java.util.Locale;
@@ -58,6 +60,11 @@ public final class TokenSigner {
     public String createToken(Grant grant, Duration lifetime) {
         return signClaims(startClaims(grant, lifetime)
                 .audience(AUDIENCE)
+                .claim(
+                        "iat",
+                        grant.hasExactName()
+                                ? BigDecimal.valueOf(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()), 6)
+                                : null)
                 .claim(QUARANTINE_CLAIM, grant.quarantineId())
                 .build());
     }
@@ -94,22 +101,34 @@ public final class TokenSigner {
     }
 
     /** Returns nothing if {@code token} is malformed, wrongly signed, expired or not yet valid. */
-    Optional<Grant> verifyToken(String token) {
+    Optional<Grant> verifyToken(String token, NameHistory names) {
         try {
             SignedJWT jwt = SignedJWT.parse(token);
             JWTClaimsSet claims = processor.process(jwt, null);
-            if (!jwt.getPayload().toJSONObject().entrySet().stream().allMatch(TokenSigner::hasValidType)
+            Map<String, Object> payload = jwt.getPayload().toJSONObject();
+            if (!payload.entrySet().stream().allMatch(TokenSigner::hasValidType)
                     || !claims.getExpirationTime().toInstant().isAfter(Instant.now())) {
                 return Optional.empty();
             }
-            return Optional.of(new Grant(
+            Grant grant = new Grant(
                     claims.getSubject(),
                     Permission.valueOf(claims.getStringClaim(PERMISSION_CLAIM).toUpperCase(Locale.ROOT)),
                     claims.getStringListClaim(REPOSITORIES_CLAIM),
-                    claims.getStringClaim(QUARANTINE_CLAIM)));
+                    claims.getStringClaim(QUARANTINE_CLAIM));
+            return Optional.of(
+                    payload.get("iat") instanceof Number seconds
+                            ? grant.bindNames(new NameHistory.Binding(
+                                    names,
+                                    new NameHistory.Issuance(grant.subject(), toEpochMicros(seconds.doubleValue()))))
+                            : grant);
         } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
             return Optional.empty();
         }
+    }
+
+    /** A whole second stands for its end, so that a token that was issued just after a rename never counts as older. */
+    private static long toEpochMicros(double seconds) {
+        return Math.round(seconds * 1e6 + (seconds == Math.rint(seconds) ? 999_999 : 0));
     }
 
     /** Nimbus skips the check of a null time, lets a large time overflow, and converts a numeric subject to a string. */

@@ -73,10 +73,13 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
     private <T> T parseBody(byte[] document, Class<T> type) {
         T body = Json.parseDocument(document, type);
         // A client could otherwise delay its body until long after its token has expired.
-        authenticator
-                .authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION))
-                .requireAuthenticated();
+        readCurrentGrant().requireAuthenticated();
         return body;
+    }
+
+    /** Throws if the token has expired since the request began. */
+    Grant readCurrentGrant() {
+        return authenticator.authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
     }
 
     void sendJson(Object value) throws IOException {

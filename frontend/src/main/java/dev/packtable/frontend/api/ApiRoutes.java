@@ -8,6 +8,7 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import dev.packtable.frontend.access.Authenticator;
 import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.NameHistory;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.AdmissionController;
@@ -51,8 +52,10 @@ public final class ApiRoutes {
 
     private final Authenticator authenticator;
     private final AdmissionController admission;
+    private final NameHistory names;
 
-    public ApiRoutes(Authenticator authenticator, AdmissionController admission) {
+    public ApiRoutes(Authenticator authenticator, AdmissionController admission, NameHistory names) {
+        this.names = names;
         this.authenticator = authenticator;
         this.admission = admission;
     }
@@ -64,7 +67,7 @@ public final class ApiRoutes {
             SshKeyStore keyStore,
             MetadataTable metadata,
             Heartbeats heartbeats) {
-        RepositoryEndpoints repositories = new RepositoryEndpoints(store, access);
+        RepositoryEndpoints repositories = new RepositoryEndpoints(store, access, names);
         MaintenanceEndpoint maintenance = new MaintenanceEndpoint(store, heartbeats);
         RefEndpoints refs = new RefEndpoints(access, pushAuthorizer);
         CommitEndpoints commits = new CommitEndpoints(access, pushAuthorizer);

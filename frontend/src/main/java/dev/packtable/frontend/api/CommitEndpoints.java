@@ -141,6 +141,7 @@ final class CommitEndpoints {
         PushRequest request = pushAuthorizer.createRequest(
                 browsers.target().getRepository(),
                 call.grant(),
+                call::readCurrentGrant,
                 new PushAuthorizer.Proposal(List.of(command), true, List.of()));
         RefEndpoints.requireUpdated(
                 request.commands(),

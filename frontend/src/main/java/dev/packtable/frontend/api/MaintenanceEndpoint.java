@@ -16,6 +16,7 @@ import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.RepositoryStore;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +45,7 @@ final class MaintenanceEndpoint {
             List<String> affectedRepositories,
             List<String> repairedRepositories) {
         /** The report covers the whole pool, so counts, names and IDs are limited to what {@code grant} may see. */
-        static ReportJson from(MaintenanceReport report, Grant grant) {
+        static ReportJson from(MaintenanceReport report, Grant grant, Predicate<RepositoryName> isInScope) {
             return new ReportJson(
                     grant.isClusterAdmin() ? report.removedObjectCount() : null,
                     grant.isClusterAdmin() ? report.verifiedObjectCount() : null,
@@ -54,15 +56,12 @@ final class MaintenanceEndpoint {
                                     .map(ObjectId::name)
                                     .toList()
                             : List.of(),
-                    listReadableNames(report.affectedRepositories(), grant),
-                    listReadableNames(report.repairedRepositories(), grant));
+                    listReadableNames(report.affectedRepositories(), isInScope),
+                    listReadableNames(report.repairedRepositories(), isInScope));
         }
 
-        private static List<String> listReadableNames(List<RepositoryName> names, Grant grant) {
-            return names.stream()
-                    .filter(name -> grant.allows(Permission.READ, name))
-                    .map(RepositoryName::value)
-                    .toList();
+        private static List<String> listReadableNames(List<RepositoryName> names, Predicate<RepositoryName> isInScope) {
+            return names.stream().filter(isInScope).map(RepositoryName::value).toList();
         }
     }
 
@@ -87,11 +86,22 @@ final class MaintenanceEndpoint {
                         permissionCheck,
                         tasks,
                         call.grant().isClusterAdmin() ? progress : ProgressListener.NONE),
-                call.grant());
+                call.grant(),
+                name -> isInScope(call, name));
         if (String.valueOf(call.exchange().getHeader(HttpHeaderNames.ACCEPT)).contains(STREAM_TYPE)) {
             streamProgress(call.exchange(), maintenance);
         } else {
             call.sendJson(maintenance.apply(ProgressListener.NONE));
+        }
+    }
+
+    private boolean isInScope(ApiCall call, RepositoryName name) {
+        try {
+            return call.grant().isClusterAdmin()
+                    || name.equals(call.getRepositoryName())
+                    || call.grant().allows(Permission.READ, store.open(name));
+        } catch (RepositoryNotFoundException _) {
+            return call.grant().allows(Permission.READ, name);
         }
     }
 

@@ -109,7 +109,11 @@ final class RefEndpoints {
         Repository repository = access.openReadable(call.grant(), call.getRepositoryName());
         permissionCheck.accept(repository);
         PushRequest request = pushAuthorizer.createRequest(
-                repository, call.grant(), new PushAuthorizer.Proposal(commands, true, List.of()), forcedNames);
+                repository,
+                call.grant(),
+                call::readCurrentGrant,
+                new PushAuthorizer.Proposal(commands, true, List.of()),
+                forcedNames);
         List<RefResult> results = source == null
                 ? repository.push(request, null, ProgressListener.NONE)
                 : repository.pushFrom(source, request);

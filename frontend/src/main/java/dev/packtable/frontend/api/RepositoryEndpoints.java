@@ -1,6 +1,7 @@
 package dev.packtable.frontend.api;
 
 import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.NameHistory;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.request.Json;
@@ -10,6 +11,7 @@ import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
+import dev.packtable.store.RequestContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -23,8 +25,10 @@ import java.util.stream.Stream;
 final class RepositoryEndpoints {
     private final RepositoryStore store;
     private final RepositoryAccess access;
+    private final NameHistory names;
 
-    RepositoryEndpoints(RepositoryStore store, RepositoryAccess access) {
+    RepositoryEndpoints(RepositoryStore store, RepositoryAccess access, NameHistory names) {
+        this.names = names;
         this.store = store;
         this.access = access;
     }
@@ -46,6 +50,7 @@ final class RepositoryEndpoints {
         Repository repository = change.forkOf() == null
                 ? store.create(settings, change.id())
                 : forkRepository(call.grant(), new RepositoryName(change.forkOf()), name, change);
+        recordCreator(repository, call.grant());
         call.exchange().setStatus(HttpResponseStatus.CREATED.code());
         call.exchange().setHeader(HttpHeaderNames.LOCATION, "/api/v1/repositories/" + name);
         call.sendJson(RepositoryJson.from(repository, call.grant()));
@@ -62,6 +67,7 @@ final class RepositoryEndpoints {
         Stream<Repository> matches = call.grant().listNamePatterns().stream()
                 .sorted()
                 .flatMap(pattern -> listMatches(pattern, prefix, after, pageSize + 1).stream())
+                .filter(repository -> call.grant().allows(Permission.READ, repository))
                 .filter(repository -> listedNames.add(repository.getSettings().name()));
         call.sendJson(Page.collect(
                         matches,
@@ -86,13 +92,25 @@ final class RepositoryEndpoints {
             RepositoryName newName =
                     name.isStaging() ? new RepositoryName(change.name()) : RepositoryName.parseNew(change.name());
             call.grant().requirePermission(Permission.ADMIN, newName);
+            permissionCheck = permissionCheck.andThen(names::recordRelease);
         }
-        call.sendJson(RepositoryJson.from(store.updateSettings(name, permissionCheck, change::applyTo), call.grant()));
+        Repository repository = store.updateSettings(name, permissionCheck, change::applyTo);
+        if (!repository.getSettings().name().equals(name)) {
+            recordCreator(repository, call.grant());
+        }
+        call.sendJson(RepositoryJson.from(repository, call.grant()));
     }
 
     void deleteRepository(ApiCall call) {
-        store.delete(call.getRepositoryName(), call.createPermissionCheck(Permission.ADMIN));
+        store.delete(
+                call.getRepositoryName(),
+                call.createPermissionCheck(Permission.ADMIN).andThen(names::recordRelease));
         call.exchange().setStatus(HttpResponseStatus.NO_CONTENT.code());
+    }
+
+    private void recordCreator(Repository repository, Grant grant) {
+        RequestContext.recordCommit();
+        names.recordCreator(repository, grant);
     }
 
     private Repository forkRepository(

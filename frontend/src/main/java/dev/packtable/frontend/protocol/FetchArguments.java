@@ -77,7 +77,11 @@ final class FetchArguments {
                 filter,
                 flags.contains("thin-pack"),
                 flags.contains("ofs-delta"),
-                flags.contains("include-tag"));
+                flags.contains("include-tag"),
+                // go-git names its shallow commits only in a fetch that has a depth.
+                !isDeepening()
+                        && !isClientShallow()
+                        && flags.stream().anyMatch(flag -> flag.startsWith("agent=go-git/")));
     }
 
     private void parseWant(String argument) {

@@ -3,6 +3,7 @@ package dev.packtable.frontend.request;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.NameTakenException;
 import dev.packtable.store.RepositoryNotFoundException;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.RequestTooLargeException;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.UnavailableException;
@@ -33,7 +34,22 @@ public record Problem(int status, String detail) {
     /** The change may or may not take effect. */
     public static final int UNKNOWN_OUTCOME = 504;
 
+    /** A request that has changed something is never reported as refused. */
     static Problem fromFailure(Throwable failure, String requestId) {
+        Problem problem = classifyFailure(failure, requestId);
+        return problem.isRefusal() && RequestContext.hasCommitted()
+                ? new Problem(
+                        UNKNOWN_OUTCOME,
+                        "outcome unknown: the request failed after a change had taken effect: " + failure.getMessage())
+                : problem;
+    }
+
+    /** Returns whether the status promises that nothing changed. */
+    private boolean isRefusal() {
+        return status < INTERNAL_ERROR || status == UNAVAILABLE;
+    }
+
+    private static Problem classifyFailure(Throwable failure, String requestId) {
         String message = String.valueOf(failure.getMessage());
         return switch (failure) {
             case ProblemException exception -> new Problem(exception.getStatus(), message);

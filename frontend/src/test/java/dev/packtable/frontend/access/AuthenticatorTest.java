@@ -10,6 +10,7 @@ import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.JWSObject;
 import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.MACSigner;
+import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.HashMap;
@@ -25,7 +26,8 @@ final class AuthenticatorTest {
     private static final String SIGNING_KEY = "k".repeat(32);
     private static final Grant GRANT = new Grant("user-1", Permission.READ, List.of("acme/*"));
 
-    private final Authenticator authenticator = new Authenticator(ADMIN_TOKEN, new TokenSigner(SIGNING_KEY));
+    private final Authenticator authenticator =
+            new Authenticator(ADMIN_TOKEN, new TokenSigner(SIGNING_KEY), new NameHistory(new InMemoryMetadataTable()));
 
     @ParameterizedTest
     @ValueSource(strings = {"aud", "sub", "exp", "nbf", "iat", "permission", "repositories"})

@@ -123,6 +123,10 @@ final class CommandSet {
         }
     }
 
+    void checkAccess() {
+        request.policy().checkAccess();
+    }
+
     void rejectIf(Predicate<RefCommand> isRejected, String reason) {
         for (RefCommand command : pending) {
             if (isRejected.test(command)) {

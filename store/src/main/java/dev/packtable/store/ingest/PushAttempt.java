@@ -71,7 +71,7 @@ record PushAttempt(
         if (validator.hasUnconnectedTip(history) && packIndex.tryAddEmptyTree()) {
             return run(Retry.fromStart(commands, retry.isFirst()));
         }
-        ValidatedPush validated = validator.validate(history);
+        ValidatedPush validated = validator.validate(history, defects);
         if (validated.commands().isEmpty()) {
             return new Finished(new PushOutcome(commands.getResults(), null, false));
         }
@@ -95,6 +95,7 @@ record PushAttempt(
         }
         PushCommitter committer = new PushCommitter(snapshot.state(), staged, subject);
         StagedRefs refs = committer.stageRefs(earlierRefs);
+        commands.checkAccess();
         return committer.tryCommit(refs)
                 ? new Finished(new PushOutcome(commands.getResults(), snapshot.state(), staged.hasDroppedHistory()))
                 : new Retry(commands, /* isFirst= */ false, staged, refs);

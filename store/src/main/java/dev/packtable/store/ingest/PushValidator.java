@@ -9,6 +9,7 @@ import dev.packtable.store.RefCommand;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.NumberAllocator;
 import dev.packtable.store.refs.RefSet;
+import dev.packtable.store.refs.RepositoryState;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -30,7 +31,7 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
     }
 
     /** Rejects in {@code commands} what fails a check, and returns the history of the others. */
-    ValidatedPush validate(PushedHistory history) {
+    ValidatedPush validate(PushedHistory history, PushDefects defects) {
         if (hasUnconnectedTip(history)) {
             snapshot.getPool()
                     .checkIndexCellsRetained(number ->
@@ -45,6 +46,7 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
         Set<String> nonFastForwardRefs = findNonFastForwards(history);
         commands.rejectNonFastForwards(snapshot.state(), nonFastForwardRefs);
         checkSizeLimit(history);
+        checkAdoptedObjects(history, defects);
         commands.applyPolicy(() -> new PendingPush(
                 snapshot.state().getPublicId(),
                 commands.getPending(),
@@ -62,19 +64,34 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
                 snapshot, packIndex, match, history, commands.getPending(), listTipIds(), nonFastForwardRefs);
     }
 
-    /** Returns what the new refs reach in the source repository alone. */
-    private RoaringBitmap findBorrowed(PushedHistory history) {
-        if (snapshot.source() == null) {
-            return new RoaringBitmap();
+    private void checkAdoptedObjects(PushedHistory history, PushDefects defects) {
+        RepositoryState source = snapshot.source();
+        if (source == null && match.duplicates().isEmpty()) {
+            return;
         }
+        RoaringBitmap adopted = RoaringBitmap.andNot(
+                source == null ? match.duplicates() : RoaringBitmap.or(match.duplicates(), source.getReachable()),
+                snapshot.state().getReachable());
+        if (!adopted.isEmpty()) {
+            adopted.and(computeReachable(history));
+            new AdoptedObjectChecker(snapshot.getPool(), packIndex.getPack(), match, history, defects)
+                    .checkObjects(adopted);
+        }
+    }
+
+    /** Returns what the new refs reach outside the pack. The repository itself can stop reaching it at any time. */
+    private RoaringBitmap findBorrowed(PushedHistory history) {
+        return RoaringBitmap.andNot(computeReachable(history), match.duplicates());
+    }
+
+    /** Returns the objects of the pool that the new refs reach. */
+    private RoaringBitmap computeReachable(PushedHistory history) {
         NumberedHistory numbered = numberProvisionally(history, listTipIds());
-        RoaringBitmap borrowed = new Graph(snapshot.getPool(), numbered.getNodes())
+        RoaringBitmap reachable = new Graph(snapshot.getPool(), numbered.getNodes())
                 .computeReachable(listTipIds().stream()
                         .map(id -> numbered.getObject(history.getTipHandle(id)))
                         .toList());
-        borrowed.and(snapshot.source().getReachable());
-        borrowed.andNot(snapshot.state().getReachable());
-        return borrowed;
+        return reachable.selectRange(0, NumberAllocator.MAX_NUMBER);
     }
 
     private void checkSizeLimit(PushedHistory history) {

@@ -169,7 +169,7 @@ final class PushedHistory {
 
     /** Returns the handles of a connected tree and of everything below it. */
     int[] listTreeClosure(int tree) {
-        int[] handles = createDiffer().findIntroduced(tree, IntList.of());
+        int[] handles = createDiffer(remainingTreeBytes).findIntroduced(tree, IntList.of());
         references.resolvePending();
         for (int handle : handles) {
             if (handle < 0 && references.findExternal(handle) == null) {
@@ -179,11 +179,11 @@ final class PushedHistory {
         return handles;
     }
 
-    private TreeDiffer createDiffer() {
+    TreeDiffer createDiffer(AtomicLong treeByteBudget) {
         return new TreeDiffer(
                 references,
                 pack.createReader(),
-                remainingTreeBytes,
+                treeByteBudget,
                 defects,
                 bytes -> pack.getReservation().growTo(Item.TREE_DIFF_BYTE, diffBytes.addAndGet(bytes)));
     }
@@ -231,7 +231,7 @@ final class PushedHistory {
         int batchSize =
                 Math.max(MIN_BATCH_SIZE, order.size() / (pack.getRuntime().getWorkerCount() * BATCHES_PER_WORKER));
         Parallel.forEachIndex(pack.getRuntime(), order.size(), batchSize, () -> {
-            TreeDiffer differ = createDiffer();
+            TreeDiffer differ = createDiffer(remainingTreeBytes);
             return i -> {
                 diffNode(order.get(i), differ);
                 countLinks(order.get(i).introduced.length);

@@ -103,10 +103,22 @@ public final class QuarantinedPack implements DeltaSource {
                 .findFirst()
                 .map(PoolCell.QUARANTINE::decode)
                 .map(value -> new QuarantinedPack(
-                        pool, pool.getCaches().derived().get(new IndexKey(value), () -> readIndex(pool, value))));
+                        pool, pool.getCaches().derived().get(new IndexKey(value), () -> readIndex(pool, value))))
+                .map(QuarantinedPack::requireComplete);
     }
 
-    /** Returns whether the push makes an object of the pool reachable that its pack does not have. */
+    private QuarantinedPack requireComplete() {
+        if (RoaringBitmap.intersects(pool.getDead(), index.borrowed())) {
+            throw createRemovalError();
+        }
+        return this;
+    }
+
+    private static UnavailableException createRemovalError() {
+        return new UnavailableException("GC removed objects of the pool during the push");
+    }
+
+    /** Returns whether the pushed refs reach an object of the pool that the pack does not have. */
     public boolean isBorrowed(int number) {
         return index.borrowed().contains(number);
     }
@@ -138,7 +150,7 @@ public final class QuarantinedPack implements DeltaSource {
         }
         // The push chose this delta base in an older snapshot of the pool.
         if (!pool.isStored(SpooledPack.toNumber(key))) {
-            throw new UnavailableException("GC removed objects of the pool during the push");
+            throw createRemovalError();
         }
         return new PoolObjects(pool).readContent(SpooledPack.toNumber(key));
     }

@@ -10,7 +10,6 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Limits;
 import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.fsck.Defect;
-import dev.packtable.store.fsck.ReservedName;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -20,13 +19,8 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** Finds the objects that a tree has and its parents' trees do not have at the same path. Not thread-safe. */
@@ -43,7 +37,7 @@ final class TreeDiffer {
     private final ObjectReferences references;
     private final ContentReader reader;
     private final PushDefects defects;
-    private final Map<ReservedFile, Set<Defect>> defectsByFile = new HashMap<>();
+    private final ReservedEntryChecker reservedEntries;
     private final LongConsumer memoryReserver;
     private long reservedBytes;
 
@@ -59,6 +53,7 @@ final class TreeDiffer {
         this.remainingTreeBytes = remainingTreeBytes;
         this.references = references;
         this.reader = reader;
+        reservedEntries = new ReservedEntryChecker(references, this::readFile);
     }
 
     /** Returns handles, that of {@code tree} included. {@code parentTreeKeys} are content keys. */
@@ -113,8 +108,8 @@ final class TreeDiffer {
             if (skipIfInherited(cursor, parents)) {
                 continue;
             }
-            for (ReservedName name : ReservedName.findMatches(cursor.getName())) {
-                checkReservedEntry(tree, cursor, name);
+            for (Defect defect : reservedEntries.findDefects(cursor)) {
+                defects.forObject(OBJ_TREE, references.getId(tree)).accept(defect);
             }
             if (!cursor.isGitlink()) {
                 int child = references.getHandle(cursor.getId(), cursor.isTree() ? OBJ_TREE : OBJ_BLOB);
@@ -127,27 +122,10 @@ final class TreeDiffer {
         }
     }
 
-    /** A defect of the file's content counts as one of {@code tree}, because only the name makes it a defect. */
-    private void checkReservedEntry(int tree, TreeCursor entry, ReservedName name) {
-        Consumer<Defect> treeDefects = defects.forObject(OBJ_TREE, references.getId(tree));
-        name.checkEntry(entry, treeDefects);
-        if (name != ReservedName.GIT && entry.isRegularFile()) {
-            defectsByFile
-                    .computeIfAbsent(
-                            new ReservedFile(name, references.getHandle(entry.getId(), OBJ_BLOB)), this::findDefects)
-                    .forEach(treeDefects);
-        }
-    }
-
-    private Set<Defect> findDefects(ReservedFile file) {
-        Set<Defect> found = EnumSet.noneOf(Defect.class);
-        int key = references.findContentKey(file.handle());
-        if (key != DeltaSource.NO_BASE) {
-            ByteBuffer content = reader.read(key);
-            countReadBytes(content.remaining());
-            file.name().checkContent(content, found::add);
-        }
-        return found;
+    private ByteBuffer readFile(int key) {
+        ByteBuffer content = reader.read(key);
+        countReadBytes(content.remaining());
+        return content;
     }
 
     private List<TreeCursor> openParentTrees(IntList keys) {
@@ -198,6 +176,4 @@ final class TreeDiffer {
     }
 
     private record Subtree(int handle, IntList parentHandles) {}
-
-    private record ReservedFile(ReservedName name, int handle) {}
 }

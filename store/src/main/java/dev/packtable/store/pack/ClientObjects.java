@@ -6,6 +6,7 @@ import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.support.Codecs;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
@@ -21,6 +22,7 @@ import org.roaringbitmap.RoaringBitmap;
 final class ClientObjects {
     private static final int WALKED_OBJECTS_PER_UNDECIDED_OBJECT = 1000;
 
+    private final Pool pool;
     private final Graph graph;
     private final ShallowClosure closure;
     private final List<NumberedObject> haves;
@@ -32,6 +34,7 @@ final class ClientObjects {
     private final RoaringBitmap edgeCommits;
 
     ClientObjects(Pool pool, List<NumberedObject> haves, RoaringBitmap shallowCommits) {
+        this.pool = pool;
         this.haves = haves;
         this.shallowCommits = shallowCommits;
         graph = new Graph(pool);
@@ -74,6 +77,28 @@ final class ClientObjects {
             }
         }
         return known;
+    }
+
+    /**
+     * Returns the objects to omit for a client whose shallow boundary is unknown. As in stock git without bitmaps, it gets
+     * all that the new commits among {@code candidates} introduce, unless a parent that is a have holds it.
+     */
+    RoaringBitmap computeKnownWithoutBoundary(RoaringBitmap candidates) {
+        if (known.isEmpty()) {
+            return known;
+        }
+        RoaringBitmap introduced = new RoaringBitmap();
+        RoaringBitmap parents = new RoaringBitmap();
+        graph.forEachNode(pool.filterGraphObjects(RoaringBitmap.andNot(candidates, known)), node -> {
+            introduced.or(Codecs.decodeBitmap(node.getIntroduced()));
+            node.getParentsList().forEach(parents::add);
+        });
+        introduced.and(known);
+        if (!introduced.isEmpty()) {
+            parents.and(edgeCommits);
+            introduced.andNot(closure.compute(toCommits(parents), parents, _ -> false));
+        }
+        return RoaringBitmap.andNot(known, introduced);
     }
 
     private void walkToBoundary() {

@@ -69,7 +69,9 @@ public final class FetchPlanner {
         ClientObjects client = new ClientObjects(pool, haves, clientShallows);
         RoaringBitmap reachable = new ShallowClosure(pool)
                 .compute(tips, RoaringBitmap.or(clientShallows, shallow.boundary()), client::tryAddEdge);
-        RoaringBitmap common = client.computeKnownObjects(reachable);
+        RoaringBitmap common = request.mayOmitShallowIds()
+                ? client.computeKnownWithoutBoundary(reachable)
+                : client.computeKnownObjects(reachable);
         RoaringBitmap selected = RoaringBitmap.andNot(reachable, common);
         boolean isFiltered = !request.filter().equals(ObjectFilter.NONE);
         if (isFiltered) {
@@ -84,7 +86,7 @@ public final class FetchPlanner {
         if (request.includeTags()) {
             addFollowedTags(selected);
         }
-        ClientBases clientBases = request.isThin() && !isFiltered
+        ClientBases clientBases = request.isThin() && !isFiltered && !request.mayOmitShallowIds()
                 ? new ClientBases(pool, selected, RoaringBitmap.andNot(common, selected), findClosestHave(reachable))
                 : new ClientBases(pool, selected, new RoaringBitmap(), DeltaSource.NO_BASE);
         PackPlan plan = new PackPlan(pool, selected, clientBases, request.useOffsetDeltas());

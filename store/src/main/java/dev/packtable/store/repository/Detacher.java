@@ -9,6 +9,7 @@ import dev.packtable.store.PushPolicy;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefResult;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.ingest.PushOutcome;
 import dev.packtable.store.ingest.PushProcessor;
@@ -155,6 +156,7 @@ record Detacher(
                 .add(source.replaceRecord(pointer));
         EventMarks.markDetach(move, source, copyId);
         if (isCopied && move.tryCommit()) {
+            RequestContext.recordCommit();
             return true;
         }
         // The next round pushes into the copy, which must not refuse that because of the source's settings.

@@ -9,11 +9,13 @@ import dev.packtable.store.PoolStatistics;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.Ref;
+import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryVersion;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.ShallowUpdate;
 import dev.packtable.store.events.EventFeed;
 import dev.packtable.store.history.GraphHistory;
@@ -217,6 +219,14 @@ record TableRepository(
     }
 
     @Override
+    public boolean hasLoggedPush(String subject, List<RefCommand> commands, List<RefCommand> rejectedCommands) {
+        List<RefCommand> staleCommands = rejectedCommands.stream()
+                .filter(command -> !state.getRefs().getIdOrZero(command.name()).equals(command.oldId()))
+                .toList();
+        return !staleCommands.isEmpty() && RefLog.read(state).hasPush(subject, commands, staleCommands);
+    }
+
+    @Override
     public boolean acceptsBareSequence(long sequence, IntConsumer memoryReserver) {
         // The second case is that of a log that has been cleared since.
         return !state.getRecord().getHasPublicIdSinceCreation()
@@ -240,6 +250,7 @@ record TableRepository(
     private List<RefResult> finishPush(PushOutcome outcome, EventFeed.Notifier notifier) {
         RepositoryState priorState = outcome.priorState();
         if (priorState != null) {
+            RequestContext.recordCommit();
             maintenance.onPush(priorState, outcome.hasDroppedHistory());
             notifier.onChange(priorState);
         }

@@ -1,0 +1,79 @@
+package dev.packtable.frontend;
+
+import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
+import static dev.packtable.frontend.TestFrontend.createToken;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.packtable.frontend.access.Permission;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A token for an exact name does not pass to the next repository of that name. */
+final class NameReuseTest extends FrontendTestBase {
+    private final String oldToken = createToken(Permission.ADMIN, "acme/app");
+
+    @BeforeEach
+    void startFrontend() throws Exception {
+        frontend.start(directory);
+        assertReadStatus(oldToken, 200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PATCH", "DELETE"})
+    void oldTokenDoesNotOpenNextRepository(String method) throws Exception {
+        String wildcardToken = createToken(Permission.READ, "acme/*");
+        frontend.callApi(method, APP, "{'name':'acme/renamed'}");
+        String newToken = createToken(Permission.WRITE, "acme/app");
+        createRepository(ADMIN_TOKEN).assertStatus(201);
+
+        createRepository(oldToken).assertStatus(409);
+        assertReadStatus(oldToken, 404);
+        frontend.callApi(oldToken, "DELETE", APP, "").assertStatus(404);
+        assertThat(frontend.callApi(oldToken, "GET", "/repositories", "")
+                        .getJson()
+                        .get("repositories"))
+                .isEmpty();
+        assertThat(runFailingGit("ls-remote " + frontend.getGitUrl(oldToken, "acme/app")))
+                .contains("not found");
+        assertReadStatus(newToken, 200);
+        assertReadStatus(wildcardToken, 200);
+    }
+
+    @Test
+    void repositoryKeepsItsTokensWhenItTakesItsNameBack() throws Exception {
+        renameAndRenameBack();
+        assertReadStatus(oldToken, 200);
+
+        frontend.callApi("DELETE", APP, "").assertStatus(204);
+        createRepository(ADMIN_TOKEN).assertStatus(201);
+        renameAndRenameBack();
+        assertReadStatus(oldToken, 404);
+    }
+
+    @Test
+    void tokenOpensRepositoryThatItCreates() throws Exception {
+        String otherToken = createToken(Permission.READ, "acme/app");
+        assertReadStatus(otherToken, 200);
+        frontend.callApi(oldToken, "DELETE", APP, "").assertStatus(204);
+        createRepository(oldToken).assertStatus(201);
+
+        assertReadStatus(oldToken, 200);
+        assertReadStatus(otherToken, 404);
+    }
+
+    private void renameAndRenameBack() throws Exception {
+        frontend.callApi("PATCH", APP, "{'name':'acme/renamed'}").assertStatus(200);
+        frontend.callApi("PATCH", "/repositories/acme/renamed", "{'name':'acme/app'}")
+                .assertStatus(200);
+    }
+
+    private TestFrontend.Response createRepository(String token) throws Exception {
+        return frontend.callApi(token, "POST", "/repositories", "{'name':'acme/app'}");
+    }
+
+    private void assertReadStatus(String token, int expected) throws Exception {
+        frontend.callApi(token, "GET", APP, "").assertStatus(expected);
+    }
+}
