@@ -219,34 +219,6 @@ class KnownMaintenanceIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
-    void automaticGcRunsAfterOverlappingCompaction() throws IOException {
-        long baseObjectCount = fixture.getObjectCount(UPSTREAM);
-        fixture.push(UPSTREAM, TOPIC, history.createCommit(Map.of("b", "b"), base));
-        Queue<Runnable> scheduledTasks = new ConcurrentLinkedQueue<>();
-        StoreRuntime runtime = createRuntime("schedule", arguments -> scheduledTasks.add((Runnable) arguments[1]));
-        try (var store =
-                new TableRepositoryStore(fixture.tables, StoreFixture.createOptions(directory, true), runtime)) {
-            // Discards the sweep, which would run the GC up to 6 hours later.
-            scheduledTasks.clear();
-            assertThat(StoreFixture.pushPack(store.open(UPSTREAM), TOPIC, ObjectId.zeroId(), null))
-                    .isEqualTo(UPDATED);
-            assertThat(scheduledTasks).isNotEmpty();
-            Pool pool = readState().getPool();
-            try (var _ = Lease.acquire(pool.getMetadata(), runtime, pool.getId(), Lease.Kind.MAJOR)) {
-                runQueuedTasks(scheduledTasks);
-            }
-            runQueuedTasks(scheduledTasks);
-        }
-
-        assertFixed(
-                "[object count]",
-                () -> assertThat(fixture.getObjectCount(UPSTREAM))
-                        .as("object count")
-                        .isEqualTo(baseObjectCount));
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
     void detachAcceptsManyRefs() throws IOException {
         pushTags(2_000);
 
