@@ -25,6 +25,8 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class EventFeedAvailabilityTest {
     private volatile Consumer<ByteString> readHook = _ -> {};
@@ -65,13 +67,17 @@ final class EventFeedAvailabilityTest {
         assertThat(store.readEvents("", 10).events()).extracting(Event::type).containsExactly(CREATE, REF_UPDATE);
     }
 
-    @Test
-    void unresponsiveTabletDelaysOnlyOnePage() throws IOException {
+    /** The events of a restored repository wait for every tablet, since any can hold the deletion that freed its ID. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unresponsiveTabletDelaysOnlyOnePage(boolean hasRestoredRepository) throws IOException {
+        if (hasRestoredRepository) {
+            store.create(RepositorySettings.createDefault(StoreFixture.FORK), "1".repeat(32));
+        }
         CompletableFuture<Boolean> recovery = new CompletableFuture<>();
         AtomicInteger blockedReadCount = new AtomicInteger();
         readHook = partition -> {
-            if (partition.equals(Outbox.getPartition(1))) {
-                blockedReadCount.incrementAndGet();
+            if (partition.equals(Outbox.getPartition(1)) && blockedReadCount.incrementAndGet() == 1) {
                 recovery.join();
             }
         };

@@ -19,6 +19,7 @@ import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +33,7 @@ record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outbox
     /** Like {@link #publishBatch}, but returns false for a repository that cannot be read, so that it delays no other. */
     boolean tryPublishBatch(EventShard shard, EventMark mark) {
         try {
-            return publishBatch(shard, mark);
+            return publishBatch(shard, mark, outboxes::pollDeletions);
         } catch (UnavailableException | UnknownOutcomeException | DataLossException e) {
             LOG.warn("the events of {} are delayed: {}", mark.getSource().getName(), e.getMessage());
             return false;
@@ -41,6 +42,10 @@ record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outbox
 
     /** Returns whether every change from before this call is now published. Otherwise another batch must follow. */
     boolean publishBatch(EventShard shard, EventMark mark) {
+        return publishBatch(shard, mark, outboxes::readDeletions);
+    }
+
+    private boolean publishBatch(EventShard shard, EventMark mark, Function<String, List<EventMark>> deletionReader) {
         EventSource source = mark.getSource();
         ByteString key = EventShard.getProgressKey(source);
         Backoff backoff = new Backoff(pools.getRuntime(), "publishing the events of " + source.getName());
@@ -55,7 +60,7 @@ record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outbox
             }
             if (cell.isEmpty() && !mark.getIsDeleted() && hasRestoredId(source)) {
                 // The deletion that freed the ID must precede this creation.
-                outboxes.readDeletions(source.getRepositoryId()).forEach(deletion -> publishBatch(shard, deletion));
+                deletionReader.apply(source.getRepositoryId()).forEach(deletion -> publishBatch(shard, deletion));
             }
             Condition isUnchanged = new Condition.VersionEquals(
                     key, cell.map(VersionedCell::version).orElse(0L));

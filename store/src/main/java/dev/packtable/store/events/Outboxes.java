@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,35 +49,61 @@ final class Outboxes {
         this.runtime = runtime;
     }
 
-    /**
-     * Returns the marks of the tablets that answer in time, the oldest first. A tablet that does not is skipped until its
-     * read has ended, so it delays only the events of its own repositories.
-     */
+    /** Returns the marks of the tablets that answer in time, the oldest first. */
     List<StoredMark> pollMarks() {
-        Map<ByteString, CompletableFuture<List<StoredMark>>> reads = new LinkedHashMap<>();
-        for (ByteString outbox : listOutboxes()) {
-            if (!stalledOutboxes.contains(outbox)) {
-                reads.put(outbox, Tasks.startIo(runtime, () -> readMarksIfAvailable(outbox)));
-            }
-        }
-        Tasks.awaitCompletion(
-                runtime, CompletableFuture.allOf(reads.values().toArray(CompletableFuture<?>[]::new)), POLL_TIMEOUT);
-        List<StoredMark> marks = new ArrayList<>();
-        reads.forEach((outbox, read) -> {
-            if (read.isDone()) {
-                marks.addAll(Tasks.getResult(runtime, read));
-            } else if (stalledOutboxes.add(outbox)) {
-                var _ = read.whenComplete((_, _) -> stalledOutboxes.remove(outbox));
-            }
-        });
-        marks.sort(Comparator.comparingLong(stored -> stored.mark().getEpochMillis()));
-        return marks;
+        return pollOutboxes(new RangeQuery(KeyRange.ALL, 0, MAX_MARKS_PER_READ)).stream()
+                .flatMap(List::stream)
+                .sorted(Comparator.comparingLong(stored -> stored.mark().getEpochMillis()))
+                .toList();
     }
 
     /** Returns the marks of the deleted repositories that had {@code repositoryId}. Needs every tablet. */
     List<EventMark> readDeletions(String repositoryId) {
-        RangeQuery query = RangeQuery.ofRange(KeyRange.ofPrefix(EventMarks.getKeyPrefix(repositoryId)));
-        return Parallel.map(runtime, listOutboxes(), outbox -> readMarks(outbox, query)).stream()
+        RangeQuery query = createQuery(repositoryId);
+        return selectDeletions(Parallel.map(runtime, listOutboxes(), outbox -> readMarks(outbox, query)));
+    }
+
+    /** Like {@link #readDeletions}, but fails as soon as a poll would skip a tablet. */
+    List<EventMark> pollDeletions(String repositoryId) {
+        List<List<StoredMark>> marksByTablet =
+                stalledOutboxes.isEmpty() ? pollOutboxes(createQuery(repositoryId)) : List.of();
+        if (marksByTablet.size() < table.getTabletCount()) {
+            throw new UnavailableException(
+                    "a metadata tablet did not answer within " + POLL_TIMEOUT.toSeconds() + " s");
+        }
+        return selectDeletions(marksByTablet);
+    }
+
+    /**
+     * Returns one list for each tablet that answers in time. A tablet that does not is skipped until its read has ended, so
+     * it delays only the events that depend on it.
+     */
+    private List<List<StoredMark>> pollOutboxes(RangeQuery query) {
+        Map<ByteString, CompletableFuture<Optional<List<StoredMark>>>> reads = new LinkedHashMap<>();
+        for (ByteString outbox : listOutboxes()) {
+            if (!stalledOutboxes.contains(outbox)) {
+                reads.put(outbox, Tasks.startIo(runtime, () -> readMarksIfAvailable(outbox, query)));
+            }
+        }
+        Tasks.awaitCompletion(
+                runtime, CompletableFuture.allOf(reads.values().toArray(CompletableFuture<?>[]::new)), POLL_TIMEOUT);
+        List<List<StoredMark>> marksByTablet = new ArrayList<>();
+        reads.forEach((outbox, read) -> {
+            if (read.isDone()) {
+                Tasks.getResult(runtime, read).ifPresent(marksByTablet::add);
+            } else if (stalledOutboxes.add(outbox)) {
+                var _ = read.whenComplete((_, _) -> stalledOutboxes.remove(outbox));
+            }
+        });
+        return marksByTablet;
+    }
+
+    private static RangeQuery createQuery(String repositoryId) {
+        return RangeQuery.ofRange(KeyRange.ofPrefix(EventMarks.getKeyPrefix(repositoryId)));
+    }
+
+    private static List<EventMark> selectDeletions(List<List<StoredMark>> marksByTablet) {
+        return marksByTablet.stream()
                 .flatMap(List::stream)
                 .map(StoredMark::mark)
                 .filter(EventMark::getIsDeleted)
@@ -105,12 +132,12 @@ final class Outboxes {
         }
     }
 
-    private List<StoredMark> readMarksIfAvailable(ByteString outbox) {
+    private Optional<List<StoredMark>> readMarksIfAvailable(ByteString outbox, RangeQuery query) {
         try {
-            return readMarks(outbox, new RangeQuery(KeyRange.ALL, 0, MAX_MARKS_PER_READ));
+            return Optional.of(readMarks(outbox, query));
         } catch (UnavailableException e) {
             LOG.warn("the events of {} are delayed: {}", outbox.toStringUtf8(), e.getMessage());
-            return List.of();
+            return Optional.empty();
         }
     }
 
