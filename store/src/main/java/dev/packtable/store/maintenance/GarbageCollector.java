@@ -62,9 +62,7 @@ final class GarbageCollector {
             garbage.andNot(marked);
             declareDead(condemned, garbage);
         }
-        Mutation clearFlag = new Mutation.Delete(
-                PoolCell.GARBAGE.getRange(), initialPool.getManifest().getVersion());
-        pools.getMetadata().write(initialPool.getId(), List.of(), List.of(clearFlag));
+
         initialPool
                 .getRuntime()
                 .getMetrics()

@@ -113,6 +113,11 @@ final class Lease implements AutoCloseable {
                 .findFirst();
     }
 
+    /** Returns the version of the pool just before this lease was acquired. */
+    long getStartVersion() {
+        return maxRank;
+    }
+
     /** Returns the segments of {@code current} that were published before this lease was acquired. */
     List<SegmentEntry> listClaimedSegments(Pool current) {
         return current.getManifest().getSegments().stream()

@@ -62,7 +62,7 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
 
     /**
      * Runs GC if refs have lost history or a GC was interrupted. Deletes a pool that has no members. Returns false if GC is
-     * still due, because other maintenance holds the lease.
+     * still due, because of other maintenance.
      */
     boolean collectIfDue() {
         RangeQuery anyMember = new RangeQuery(PoolCell.REPOSITORY.getRange(), 0, 1);
@@ -79,14 +79,14 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                 && !read.pool().getManifest().getEpoch().hasCondemned()) {
             return true;
         }
-        Optional<Lease> majorLease = Lease.tryAcquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MAJOR);
-        majorLease.ifPresent(lease -> {
-            try (lease) {
-                collectGarbage();
-                dropDeadObjects(lease, AUTOMATIC_GARBAGE_FRACTION, ProgressListener.NONE);
-            }
-        });
-        return majorLease.isPresent();
+        return Lease.tryAcquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MAJOR)
+                .map(lease -> {
+                    try (lease) {
+                        collectGarbage();
+                        return finishCollection(lease, AUTOMATIC_GARBAGE_FRACTION, ProgressListener.NONE);
+                    }
+                })
+                .orElse(false);
     }
 
     /** Returns the number of objects that GC removed. */
@@ -104,7 +104,7 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
             }
             if (shouldCollect) {
                 Backoff backoff = new Backoff(runtime, "GC");
-                while (!dropDeadObjects(lease, 0, progress)) {
+                while (!finishCollection(lease, 0, progress)) {
                     backoff.awaitRetry();
                 }
             }
@@ -166,9 +166,9 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
 
     /**
      * Rewrites each segment with more garbage than {@code minFraction}, the newest first, which frees older delta bases.
-     * Returns false if another compaction replaced one of them first.
+     * Returns false if another compaction replaced one of them first. GC stays due until this has succeeded.
      */
-    private boolean dropDeadObjects(Lease lease, double minFraction, ProgressListener progress) {
+    private boolean finishCollection(Lease lease, double minFraction, ProgressListener progress) {
         for (SegmentEntry entry : lease.listClaimedSegments(readPool()).reversed()) {
             Pool pool = readPool();
             Segment segment = pool.getSegment(entry);
@@ -180,6 +180,8 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                 return false;
             }
         }
+        Mutation clearFlag = new Mutation.Delete(PoolCell.GARBAGE.getRange(), lease.getStartVersion());
+        pools.getMetadata().write(poolId, List.of(), List.of(clearFlag));
         return true;
     }
 

@@ -3,6 +3,7 @@ package dev.packtable.store.maintenance;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
@@ -14,6 +15,7 @@ import dev.packtable.store.pool.Pools;
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -83,6 +85,25 @@ class OverlappingMaintenanceTest {
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(6);
         assertThat(deferredTasks).hasSize(1);
         deferredTasks.remove().run();
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
+    }
+
+    @Test
+    void automaticGcResumesAnInterruptedRewrite() {
+        try (RepositoryStore store = fixture.createHookedStore(() -> {
+            if (!pools.readOrThrow(poolId).pool().getDead().isEmpty()
+                    && StackWalker.getInstance()
+                            .walk(frames -> frames.anyMatch(
+                                    frame -> frame.getClassName().equals(Compactor.class.getName())))) {
+                throw new UnavailableException("no quorum");
+            }
+        })) {
+            assertThatThrownBy(() -> store.runMaintenance(UPSTREAM, Set.of(MaintenanceTask.GC), ProgressListener.NONE))
+                    .hasMessage("no quorum");
+        }
+
+        TestMaintenance.create(fixture).collectIfDue();
+
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
     }
 
