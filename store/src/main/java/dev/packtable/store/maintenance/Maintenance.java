@@ -138,7 +138,7 @@ public final class Maintenance {
             return new PoolRepair(maintenance, detacher, progress).runTasks(shouldCollect, shouldCompact);
         }
         long removedCount = maintenance.runOnRequest(shouldCollect, shouldCompact, progress);
-        return new MaintenanceReport(removedCount, 0, 0, 0, List.of(), List.of(), List.of());
+        return new MaintenanceReport(removedCount, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
     }
 
     /** Moves back or deletes each ref of {@code pool} whose history cannot be read in full, and removes that history. */

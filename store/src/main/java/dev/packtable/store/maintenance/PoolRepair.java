@@ -70,7 +70,8 @@ final class PoolRepair {
                 verifier.getLostObjectCount(),
                 verifier.listLostIds(),
                 List.copyOf(affectedNames),
-                List.copyOf(repairedNames));
+                List.copyOf(repairedNames),
+                verifier.listUnverifiedNodeIds());
     }
 
     /** Precedes GC and compaction, which drop dead objects that a repair needs. Returns whether all refs resolve. */

@@ -34,6 +34,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -53,6 +54,7 @@ final class Verifier {
     private final PoolId poolId;
     private final ProgressListener listener;
     private final LongAdder repairedCopyCount = new LongAdder();
+    private final Set<String> unverifiedNodeIds = new ConcurrentSkipListSet<>();
     private final RoaringBitmap verified = new RoaringBitmap();
     private final List<ObjectInfo> unreadableSample = new ArrayList<>();
     private final Set<SegmentEntry> verifiedSegments = new HashSet<>();
@@ -101,6 +103,10 @@ final class Verifier {
                 && !hasLostRefs
                 && danglingRefs.isEmpty()
                 && missing.filter(RoaringBitmap::isEmpty).isPresent();
+    }
+
+    List<String> listUnverifiedNodeIds() {
+        return List.copyOf(unverifiedNodeIds);
     }
 
     long getRepairedCopyCount() {
@@ -224,7 +230,7 @@ final class Verifier {
     private void repairChunks(List<CellKey> keys) {
         Parallel.forEachBatch(pools.getRuntime(), keys.size(), REPAIR_BATCH_SIZE, (start, end) -> {
             RepairReport report = pools.getChunks().repair(keys.subList(start, end));
-            repairedCopyCount.add(report.repairedCopyCount());
+            recordRepair(report);
             if (!report.lostKeys().isEmpty()) {
                 hasLostChunks = true;
             }
@@ -244,7 +250,13 @@ final class Verifier {
             // Another worker may have written the cell of a second number since the first read.
             readIndexCells(pool, List.copyOf(unindexed), (_, _) -> {});
         }
-        repairedCopyCount.add(unindexed.size() + pool.getIndex().repair(keys).repairedCopyCount());
+        repairedCopyCount.add(unindexed.size());
+        recordRepair(pool.getIndex().repair(keys));
+    }
+
+    private void recordRepair(RepairReport report) {
+        repairedCopyCount.add(report.repairedCopyCount());
+        unverifiedNodeIds.addAll(report.unverifiedNodeIds());
     }
 
     /** Passes the cells that have an object's own number to {@code visitor}, and records its other live numbers. */

@@ -18,6 +18,7 @@ import dev.packtable.table.RepairReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -135,7 +136,8 @@ public final class ContentClient {
                         (attempt, batch) -> RepairCall.run(attempt, batch, totals))
                 .thenApply(_ -> new RepairReport(
                         totals.repairedCopyCount,
-                        keys.stream().filter(totals.lostKeys::contains).toList()));
+                        keys.stream().filter(totals.lostKeys::contains).toList(),
+                        Set.copyOf(totals.unverifiedNodeIds)));
     }
 
     public CompletableFuture<List<CellKey>> scanKeys(

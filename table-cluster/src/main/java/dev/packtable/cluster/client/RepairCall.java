@@ -30,6 +30,7 @@ final class RepairCall extends ReplicaCall {
     static final class Totals {
         int repairedCopyCount;
         final Set<CellKey> lostKeys = new HashSet<>();
+        final Set<String> unverifiedNodeIds = new HashSet<>();
     }
 
     private static final class CheckedCell {
@@ -103,6 +104,9 @@ final class RepairCall extends ReplicaCall {
     }
 
     private CompletableFuture<Done> rewriteBadCopies() {
+        attempt.tablet().getReplicas().stream()
+                .filter(nodeId -> !answeredIds.contains(nodeId))
+                .forEach(totals.unverifiedNodeIds::add);
         List<CheckedCell> damaged = new ArrayList<>();
         for (CheckedCell cell : cells) {
             if (cell.holderIds.isEmpty()) {
@@ -155,6 +159,8 @@ final class RepairCall extends ReplicaCall {
                                 indexes.forEach(
                                         index -> batch.get(index).holderIds.add(nodeId));
                                 totals.repairedCopyCount += indexes.size();
+                            } else {
+                                totals.unverifiedNodeIds.add(nodeId);
                             }
                             return Done.DONE;
                         },

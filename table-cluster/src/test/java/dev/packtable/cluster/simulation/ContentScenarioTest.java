@@ -245,6 +245,26 @@ class ContentScenarioTest {
     }
 
     @Test
+    void repairNamesReplicaThatDidNotAnswer() {
+        var keys = TestCells.getKeys(writeToAllReplicas(30));
+        first.process.pause();
+        assertThat(client.await(client.content.repair(client.process, keys)).unverifiedNodeIds())
+                .containsExactly(first.id);
+        first.process.resume();
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(client.await(client.content.repair(client.process, keys)).unverifiedNodeIds())
+                .isEmpty();
+    }
+
+    @Test
+    void repairNamesReplicaThatRefusedItsCopies() {
+        first.freeDiskBytes = 0;
+        var keys = TestCells.getKeys(client.writeNewCells(30));
+        assertThat(client.await(client.content.repair(client.process, keys)).unverifiedNodeIds())
+                .containsExactly(first.id);
+    }
+
+    @Test
     void replicaThatIsCatchingUpGetsAtMostOneRead() {
         List<Cell> cells = writeToAllReplicas(30);
         AtomicInteger readCount = new AtomicInteger();
