@@ -167,8 +167,8 @@ final class Connection {
                 .addLast(new Handshake.Client(credentials, hello, nodeId, this::finishHandshake, this::recordError));
     }
 
-    private void finishHandshake(Channel authenticated) {
-        FrameCodec.install(authenticated, new ResponseHandler());
+    private void finishHandshake(Channel authenticated, Hello peer) {
+        FrameCodec.install(authenticated, peer, new ResponseHandler());
         channel = authenticated;
         lastError = "connection closed";
         recordResponse();

@@ -1,6 +1,8 @@
 package dev.packtable.cluster.rpc;
 
+import com.google.protobuf.WireFormat;
 import dev.packtable.cluster.proto.FrameHeader;
+import dev.packtable.cluster.proto.Hello;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
@@ -14,30 +16,43 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes {@link Frame}s. Received bytes are copied once, from the socket buffer into the array that the
  * caller keeps. Netty's own frame decoder would first accumulate them in a second buffer.
+ *
+ * <p>The size and the header have a checksum each. An attachment is the value of a cell, which its reader verifies.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught through the void promise.
 final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int MAX_PART_BYTES = 256 << 20;
     private static final int MAX_FRAMES_PER_FLUSH = 64;
 
-    private final byte[] sizePrefix = new byte[Integer.BYTES];
-    private byte[] part = sizePrefix;
+    private static final int CHECKSUMS_TAG = (FrameHeader.CHECKSUMS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_FIXED64;
+    private static final int SIZE_CHECKSUM_OFFSET = Integer.BYTES + 1;
+    private static final int HEADER_CHECKSUM_OFFSET = SIZE_CHECKSUM_OFFSET + Integer.BYTES;
+    private static final int CHECKED_PREFIX_BYTES = HEADER_CHECKSUM_OFFSET + Integer.BYTES;
+
+    /** Includes the checksums, if the peer sends them. */
+    private final byte[] sizePrefix;
+
+    private byte[] part;
     private boolean atFrameStart = true;
     private int filledBytes;
     private @Nullable FrameHeader header;
     private final List<Attachment> attachments = new ArrayList<>();
 
-    private FrameCodec() {}
+    private FrameCodec(Hello peer) {
+        sizePrefix = new byte[peer.getSendsChecksums() ? CHECKED_PREFIX_BYTES : Integer.BYTES];
+        part = sizePrefix;
+    }
 
     /** Makes an authenticated {@code channel} deliver frames to {@code frameHandler}. */
-    static void install(Channel channel, ChannelHandler frameHandler) {
+    static void install(Channel channel, Hello peer, ChannelHandler frameHandler) {
         channel.pipeline()
-                .addLast(new FlushConsolidationHandler(MAX_FRAMES_PER_FLUSH, true), new FrameCodec(), frameHandler);
+                .addLast(new FlushConsolidationHandler(MAX_FRAMES_PER_FLUSH, true), new FrameCodec(peer), frameHandler);
     }
 
     /** Must be called on the channel's event loop, so that the parts of two frames do not interleave. */
@@ -58,10 +73,12 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
 
     private static ByteBuf encodeHeader(Channel channel, FrameHeader header) {
         int size = header.getSerializedSize();
-        ByteBuf buffer = channel.alloc().directBuffer(Integer.BYTES + size).writeInt(size);
+        ByteBuf buffer = channel.alloc().directBuffer(CHECKED_PREFIX_BYTES + size);
+        buffer.writeInt(CHECKED_PREFIX_BYTES - Integer.BYTES + size).writeByte(CHECKSUMS_TAG);
+        buffer.writeInt(computeChecksum(buffer.nioBuffer())).writeInt(0);
         try {
             header.writeTo(new ByteBufOutputStream(buffer));
-            return buffer;
+            return buffer.setInt(HEADER_CHECKSUM_OFFSET, computeChecksum(buffer.nioBuffer(CHECKED_PREFIX_BYTES, size)));
         } catch (IOException e) {
             buffer.release();
             throw new UncheckedIOException(e);
@@ -84,10 +101,14 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
     /** Consumes the filled part and returns the array for the next one. */
     private byte[] finishPart(ChannelHandlerContext context) throws IOException {
         if (atFrameStart) {
+            verifyChecksum(
+                    ByteBuffer.wrap(sizePrefix, 0, Math.min(sizePrefix.length, SIZE_CHECKSUM_OFFSET)),
+                    SIZE_CHECKSUM_OFFSET);
             atFrameStart = false;
-            return allocatePart(ByteBuffer.wrap(sizePrefix).getInt());
+            return allocatePart(ByteBuffer.wrap(sizePrefix).getInt() - (sizePrefix.length - Integer.BYTES));
         }
         if (header == null) {
+            verifyChecksum(ByteBuffer.wrap(part), HEADER_CHECKSUM_OFFSET);
             header = FrameHeader.parseFrom(part);
         } else {
             attachments.add(new Attachment.Bytes(part));
@@ -101,6 +122,19 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
         atFrameStart = true;
         context.fireChannelRead(frame);
         return sizePrefix;
+    }
+
+    private void verifyChecksum(ByteBuffer bytes, int checksumOffset) throws IOException {
+        if (sizePrefix.length == CHECKED_PREFIX_BYTES
+                && computeChecksum(bytes) != ByteBuffer.wrap(sizePrefix).getInt(checksumOffset)) {
+            throw new IOException("a frame does not match its checksum");
+        }
+    }
+
+    private static int computeChecksum(ByteBuffer bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
     }
 
     private static byte[] allocatePart(int size) throws IOException {

@@ -44,7 +44,10 @@ abstract class Handshake extends ByteToMessageDecoder {
     private Handshake(Credentials credentials, Hello hello, Consumer<Throwable> onFailure) {
         byte[] nonce = new byte[NONCE_BYTES];
         RANDOM.nextBytes(nonce);
-        this.ownHello = hello.toBuilder().setNonce(ByteString.copyFrom(nonce)).build();
+        this.ownHello = hello.toBuilder()
+                .setNonce(ByteString.copyFrom(nonce))
+                .setSendsChecksums(true)
+                .build();
         this.credentials = credentials;
         this.onFailure = onFailure;
     }
@@ -97,7 +100,7 @@ abstract class Handshake extends ByteToMessageDecoder {
 
     static final class Client extends Handshake {
         private final @Nullable String expectedNodeId;
-        private final Consumer<Channel> onSuccess;
+        private final BiConsumer<Channel, Hello> onSuccess;
         private boolean helloSent;
         private boolean helloReceived;
 
@@ -105,7 +108,7 @@ abstract class Handshake extends ByteToMessageDecoder {
                 Credentials credentials,
                 Hello hello,
                 @Nullable String expectedNodeId,
-                Consumer<Channel> onSuccess,
+                BiConsumer<Channel, Hello> onSuccess,
                 Consumer<Throwable> onFailure) {
             super(credentials, hello, onFailure);
             this.expectedNodeId = expectedNodeId;
@@ -139,7 +142,7 @@ abstract class Handshake extends ByteToMessageDecoder {
                         "the address belongs to node '" + server.getNodeId() + "', not '" + expectedNodeId + "'");
             }
             context.pipeline().remove(this);
-            onSuccess.accept(context.channel());
+            onSuccess.accept(context.channel(), server);
         }
 
         @Override

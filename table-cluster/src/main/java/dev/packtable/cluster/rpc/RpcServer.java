@@ -70,7 +70,7 @@ public final class RpcServer extends ChannelInitializer<Channel> {
             tls.setWrapDataSize(0);
         }
         Runnable serve = () -> {
-            FrameCodec.install(channel, new ServerConnection(handler, trafficClass, peer.getNodeId()));
+            FrameCodec.install(channel, peer, new ServerConnection(handler, trafficClass, peer.getNodeId()));
             channel.writeAndFlush(proof);
         };
         if (trafficClass == TrafficClass.CONTROL) {
