@@ -24,7 +24,10 @@ public record RecoveryReport(
         String possibleLoss = ClusterReports.isIntact(recovery.survivorReport())
                 ? "Writes %s that only %s acknowledged are lost.".formatted(scope, String.join(" and ", abandoned))
                 : "The survivor had not caught up, so any write %s may be lost.".formatted(scope);
-        if (recovery.survivorReport().getHalted()) {
+        if (recovery.survivorReport().getDiverged()) {
+            possibleLoss = "The survivor has the writes that the other replicas had lost. Any write that they accepted"
+                    + " afterward is lost.";
+        } else if (recovery.survivorReport().getHalted()) {
             possibleLoss = "The tablet had halted because acknowledged writes were missing. They stay lost.";
         } else if (recovery.lossless()) {
             possibleLoss = "No acknowledged write is lost, since the tablet lost only one zone during a move.";

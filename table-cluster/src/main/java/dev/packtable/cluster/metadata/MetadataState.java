@@ -41,6 +41,7 @@ public final class MetadataState {
 
     private long versionOffset;
     private long appliedIndex;
+    private long lastWriteVersion;
     private long sizeBytes;
     private boolean halted;
 
@@ -50,6 +51,11 @@ public final class MetadataState {
 
     public long getVersion() {
         return versionOffset + appliedIndex;
+    }
+
+    /** Returns the version of the last write that changed a cell. A snapshot does not record that of a delete. */
+    public long getLastWriteVersion() {
+        return lastWriteVersion;
     }
 
     public long getSizeBytes() {
@@ -132,6 +138,7 @@ public final class MetadataState {
             }
         }
         for (MetadataWrite.Change change : write.getChangesList()) {
+            lastWriteVersion = getVersion();
             if (change.hasPut()) {
                 putCell(write.getPartition(), change.getPut());
             } else if (change.hasPutInOutbox()) {
@@ -209,7 +216,10 @@ public final class MetadataState {
             chunk.getOutcomesList().forEach(entry -> state.outcomes.put(entry.getIdempotencyId(), entry.getOutcome()));
             for (MetadataSnapshotChunk.PartitionCells cells : chunk.getPartitionsList()) {
                 UnknownFields.checkAbsent(cells);
-                cells.getCellsList().forEach(UnknownFields::checkAbsent);
+                for (MetadataCell cell : cells.getCellsList()) {
+                    UnknownFields.checkAbsent(cell);
+                    state.lastWriteVersion = Math.max(state.lastWriteVersion, cell.getVersion());
+                }
                 state.updatePartition(
                         cells.getPartition(),
                         partition -> cells.getCellsList()

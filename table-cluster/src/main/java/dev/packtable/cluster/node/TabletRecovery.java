@@ -103,7 +103,7 @@ final class TabletRecovery {
         }
         ReplicaReport survivor = reports.getReplicaReport(tablet, survivorId);
         for (String nodeId : tablet.getHosts()) {
-            if (ClusterReports.COMPLETENESS_ORDER.compare(reports.getReplicaReport(tablet, nodeId), survivor) > 0) {
+            if (reports.getCompletenessOrder(tablet).compare(reports.getReplicaReport(tablet, nodeId), survivor) > 0) {
                 throw new IllegalArgumentException(
                         "node %s has more of %s than node %s; repeat the command on a machine that reaches both"
                                 .formatted(nodeId, tablet, survivorId));

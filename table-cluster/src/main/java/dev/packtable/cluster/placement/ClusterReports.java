@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 /** The latest reports of the nodes that are reachable. */
 public final class ClusterReports {
     /** Orders replicas by the acknowledged writes that they must hold. Raft logs compare as they do in an election. */
-    public static final Comparator<ReplicaReport> COMPLETENESS_ORDER = Comparator.comparing(ClusterReports::isIntact)
+    private static final Comparator<ReplicaReport> COMPLETENESS_ORDER = Comparator.comparing(ClusterReports::isIntact)
             .thenComparing((first, second) -> first.hasLastLogTerm() && second.hasLastLogTerm()
                     ? Integer.compare(first.getLastLogTerm(), second.getLastLogTerm())
                     : 0)
@@ -126,13 +126,27 @@ public final class ClusterReports {
                 .orElse(List.of());
     }
 
+    /** Orders the tablet's replicas for a recovery. The terms of two diverged histories say nothing about their writes. */
+    public Comparator<ReplicaReport> getCompletenessOrder(Tablet tablet) {
+        List<ReplicaReport> reports = tablet.getHosts().stream()
+                .map(nodeId -> getReplicaReport(tablet, nodeId))
+                .filter(ClusterReports::isIntact)
+                .toList();
+        return reports.stream().anyMatch(ReplicaReport::getDiverged)
+                        && reports.stream().allMatch(ReplicaReport::hasLastWriteVersion)
+                ? Comparator.comparing(ClusterReports::isIntact)
+                        .thenComparingLong(ReplicaReport::getLastWriteVersion)
+                        .thenComparing(COMPLETENESS_ORDER)
+                : COMPLETENESS_ORDER;
+    }
+
     /** Returns the reachable replica from which a recovery loses the least. */
     public Optional<String> findBestReplicaId(Tablet tablet) {
         return tablet.getHosts().stream()
                 .filter(this::isReachable)
                 .max(Comparator.comparing(
                         nodeId -> getReplicaReport(tablet, nodeId),
-                        COMPLETENESS_ORDER.thenComparingLong(ReplicaReport::getStoredBytes)));
+                        getCompletenessOrder(tablet).thenComparingLong(ReplicaReport::getStoredBytes)));
     }
 
     /**
@@ -165,9 +179,9 @@ public final class ClusterReports {
         return !tablet.isMoving()
                 && tablet.getReplicas().stream().allMatch(nodeId -> {
                     ReplicaReport report = getReplicaReport(tablet, nodeId);
-                    return tablet.isContent() && getNodeReport(nodeId).getDiskFull()
+                    return (tablet.isContent() && getNodeReport(nodeId).getDiskFull())
                             ? report.getVoting()
-                            : report.getCaughtUp() && !report.getHalted();
+                            : (report.getCaughtUp() && !report.getHalted());
                 });
     }
 

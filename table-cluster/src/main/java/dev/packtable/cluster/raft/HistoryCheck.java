@@ -1,5 +1,6 @@
 package dev.packtable.cluster.raft;
 
+import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.proto.MetadataRead;
 import dev.packtable.cluster.proto.Request;
 import java.time.Duration;
@@ -22,25 +23,28 @@ final class HistoryCheck {
     }
 
     /** Called periodically. */
-    void checkLeader() {
-        if (replica.getState().isHalted()) {
-            if (!haltLogged) {
-                LOG.error("tablet {} has lost acknowledged writes and is halted", replica.getGroupId());
-            }
+    void checkLeader(Tablet tablet) {
+        if (replica.isHalted() && !haltLogged) {
+            LOG.error("tablet {} has lost acknowledged writes and is halted", replica.getGroupId());
             haltLogged = true;
-            return;
         }
         Endpoint leader = replica.findLeader();
-        int term = replica.getTerm();
-        if (leader == null || leader.equals(replica.getEndpoint()) || term == checkedTerm) {
-            return;
+        if (replica.hasDiverged()) {
+            // A stopped replica does not learn who leads.
+            tablet.getHostsExcept(context.nodeId()).forEach(this::sendPosition);
+        } else if (leader != null && !leader.equals(replica.getEndpoint()) && replica.getTerm() != checkedTerm) {
+            sendPosition(leader.nodeId());
         }
+    }
+
+    private void sendPosition(String nodeId) {
+        int term = replica.getTerm();
         Request request = Request.newBuilder()
                 .setTabletId(replica.getGroupId())
-                .setMetadataRead(
-                        MetadataRead.newBuilder().setObserved(replica.getState().getPosition()))
+                .setMetadataRead(MetadataRead.newBuilder()
+                        .setObserved(replica.getCommit().getPosition()))
                 .build();
-        context.scheduler().onSuccess(context.network().call(leader.nodeId(), request, TIMEOUT), reply -> {
+        context.scheduler().onSuccess(context.network().call(nodeId, request, TIMEOUT), reply -> {
             if (reply.isOk()) {
                 checkedTerm = term;
             }

@@ -17,6 +17,7 @@ import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.proto.WriteOutcome;
 import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.storage.Batch;
+import dev.packtable.cluster.storage.StorageException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -40,12 +41,23 @@ public final class RaftHost {
     /** Starts the stored replicas. A store that lost writes has none, so its endpoints never vote again. */
     public void start(TabletMap initialMap) {
         switch (context.store().getOrigin()) {
-            case INTACT -> StoredReplica.loadAll(context.store()).forEach(this::startReplica);
+            case INTACT -> loadReplicas().forEach(this::startReplica);
             case LOST_WRITES -> persist(RaftKeys.deleteAllGroups());
             case NEW ->
                 initialMap.getHostedTablets(context.nodeId()).stream()
                         .filter(tablet -> !tablet.isContent())
                         .forEach(tablet -> startEmptyReplica(tablet, Endpoint.INITIAL_MEMBER_TOKEN));
+        }
+    }
+
+    private List<StoredReplica> loadReplicas() {
+        try {
+            return StoredReplica.loadAll(context.store());
+        } catch (StorageException e) {
+            if (e.getKind() == StorageException.Kind.CORRUPTION) {
+                context.store().markWritesLost();
+            }
+            throw e;
         }
     }
 
@@ -117,8 +129,8 @@ public final class RaftHost {
             deleteReplica(group);
         } else {
             group.membership().reconcile(tablet);
-            group.history().checkLeader();
-            if (!replica.isCaughtUp()) {
+            group.history().checkLeader(tablet);
+            if (!replica.isCaughtUp() && !replica.hasDiverged()) {
                 requestMembership(group, tablet);
             }
         }
@@ -220,7 +232,9 @@ public final class RaftHost {
         if (group != null) {
             RaftReplica replica = group.replica();
             report.setCaughtUp(replica.isCaughtUp())
-                    .setHalted(replica.getState().isHalted())
+                    .setHalted(replica.isHalted())
+                    .setDiverged(replica.hasDiverged())
+                    .setLastWriteVersion(replica.getCommit().getLastWriteVersion())
                     .setLeader(replica.isEstablishedLeader())
                     .setStoredBytes(replica.getState().getSizeBytes())
                     .setLastLogIndex(replica.getLog().getLastIndex())

@@ -1,6 +1,7 @@
 package dev.packtable.cluster.raft;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.proto.CommitRecord;
 import dev.packtable.cluster.proto.LogEntryRecord;
 import dev.packtable.cluster.proto.ReplicaRecord;
 import dev.packtable.cluster.runtime.Scheduler;
@@ -41,6 +42,7 @@ final class RaftLogStore implements RaftStore {
     private Batch unflushed = new Batch();
     private long firstUnflushedIndex = NO_ENTRIES;
     private long lastIndex;
+    private long localSnapshotIndex;
 
     RaftLogStore(KeyValueStore store, Scheduler scheduler, StoredReplica stored, Consumer<Throwable> onFailure) {
         this.store = store;
@@ -122,6 +124,10 @@ final class RaftLogStore implements RaftStore {
         persistRecord(votedFor == null ? updated.clearVotedFor() : updated.setVotedFor(Endpoint.encode(votedFor)));
     }
 
+    void persistCommit(CommitRecord commit) {
+        persistRecord(record.toBuilder().setCommit(commit));
+    }
+
     private void persistRecord(ReplicaRecord.Builder updated) {
         record = updated.build();
         unflushed.put(RaftKeys.ofReplica(groupId), record.toByteArray());
@@ -160,9 +166,18 @@ final class RaftLogStore implements RaftStore {
         deleteSnapshots(0, logIndex);
     }
 
+    /** Drops any partly received snapshot at {@code logIndex}, whose keys the replica's own snapshot will use. */
+    void beginLocalSnapshot(long logIndex) {
+        deleteSnapshots(logIndex, logIndex + 1);
+        localSnapshotIndex = logIndex;
+    }
+
+    /** MicroRaft abandons a transfer only when the next one starts. A local snapshot may have replaced it by then. */
     @Override
     public void deleteSnapshotChunks(long logIndex, int chunkCount) {
-        deleteSnapshots(logIndex, logIndex + 1);
+        if (logIndex != localSnapshotIndex) {
+            deleteSnapshots(logIndex, logIndex + 1);
+        }
     }
 
     private void deleteSnapshots(long startIndex, long endIndex) {

@@ -2,6 +2,7 @@ package dev.packtable.cluster.raft;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.metadata.MetadataState;
+import dev.packtable.cluster.proto.CommitRecord;
 import dev.packtable.cluster.proto.ConfirmTerm;
 import dev.packtable.cluster.proto.HistoryPosition;
 import dev.packtable.cluster.proto.JoinGroup;
@@ -27,6 +28,7 @@ import io.microraft.transport.Transport;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * acknowledgements, reveals nothing before it is durable.
  */
 final class RaftReplica implements Transport {
+    /** On MicroRaft's clock, so 50 ms. The entries that are applied meanwhile share one write of the commit record. */
+    private static final long COMMIT_RECORD_DELAY_MILLIS = 100;
+
     private final long groupId;
     private final Endpoint endpoint;
     private final RaftNetwork network;
@@ -57,6 +62,8 @@ final class RaftReplica implements Transport {
     /** The term of the append that MicroRaft is handling. */
     private int lastAppendTerm;
 
+    private boolean commitRecordScheduled;
+    private boolean diverged;
     private long uncommittedBytes;
     private @Nullable Endpoint successor;
     private CompletableFuture<?> lastTransfer = Done.asFuture();
@@ -72,7 +79,8 @@ final class RaftReplica implements Transport {
             context.failureListener().accept(failure);
         };
         log = new RaftLogStore(context.store(), context.scheduler(), stored, onFailure);
-        stateMachine = new RaftStateMachine(log, context.random(), this::recordElection, onFailure);
+        stateMachine = new RaftStateMachine(
+                log, context.random(), this::recordElection, this::scheduleCommitRecord, onFailure);
         leadershipCheck = new LeadershipCheck(this, context.scheduler(), network);
         leaderProbe = new LeaderProbe(this, timing, context);
         node = RaftNode.newBuilder()
@@ -94,6 +102,40 @@ final class RaftReplica implements Transport {
     private void recordElection() {
         termStartIndex = log.getLastIndex() + 1;
         catchUpIndex = 0;
+    }
+
+    private void scheduleCommitRecord() {
+        if (!commitRecordScheduled) {
+            commitRecordScheduled = true;
+            timing.schedule(
+                    () -> {
+                        commitRecordScheduled = false;
+                        log.persistCommit(getCommit());
+                    },
+                    COMMIT_RECORD_DELAY_MILLIS,
+                    TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Returns the last entry that this replica has applied, in this boot or an earlier one. */
+    CommitRecord getCommit() {
+        CommitRecord stored = log.getRecord().getCommit();
+        return stored.getIndex() >= getState().getAppliedIndex()
+                ? stored
+                : CommitRecord.newBuilder()
+                        .setIndex(getState().getAppliedIndex())
+                        .setPosition(getState().getPosition())
+                        .setLastWriteVersion(getState().getLastWriteVersion())
+                        .build();
+    }
+
+    /** Returns whether this replica has stopped, to keep committed entries that its leader lacks. */
+    boolean hasDiverged() {
+        return diverged;
+    }
+
+    boolean isHalted() {
+        return diverged || getState().isHalted();
     }
 
     long getGroupId() {
@@ -316,7 +358,20 @@ final class RaftReplica implements Transport {
         }
     }
 
+    private void stopIfDiverged(RaftEnvelope envelope) {
+        if (envelope.getTerm() >= getTerm()
+                && new DivergenceCheck(((RaftNodeImpl) node).state().log(), getCommit())
+                        .replacesCommittedEntry(envelope)) {
+            diverged = true;
+            stop();
+            log.persistCommit(getCommit());
+        }
+    }
+
     private void deliver(RaftEnvelope envelope) {
+        if (envelope.getKind() == RaftEnvelope.Kind.APPEND || envelope.hasSnapshot()) {
+            timing.execute(() -> stopIfDiverged(envelope));
+        }
         node.handle(RaftCodec.decode(groupId, envelope));
     }
 

@@ -23,6 +23,7 @@ final class RaftStateMachine implements StateMachine {
     private final Queue<AppliedCommand> retainedCommands = new ArrayDeque<>();
     private final RandomGenerator random;
     private final Runnable onElected;
+    private final Runnable onApply;
     private final Consumer<Throwable> onFailure;
     private MetadataState state = new MetadataState();
     private long snapshotIndex;
@@ -30,10 +31,16 @@ final class RaftStateMachine implements StateMachine {
     private long retainedCommandBytes;
     private boolean failed;
 
-    RaftStateMachine(RaftLogStore log, RandomGenerator random, Runnable onElected, Consumer<Throwable> onFailure) {
+    RaftStateMachine(
+            RaftLogStore log,
+            RandomGenerator random,
+            Runnable onElected,
+            Runnable onApply,
+            Consumer<Throwable> onFailure) {
         this.random = random;
         this.log = log;
         this.onElected = onElected;
+        this.onApply = onApply;
         this.onFailure = onFailure;
     }
 
@@ -52,6 +59,7 @@ final class RaftStateMachine implements StateMachine {
     @Override
     public Object runOperation(long index, Object operation) {
         LogCommand command = (LogCommand) operation;
+        onApply.run();
         return callOrFail(() -> {
             ByteString bytes = command.loadBytes();
             bytesSinceSnapshot += bytes.size();
@@ -73,6 +81,7 @@ final class RaftStateMachine implements StateMachine {
     @Override
     public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
         callOrFail(state::takeSnapshot).forEach(chunkConsumer);
+        log.beginLocalSnapshot(index);
         snapshotIndex = index;
         bytesSinceSnapshot = 0;
     }

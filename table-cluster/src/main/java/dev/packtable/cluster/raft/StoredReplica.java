@@ -62,6 +62,12 @@ record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, L
                 entries.clear();
             }
         }
+        if (!entries.isEmpty() && entries.getLast().getIndex() != snapshotIndex + entries.size()) {
+            throw new StorageException(
+                    StorageException.Kind.CORRUPTION,
+                    "the log of group " + groupId + " has a gap after index " + snapshotIndex,
+                    null);
+        }
         return new StoredReplica(record, snapshot, entries);
     }
 

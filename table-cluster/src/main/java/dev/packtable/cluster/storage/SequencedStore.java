@@ -111,6 +111,11 @@ public final class SequencedStore implements KeyValueStore {
         }
     }
 
+    /** Makes the next boot find {@link Origin#LOST_WRITES}. */
+    public void markWritesLost() {
+        recordPeerWatermark(bootSequence + 1);
+    }
+
     @Override
     public CompletableFuture<Done> write(Batch batch) {
         return writeNumbered(_ -> batch);

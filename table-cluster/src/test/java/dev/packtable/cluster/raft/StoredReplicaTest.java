@@ -1,6 +1,7 @@
 package dev.packtable.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.cluster.proto.LogEntryRecord;
 import dev.packtable.cluster.proto.ReplicaRecord;
@@ -55,6 +56,22 @@ class StoredReplicaTest {
         try (RocksStore store = new RocksStore(directory, 8 << 20, () -> {}, _ -> {})) {
             store.write(batch).join();
             assertThat(StoredReplica.load(store, LEARNER).getLastIndex()).isEqualTo(expectedLastIndex);
+        }
+    }
+
+    @Test
+    void logWithGapIsCorrupt(@TempDir Path directory) {
+        try (RocksStore store = new RocksStore(directory, 8 << 20, () -> {}, _ -> {})) {
+            store.write(new Batch()
+                            .put(
+                                    RaftKeys.ofEntry(1, 2),
+                                    LogEntryRecord.newBuilder()
+                                            .setIndex(2)
+                                            .build()
+                                            .toByteArray()))
+                    .join();
+            assertThatThrownBy(() -> StoredReplica.load(store, LEARNER))
+                    .hasMessage("the log of group 1 has a gap after index 0");
         }
     }
 }

@@ -25,6 +25,7 @@ final class FaultInjector {
             this::saveOrRollBackDisk,
             node -> loseData(node, node::emptyDisk),
             node -> loseData(node, node::replaceMachine),
+            this::loseTableFile,
             this::changeMembership,
             this::injectRareFault);
     private SimulatedNode nodeWithLostData;
@@ -84,6 +85,24 @@ final class FaultInjector {
         if (restoreImage != null) {
             loseData(node, restoreImage);
         }
+    }
+
+    /** A store loses the writes that one peer has missed and keeps later ones, while the other nodes crash. */
+    private void loseTableFile(SimulatedNode node) {
+        SimulatedStore store = simulation.random.nextBoolean() ? node.raftStore : node.contentStore;
+        SimulatedNode stale = simulation.pickRandom(cluster.getNodesExcept(node));
+        store.flush();
+        loseData(node, () -> {
+            stale.kill();
+            simulation.runFor(Duration.ofMillis(simulation.random.nextInt(3000)));
+            cluster.getNodesExcept(node).forEach(SimulatedNode::kill);
+            store.flush();
+            simulation.runFor(Duration.ofMillis(simulation.random.nextInt(3000)));
+            node.kill();
+            store.loseLastTableFile();
+            stale.start();
+            cluster.nodes.forEach(other -> scheduleUndo(other::start));
+        });
     }
 
     private void loseData(SimulatedNode node, Runnable loss) {

@@ -11,6 +11,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine is restored from an image while one peer is stale and the other is unreachable, so no peer can object. */
 class RestoredMachineTest {
@@ -68,5 +70,59 @@ class RestoredMachineTest {
         leader.process.resume();
         cluster.simulation.runFor(Duration.ofSeconds(20));
         assertHalted(otherClient::getValue);
+    }
+
+    private void killLeaderAfterCommitRecord() {
+        cluster.simulation.runFor(Duration.ofMillis(200));
+        leader.kill();
+    }
+
+    private void restartLeaderAndAssertHalted() {
+        leader.start();
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThatThrownBy(otherClient::getValue).isInstanceOf(UnavailableException.class);
+        assertThat(leader.getReport().getReplicasList())
+                .anyMatch(replica -> replica.getTabletId() == METADATA_GROUP_ID && replica.getDiverged());
+    }
+
+    private void recoverTablets() {
+        for (long tabletId : otherClient.collectNodeReports().listTabletsWithoutQuorum()) {
+            otherClient.await(otherClient.admin.recoverTablet(otherClient.process, tabletId));
+        }
+        cluster.runUntilConverged(3);
+    }
+
+    @Test
+    void restartedReplicaKeepsLostWritesForRecovery() {
+        loseAcknowledgedWrites(this::killLeaderAfterCommitRecord);
+        restartLeaderAndAssertHalted();
+        leader.kill();
+        restartLeaderAndAssertHalted();
+
+        recoverTablets();
+        assertThat(otherClient.getValue()).isEqualTo("new");
+    }
+
+    /** After 1,000 writes, the new leader sends a snapshot. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 1000})
+    void recoveryKeepsHistoryWithMoreWrites(int laterWriteCount) {
+        String laterValue = "x".repeat(400);
+        loseAcknowledgedWrites(this::killLeaderAfterCommitRecord);
+        IntStream.range(0, laterWriteCount).forEach(_ -> otherClient.putValue(laterValue));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        restartLeaderAndAssertHalted();
+
+        recoverTablets();
+        assertThat(witness.getValue()).isEqualTo(laterValue);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "no running process holds any trace of the lost writes",
+            withExceptions = AssertionError.class)
+    void groupServesNoOldValueWhileEveryWitnessIsDown() {
+        loseAcknowledgedWrites(leader::kill);
+        assertThatThrownBy(otherClient::getValue).isInstanceOf(UnavailableException.class);
     }
 }

@@ -25,6 +25,8 @@ final class SimulatedStore implements FlushableStore {
 
     NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
     long syncNanos = 2_000_000;
+
+    /** Excludes the record of the sequence number, which is read once per sync. */
     long readByteCount;
 
     /** Runs just before each write becomes durable. */
@@ -100,7 +102,7 @@ final class SimulatedStore implements FlushableStore {
     @Override
     public byte[] get(byte[] key) {
         byte[] value = entries.get(key);
-        readByteCount += value == null ? 0 : value.length;
+        readByteCount += value == null || Arrays.equals(key, new byte[2]) ? 0 : value.length;
         return value;
     }
 
