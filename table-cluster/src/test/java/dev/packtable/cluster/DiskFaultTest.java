@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -141,6 +142,23 @@ class DiskFaultTest {
         cluster.startNode(0);
         assertValues(chunks.read(getKeys(cells), CellVerifier.CHECKSUM_ONLY), cells);
         assertDamagedNodeHas("chunk", cells);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeWithLostValuesHasEveryCellOnceReady(boolean truncates) throws IOException {
+        List<Cell> cells = writeChunks();
+        cluster.stopNode(0);
+        for (Path file : listFiles("content/values", ".*")) {
+            if (truncates) {
+                Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) / 2));
+            } else {
+                Files.delete(file);
+            }
+        }
+        startDamagedNode();
+        assertThat(cluster.connect().getContentTable("chunk").repair(getKeys(cells)))
+                .isEqualTo(NOTHING_TO_REPAIR);
     }
 
     @ParameterizedTest

@@ -3,6 +3,7 @@ package dev.packtable.cluster.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.packtable.cluster.placement.ClusterVersions;
+import dev.packtable.cluster.placement.SeedVote;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.ClientRecord;
 import dev.packtable.cluster.proto.MapRecord;
@@ -55,6 +56,7 @@ public final class ClusterConnection implements NodeCaller {
     final Counter readRepairs;
     private final Counter requests;
     private final List<NodeRecord> seeds;
+    private final SeedVote seedVote;
     private final Transport transport;
     private final LongSupplier nanoClock;
     private final Duration requestTimeout;
@@ -77,6 +79,7 @@ public final class ClusterConnection implements NodeCaller {
         this.self = self;
         this.retries = new RetryThrottle(nanoClock);
         this.seeds = seeds;
+        this.seedVote = new SeedVote(seeds.stream().map(NodeRecord::getId).toList());
         this.transport = transport;
         this.nanoClock = nanoClock;
         this.requestTimeout = requestTimeout;
@@ -129,7 +132,11 @@ public final class ClusterConnection implements NodeCaller {
                     : CompletableFuture.failedFuture(new UnavailableException(describeUnsupportedVersion()));
         }
         if (deadline.isExpired()) {
-            return CompletableFuture.failedFuture(deadline.createFailure("the tablet map", lastPingError));
+            return CompletableFuture.failedFuture(deadline.createFailure(
+                    "the tablet map",
+                    seedVote.isUndecided()
+                            ? "too few seeds agree on the cluster: " + seedVote.describeAnswers()
+                            : lastPingError));
         }
         return deadline.getScheduler().sleep(deadline.getRetryDelay()).thenCompose(_ -> awaitMap(deadline));
     }
@@ -149,7 +156,7 @@ public final class ClusterConnection implements NodeCaller {
     void searchForNewerMap() {
         if (acquireInterval(lastMapSearchNanos, MAP_SEARCH_INTERVAL_NANOS)) {
             shuffleKnownNodes().stream()
-                    .limit(MAP_SEARCH_NODE_COUNT)
+                    .limit(hasClusterId() ? MAP_SEARCH_NODE_COUNT : Long.MAX_VALUE)
                     .forEach(node -> Futures.onSuccess(fetchMap(node), _ -> {}));
         }
     }
@@ -198,12 +205,25 @@ public final class ClusterConnection implements NodeCaller {
                             health.recordPong(
                                     node.getId(), reply.response().getPong().getReady());
                         }
-                        installMap(reply.response().getPong().getMap());
                     } else {
                         lastPingError = node.getId() + ": " + reply.response().getError();
                     }
+                    receiveMap(node.getId(), reply.response().getPong().getMap());
                     return reply;
                 });
+    }
+
+    private boolean hasClusterId() {
+        return map.get() != null && getMap().getClusterId() != 0;
+    }
+
+    private void receiveMap(String nodeId, MapRecord record) {
+        if (hasClusterId()) {
+            installMap(record);
+        } else {
+            seedVote.recordAnswer(nodeId, record.getClusterId());
+            seedVote.selectMap(record).ifPresent(this::installMap);
+        }
     }
 
     synchronized void installMap(MapRecord record) {

@@ -62,6 +62,7 @@ public final class CellStore {
 
     final KeyValueStore store;
     final ValueFiles files;
+    final RewriteFence rewriteFence;
     /** Counts what was deleted from the store itself, as opposed to value files. */
     final LongAdder deletedRecordBytes = new LongAdder();
 
@@ -76,9 +77,10 @@ public final class CellStore {
     public CellStore(KeyValueStore store, ValueFiles files) {
         this.store = store;
         this.files = files;
+        this.rewriteFence = new RewriteFence(store);
     }
 
-    private static byte[] toLocationKey(byte[] key) {
+    static byte[] toLocationKey(byte[] key) {
         return ByteBuffer.allocate(Short.BYTES + key.length)
                 .putShort(LOCATION_PREFIX)
                 .put(key)
@@ -95,9 +97,12 @@ public final class CellStore {
         return commitWrite(write, committer);
     }
 
-    /** Moves the values of {@code storedCells} to the current value file, which changes no tablet's size. */
-    CompletableFuture<Done> rewriteCells(List<ContentCell> storedCells) {
-        return commitWrite(WriteCells.newBuilder().addAllCells(storedCells).build(), store::write);
+    /** Moves the good values of {@code keys} to the current value file, which changes no tablet's size. */
+    CompletableFuture<Done> rewriteCells(List<ByteString> keys) {
+        rewriteFence.beginRewrite(keys);
+        List<ContentCell> storedCells =
+                keys.stream().flatMap(key -> findVerified(key).stream()).toList();
+        return commitWrite(WriteCells.newBuilder().addAllCells(storedCells).build(), rewriteFence::commitRewrite);
     }
 
     /** Returns whether {@link #write} uses the disk on the calling thread. */
@@ -305,6 +310,37 @@ public final class CellStore {
                     Arrays.copyOfRange(locationKey, Short.BYTES, locationKey.length), decodeLocation(record));
             return true;
         });
+    }
+
+    /** Keeps new values out of missing and truncated files, and returns the number of values that those have lost. */
+    public long sealFilesOfLostValues() {
+        LongAdder lostCount = new LongAdder();
+        forEachLocation((_, location) -> {
+            if (!files.contains(location)) {
+                files.seal(location.fileId());
+                lostCount.increment();
+            }
+        });
+        return lostCount.sum();
+    }
+
+    /** Returns the first {@code limit} cells of a range whose value file is missing or too short. */
+    public KeyList listLostValues(ByteString startKey, ByteString endKey, int limit) {
+        KeyList.Builder keys = KeyList.newBuilder();
+        store.scan(
+                toLocationKey(startKey.toByteArray()), toLocationKey(endKey.toByteArray()), (locationKey, record) -> {
+                    if (!files.contains(decodeLocation(record))) {
+                        keys.addKeys(ByteString.copyFrom(locationKey).substring(Short.BYTES))
+                                .addValueSizes(getValueSize(record));
+                    }
+                    return keys.getKeysCount() < limit;
+                });
+        return keys.build();
+    }
+
+    public boolean isValueLost(ByteString key) {
+        byte[] record = store.get(key.toByteArray());
+        return record != null && !isInline(record) && !files.contains(decodeLocation(record));
     }
 
     long estimateBytes(byte[] startKey, byte[] endKey) {

@@ -143,7 +143,7 @@ public final class ContentReplicas {
         CompletableFuture<Done> fence = new CompletableFuture<>();
         view = new ReplicaView(
                 nodeId, map, self != null && self.getContentStoreId() == storeId, completeTabletIds, fence);
-        Futures.onSuccess(store.write(addViewRecord(batch)), fence::complete);
+        Futures.onSuccess(cells.rewriteFence.submitBatch(addViewRecord(batch), store::write), fence::complete);
     }
 
     private Batch addViewRecord(Batch batch) {
@@ -190,11 +190,13 @@ public final class ContentReplicas {
             long tabletId, long tabletEpoch, Batch batch, byte @Nullable [] hint) {
         view.checkCurrent(tabletId, tabletEpoch);
         List<String> peerIds = view.map().getTablet(tabletId).getHostsExcept(nodeId);
-        return store.writeNumbered(sequence -> {
-            if (hint != null) {
-                peerIds.forEach(peerId -> hints.append(batch, peerId, sequence, hint));
-            }
-            return batch;
-        });
+        return cells.rewriteFence.submitBatch(
+                batch,
+                _ -> store.writeNumbered(sequence -> {
+                    if (hint != null) {
+                        peerIds.forEach(peerId -> hints.append(batch, peerId, sequence, hint));
+                    }
+                    return batch;
+                }));
     }
 }

@@ -158,10 +158,7 @@ public final class SpaceReclaimer {
             }
         });
         for (var batch : Batches.split(keysAndSizes, Integer.MAX_VALUE, Map.Entry::getValue)) {
-            cells.rewriteCells(batch.stream()
-                            .flatMap(entry -> cells.findVerified(entry.getKey()).stream())
-                            .toList())
-                    .join();
+            cells.rewriteCells(batch.stream().map(Map.Entry::getKey).toList()).join();
         }
         emptiedFileIds.addAll(fileIds);
     }

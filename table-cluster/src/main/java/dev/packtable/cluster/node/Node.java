@@ -8,6 +8,7 @@ import dev.packtable.cluster.content.TabletStatistics;
 import dev.packtable.cluster.placement.ClusterHealth;
 import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.placement.MapEditor;
+import dev.packtable.cluster.placement.SeedVote;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.MapRecord;
@@ -22,6 +23,7 @@ import dev.packtable.cluster.raft.RaftHost;
 import dev.packtable.cluster.repair.AntiEntropy;
 import dev.packtable.cluster.repair.CatchUp;
 import dev.packtable.cluster.repair.CellCopier;
+import dev.packtable.cluster.repair.LostValueRepair;
 import dev.packtable.cluster.repair.Scrubber;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.runtime.Done;
@@ -59,13 +61,16 @@ public final class Node {
     final PlacementController controller;
     private final String nodeId;
     private final PeerWatermarks peerWatermarks;
+    private final SeedVote seedVote;
     private final RecentClients clients;
     private final CatchUp catchUp;
     private final AntiEntropy antiEntropy;
     private final Scrubber scrubber;
+    private final LostValueRepair lostValues;
     private final Set<String> peerIdsWithHints = new TreeSet<>();
     private Scheduler.Timer reconcileTimer = Scheduler.Timer.NONE;
     private boolean admitted;
+    private boolean raftStarted;
     private volatile boolean redundant;
 
     /** The newest map that a peer sent before this node was admitted and could store it. */
@@ -89,6 +94,10 @@ public final class Node {
             throw ClusterVersions.createFailure(
                     content.getMap().getRecord(), context.settings().software());
         }
+        seedVote = new SeedVote(context.settings().initialMap().getNodes().stream()
+                .map(NodeRecord::getId)
+                .filter(seedId -> !seedId.equals(nodeId))
+                .toList());
         clients = new RecentClients(context.scheduler());
         statistics = new TabletStatistics(content, context.settings().tabletSplitBytes());
         peers = new PeerMonitor(context, this::getNewestMap, this::handlePingReply);
@@ -100,6 +109,7 @@ public final class Node {
                 content, context.scheduler(), context.workers(), peers, peers::isAbandoned, context.meters());
         catchUp = new CatchUp(copier, peers::isReachable);
         antiEntropy = new AntiEntropy(copier, peers::isReachable);
+        lostValues = new LostValueRepair(copier);
         scrubber = new Scrubber(copier, context.random(), context.meters());
     }
 
@@ -137,6 +147,7 @@ public final class Node {
         try {
             content.activate();
             raft.start(context.settings().initialMap());
+            raftStarted = true;
             installMap(getNewestMap().getRecord());
         } catch (RuntimeException e) {
             context.failureListener().accept(e);
@@ -166,7 +177,9 @@ public final class Node {
                 && content.getMap().getHostedTablets(nodeId).stream().noneMatch(Tablet::isMoving);
         reconcileTimer = context.scheduler().schedule(converged ? TICK_PERIOD : BUSY_TICK_PERIOD, this::reconcile);
         Set<String> peerIds = selectPeerIds();
-        if (!admitted && peers.isAdmittedBy(peerIds)) {
+        if (!admitted
+                && (getNewestMap().getClusterId() != 0 || !seedVote.isUndecided())
+                && peers.isAdmittedBy(peerIds)) {
             startReplicas();
         }
         if (controller.isLeader()) {
@@ -174,14 +187,16 @@ public final class Node {
         } else {
             peers.pingRoundRobin(peerIds, converged);
         }
-        if (admitted) {
+        // After a failed start, an empty replica would replace each stored one that was not loaded.
+        if (raftStarted) {
             registerIfNeeded();
             raft.reconcile(content.getMap());
             catchUp.startPass();
+            lostValues.startPass();
             pullHints();
             peerWatermarks.persistIfDue();
         } else {
-            peers.fetchMapFromSeed(this::installMap);
+            peers.fetchMapFromSeed(this::receiveMap);
         }
         NodeReport report = createReport();
         if (report.getReady() != lastReport.getReady()) {
@@ -220,7 +235,7 @@ public final class Node {
                 context.scheduler()
                         .onSuccess(
                                 peers.call(hostId, request, TICK_PERIOD),
-                                reply -> installMap(reply.response().getMap()));
+                                reply -> receiveMap(reply.response().getMap()));
             }
         }
     }
@@ -237,7 +252,19 @@ public final class Node {
         if (pong.getHasHints()) {
             peerIdsWithHints.add(peerId);
         }
-        installMap(pong.getMap());
+        if (getNewestMap().getClusterId() == 0) {
+            seedVote.recordAnswer(peerId, pong.getMap().getClusterId());
+        }
+        receiveMap(pong.getMap());
+    }
+
+    private void receiveMap(MapRecord map) {
+        if (getNewestMap().getClusterId() == 0
+                && ClusterVersions.isSupported(map, context.settings().software())) {
+            seedVote.selectMap(map).ifPresent(this::installMap);
+        } else {
+            installMap(map);
+        }
     }
 
     private void installMap(MapRecord map) {
@@ -309,7 +336,9 @@ public final class Node {
             if (tablet.isContent()) {
                 boolean complete = view.isComplete(tablet.getId());
                 statistics.describeReplica(
-                        tablet, replica.setVoting(complete).setCaughtUp(complete && antiEntropy.hasAppliedBacklog()));
+                        tablet,
+                        replica.setVoting(complete)
+                                .setCaughtUp(complete && lostValues.isFinished() && antiEntropy.hasAppliedBacklog()));
             } else {
                 raft.describeReplica(tablet.getId(), replica);
             }

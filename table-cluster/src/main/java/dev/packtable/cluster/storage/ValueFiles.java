@@ -157,6 +157,11 @@ public final class ValueFiles implements AutoCloseable {
         }
     }
 
+    /** Returns whether the file of {@code location} exists and is long enough. */
+    public synchronized boolean contains(Location location) {
+        return (long) location.offset() + location.size() <= fileSizes.getOrDefault(location.fileId(), 0);
+    }
+
     public synchronized List<FileStatus> listFiles() {
         return fileSizes.entrySet().stream()
                 .map(file -> new FileStatus(

@@ -7,10 +7,13 @@ import dev.packtable.cluster.placement.ContentKeys;
 import dev.packtable.cluster.proto.ContentCell;
 import dev.packtable.cluster.proto.WriteCells;
 import dev.packtable.cluster.runtime.Done;
+import dev.packtable.cluster.storage.Batch;
+import dev.packtable.cluster.storage.KeyValueStore;
 import dev.packtable.cluster.storage.RocksStore;
 import dev.packtable.cluster.storage.ValueFiles;
 import dev.packtable.table.TestCells;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpaceReclaimerTest {
     private static final int VALUE_BYTES = 100_000;
@@ -168,5 +174,48 @@ class SpaceReclaimerTest {
         freeDiskBytes *= 2;
         runPasses();
         assertThat(sumFileSizes(directory.resolve("values")) / VALUE_BYTES).isEqualTo(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rewriteDoesNotUndoConcurrentDelete(boolean deletesRange) {
+        List<ContentCell> kept = writeAndKeepTen(50, VALUE_BYTES);
+        ByteString deletedKey = kept.getFirst().getKey();
+        byte[] successor = ContentKeys.getSuccessor(deletedKey).toByteArray();
+        Batch delete = deletesRange
+                ? new Batch().deleteRange(deletedKey.toByteArray(), successor)
+                : new Batch().delete(deletedKey.toByteArray());
+        AtomicBoolean deleted = new AtomicBoolean();
+        KeyValueStore deletingAfterRead = (KeyValueStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {KeyValueStore.class}, (_, method, arguments) -> {
+                    Object result = method.invoke(store, arguments);
+                    if (method.getName().equals("get")
+                            && ByteString.copyFrom((byte[]) arguments[0]).equals(deletedKey)
+                            && !deleted.getAndSet(true)) {
+                        cells.rewriteFence.submitBatch(delete, store::write).join();
+                    }
+                    return result;
+                });
+        cells = new CellStore(deletingAfterRead, files);
+        reclaimer = new SpaceReclaimer(cells, null, Runnable::run, () -> freeDiskBytes);
+
+        runPasses();
+
+        assertThat(deleted).isTrue();
+        assertThat(cells.contains(deletedKey)).isFalse();
+        assertReadable(kept.subList(1, kept.size()));
+    }
+
+    @Test
+    void newValuesDoNotReuseIdOfLostFile() throws IOException {
+        List<ContentCell> lost = writeAndKeepTen(10, VALUE_BYTES);
+        files.delete(1);
+        closeStore();
+        openStore();
+
+        assertThat(cells.sealFilesOfLostValues()).isEqualTo(10);
+        cells.write(createWrite(10, VALUE_BYTES), store::write).join();
+
+        assertThat(lost).allMatch(cell -> cells.isValueLost(cell.getKey()));
     }
 }

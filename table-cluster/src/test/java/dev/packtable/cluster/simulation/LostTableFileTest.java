@@ -59,4 +59,20 @@ class LostTableFileTest {
         cluster.runUntilCaughtUp();
         assertThat(cells).allMatch(damaged::hasCell);
     }
+
+    /** Release 0.2.0 could leave such a store, whose write chain is intact. */
+    @Test
+    void nodeWithMissingLogEntryRebuildsItsRaftStore() {
+        client.putValue("old");
+        client.putValue("new");
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        damaged.kill();
+        byte[] entryPrefix = {2, 0, 0, 0, 0, 0, 0, 0, (byte) SimulatedCluster.METADATA_GROUP_ID};
+        damaged.raftStore.entries.tailMap(entryPrefix, true).pollFirstEntry();
+        damaged.start();
+        cluster.runUntilCaughtUp();
+
+        intact.kill();
+        assertThat(client.getValue()).isEqualTo("new");
+    }
 }

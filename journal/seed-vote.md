@@ -1,0 +1,15 @@
+# A new process joined the first cluster that answered
+
+**Found by** a model that read [node-identity.md](node-identity.md), and reproduced in the simulation.
+
+**Symptom.** One seed's address has passed to a cluster with the same secret. A starting front end, command or node could adopt that cluster.
+
+**Cause.** The cluster ID came from the first tablet map.
+
+**Fix.** `SeedVote` accepts an ID that most seeds name. Failing that, it waits until every seed has been asked, and accepts an ID with more votes than any other. On a tie the process waits and logs the answers.
+
+**Still open.** If the other cluster has more answering seeds, the process adopts it. A majority cannot be required: recovery from two lost nodes, and a cluster whose initial members were replaced, both start from one seed. A front end has no disk on which to remember the ID. Only distinct secrets exclude this. `newClientRefusesOtherClusterWhileAllItsSeedsAreDown` is expected to fail.
+
+**Cost.** The first map takes the answers of most seeds. Without those it takes up to 2 s, the timeout of a ping.
+
+**Test.** `ClusterIdentityTest`.
