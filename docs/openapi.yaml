@@ -442,6 +442,7 @@ paths:
                         subject: {type: string}
                         updates: {type: array, items: {$ref: "#/components/schemas/RefUpdate"}}
                   next_cursor: {type: string}
+                  has_more: {type: boolean, description: Whether changes from before this request may have further events.}
         default: {$ref: "#/components/responses/Problem"}
 
   /api/v1/pools/{pool}/members:

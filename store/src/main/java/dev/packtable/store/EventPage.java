@@ -2,5 +2,9 @@ package dev.packtable.store;
 
 import java.util.List;
 
-/** Consecutive events of the feed, and the cursor that follows them. */
-public record EventPage(List<Event> events, String nextCursor) {}
+/**
+ * Consecutive events of the feed, and the cursor that follows them.
+ *
+ * @param hasMore whether changes from before the read may have events after {@code nextCursor}
+ */
+public record EventPage(List<Event> events, String nextCursor, boolean hasMore) {}

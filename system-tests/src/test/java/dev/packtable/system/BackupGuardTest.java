@@ -2,9 +2,12 @@ package dev.packtable.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.cli.client.ApiClient;
+import dev.packtable.cli.client.Endpoint;
 import dev.packtable.cli.client.Git;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.RepositoryName;
+import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
@@ -356,6 +359,47 @@ class BackupGuardTest extends BackupTestBase {
         }
 
         assertThat(refusedTargets).hasSize(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptiedClusterTakesItsOwnSnapshotUnlessThatGrantsAccess(boolean isPublic) throws Exception {
+        cluster.updateRepository("c/tool", Map.of("public", isPublic));
+        createSnapshot();
+        for (String name : cluster.listNames()) {
+            cluster.deleteRepository(name);
+        }
+
+        assertThat(cluster.execute("backup", "restore", outputDirectory).exitCode())
+                .isEqualTo(isPublic ? 1 : 0);
+
+        assertThat(cluster.listNames()).hasSize(isPublic ? 0 : 3);
+    }
+
+    @Test
+    void feedReadCatchesUpAlthoughNoPageIsEmpty() throws Exception {
+        int backlogCount = 100;
+        String cursor = cluster.getApi().readEvents("", _ -> {});
+        AtomicInteger changeCount = new AtomicInteger();
+        while (changeCount.get() < backlogCount) {
+            cluster.updateRepository("c/tool", Map.of("max_size_bytes", changeCount.incrementAndGet()));
+        }
+        AtomicInteger eventCount = new AtomicInteger();
+
+        try (LoadBalancer proxy = LoadBalancer.intercept(cluster.getFrontend(), exchange -> {
+            if (changeCount.get() < 2 * backlogCount) {
+                cluster.updateRepository("c/tool", Map.of("max_size_bytes", changeCount.incrementAndGet()));
+            }
+            return exchange.getRequestURI().toString();
+        })) {
+            new ApiClient(new Endpoint(
+                            URI.create(proxy.getUrl()),
+                            cluster.getFrontend().getEndpoint().token(),
+                            null))
+                    .readEvents(cursor, _ -> eventCount.incrementAndGet());
+        }
+
+        assertThat(eventCount.get()).isEqualTo(changeCount.get()).isLessThan(2 * backlogCount);
     }
 
     private static int callRecords(Frontend frontend, String method, String path, String body) throws Exception {

@@ -3,6 +3,7 @@ package dev.packtable.cli.backup;
 import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.RequestException;
 import dev.packtable.cli.client.TransferRecord;
+import dev.packtable.cli.transfer.Jobs;
 import dev.packtable.cli.transfer.LiveRepositories;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.store.RepositoryName;
@@ -39,18 +40,19 @@ record RestoreGuard(ApiClient api) {
         return readProgress().findValue().map(Progress::remainder);
     }
 
-    boolean isClusterLive(Snapshot snapshot) throws IOException, InterruptedException {
+    /** {@code grantsAccess} tells whether the snapshot has a public repository or an SSH key. */
+    boolean isClusterLive(Snapshot snapshot, Jobs.Job<Boolean> grantsAccess) throws IOException, InterruptedException {
         Progress progress = readProgress().findValue().orElse(null);
-        if (ClusterIdentity.findId(api)
-                .filter(id -> id.equals(snapshot.clusterId()))
-                .isPresent()) {
-            return true;
-        } else if (progress == null) {
-            return !listContentIds().isEmpty();
+        boolean isOrigin = ClusterIdentity.findId(api).equals(Optional.of(snapshot.clusterId()));
+        Set<String> contentIds = listContentIds();
+        if (progress == null || (isOrigin && contentIds.isEmpty())) {
+            // Even if the snapshot's own cluster is empty, its last key may have been revoked on purpose.
+            return !contentIds.isEmpty() || (isOrigin && grantsAccess.run());
         }
-        return progress.startCursor() != null
-                ? mayHaveDeletionSince(progress.startCursor())
-                : !computeDigest(listContentIds()).equals(progress.contentDigest());
+        return (isOrigin && grantsAccess.run())
+                || (progress.startCursor() != null
+                        ? mayHaveDeletionSince(progress.startCursor())
+                        : !computeDigest(contentIds).equals(progress.contentDigest()));
     }
 
     void recordStart() throws IOException, InterruptedException {

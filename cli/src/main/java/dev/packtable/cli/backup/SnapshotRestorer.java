@@ -38,7 +38,7 @@ record SnapshotRestorer(
         Snapshot snapshot, DataFiles files, ApiClient api, Jobs jobs, Path scratchDirectory, boolean keepsPublic) {
     void restoreCluster(boolean allowsLiveCluster) throws IOException, InterruptedException {
         RestoreGuard guard = new RestoreGuard(api);
-        boolean isLive = jobs.runJob(() -> guard.isClusterLive(snapshot));
+        boolean isLive = jobs.runJob(() -> guard.isClusterLive(snapshot, this::grantsAccess));
         String digest = DigestUtils.sha256Hex(snapshot.format());
         // The rest of a second snapshot may have been deleted or revoked before the first one was taken.
         Optional<RestoreGuard.Remainder> remainder = jobs.runJob(guard::findRemainder)
@@ -77,7 +77,7 @@ record SnapshotRestorer(
         throwIfAnyFailed(batch);
         if (!missingPoolIds.isEmpty()) {
             throw new CommandException("the repositories of pools " + missingPoolIds
-                    + " are missing, because this snapshot lacks them; restore them from another --snapshot");
+                    + " are missing, because this snapshot skipped them; restore them from an earlier --snapshot");
         } else if (!hasRecords || !hasKeys) {
             throw new CommandException("all repositories were restored, but the "
                     + (hasKeys ? "records of imports" : "SSH keys") + " are damaged");
@@ -88,6 +88,21 @@ record SnapshotRestorer(
         List<Snapshot.Pool> pools = findPools(names);
         restoreTransferRecords(names.stream().map(Provenance::getKey).collect(Collectors.toSet())::contains);
         throwIfAnyFailed(restorePools(pools, names.size(), names::contains, _ -> {}));
+    }
+
+    private boolean grantsAccess() throws IOException {
+        try {
+            for (Snapshot.Pool pool : snapshot.pools()) {
+                if (PoolManifest.read(files, pool.manifest()).members().stream()
+                        .anyMatch(member -> member.repository().path("public").asBoolean())) {
+                    return true;
+                }
+            }
+            return !files.readJson(snapshot.sshKeys()).isEmpty();
+        } catch (DamagedBackupException _) {
+            // The damaged file may hold one.
+            return true;
+        }
     }
 
     private static void throwIfAnyFailed(TransferBatch batch) {

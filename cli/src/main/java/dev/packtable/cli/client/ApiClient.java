@@ -162,7 +162,7 @@ public final class ApiClient {
         throw new CommandException(endpoint + " closed the connection before the maintenance of " + name + " finished");
     }
 
-    /** Passes all events after {@code cursor} to {@code consumer}, without waiting, and returns the next cursor. */
+    /** Passes the events from {@code cursor} up to this call to {@code consumer}, and returns the next cursor. */
     public String readEvents(String cursor, Consumer<JsonNode> consumer) throws IOException, InterruptedException {
         String nextCursor = cursor;
         JsonNode page;
@@ -171,7 +171,8 @@ public final class ApiClient {
                     "GET", "/events?page_size=" + PAGE_SIZE + "&cursor=" + URLEncoder.encode(nextCursor, UTF_8), null);
             page.required("events").forEach(consumer);
             nextCursor = page.required("next_cursor").asText();
-        } while (!page.required("events").isEmpty());
+            // A busy cluster has no empty page. A front end of release 0.2.0 sends no has_more.
+        } while (!page.required("events").isEmpty() && page.path("has_more").asBoolean(true));
         return nextCursor;
     }
 

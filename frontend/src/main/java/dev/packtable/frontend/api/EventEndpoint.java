@@ -39,7 +39,7 @@ final class EventEndpoint {
         }
     }
 
-    record PageJson(List<EventJson> events, String nextCursor) {}
+    record PageJson(List<EventJson> events, String nextCursor, boolean hasMore) {}
 
     private final RepositoryStore store;
 
@@ -63,6 +63,7 @@ final class EventEndpoint {
             call.permit().acquireSlot(Workload.SMALL);
             page = store.readEvents(page.nextCursor(), call.getPageSize());
         }
-        call.sendJson(new PageJson(page.events().stream().map(EventJson::from).toList(), page.nextCursor()));
+        call.sendJson(
+                new PageJson(page.events().stream().map(EventJson::from).toList(), page.nextCursor(), page.hasMore()));
     }
 }

@@ -80,7 +80,7 @@ public final class EventFeed {
         }
     }
 
-    private record ShardRead(EventShard.Slice slice, List<StoredMark> publishedMarks) {}
+    private record ShardRead(EventShard.Slice slice, List<StoredMark> publishedMarks, boolean hasMoreMarks) {}
 
     private final List<EventShard> shards;
     private final Pools pools;
@@ -115,7 +115,9 @@ public final class EventFeed {
     /** See {@link dev.packtable.store.RepositoryStore#readEvents}. */
     public EventPage readEvents(String cursorText, int limit) {
         EventCursor cursor = cursorText.isEmpty() ? null : parseCursor(cursorText);
-        List<EventShard.Slice> slices = readShards(cursor);
+        List<ShardRead> reads = readShards(cursor);
+        boolean isTruncated = reads.stream().anyMatch(read -> read.hasMoreMarks() || !isCaughtUp(read.slice()));
+        List<EventShard.Slice> slices = reads.stream().map(ShardRead::slice).toList();
         EventCursor.Builder next = EventCursor.newBuilder();
         slices.forEach(slice -> next.addPositions(slice.position()).addTags(slice.tag()));
         Queue<Integer> shardIndexes = new PriorityQueue<>(
@@ -136,10 +138,11 @@ public final class EventFeed {
                 events,
                 Base64.getUrlEncoder()
                         .withoutPadding()
-                        .encodeToString(next.build().toByteArray()));
+                        .encodeToString(next.build().toByteArray()),
+                isTruncated || !shardIndexes.isEmpty());
     }
 
-    private List<EventShard.Slice> readShards(@Nullable EventCursor cursor) {
+    private List<ShardRead> readShards(@Nullable EventCursor cursor) {
         while (true) {
             List<StoredMark> marks = outboxes.pollMarks();
             List<ShardRead> reads = Parallel.map(runtime, shards, shard -> readShard(shard, cursor, marks));
@@ -150,28 +153,37 @@ public final class EventFeed {
             boolean hasMoreMarks = marks.size() >= Outboxes.MAX_MARKS_PER_READ && !published.isEmpty();
             if (!hasMoreMarks
                     || reads.stream().anyMatch(read -> !read.slice().cells().isEmpty())) {
-                return reads.stream().map(ShardRead::slice).toList();
+                return reads;
             }
         }
     }
 
     /** Publishes those of {@code marks} that belong to {@code shard}, until the reader has enough events. */
     private ShardRead readShard(EventShard shard, @Nullable EventCursor cursor, List<StoredMark> marks) {
-        EventShard.Slice slice = publishShardMarks(shard, cursor);
+        ShardRead initial = publishShardMarks(shard, cursor);
+        EventShard.Slice slice = initial.slice();
+        List<StoredMark> ownMarks = marks.stream()
+                .filter(stored -> getShard(stored.mark().getSource()).index() == shard.index())
+                .toList();
         List<StoredMark> published = new ArrayList<>();
-        for (StoredMark stored : marks) {
-            if (getShard(stored.mark().getSource()).index() == shard.index() && isCaughtUp(slice)) {
+        for (StoredMark stored : ownMarks) {
+            if (isCaughtUp(slice)) {
                 if (publisher.tryPublishBatch(shard, stored.mark())) {
                     published.add(stored);
                 }
                 slice = shard.readEvents(cursor, MAX_CELLS_PER_READ);
             }
         }
-        return new ShardRead(slice, published);
+        return new ShardRead(
+                slice,
+                published,
+                initial.hasMoreMarks()
+                        || published.size() < ownMarks.size()
+                        || marks.size() >= Outboxes.MAX_MARKS_PER_READ);
     }
 
     /** Returns the events after {@code cursor}. */
-    private EventShard.Slice publishShardMarks(EventShard shard, @Nullable EventCursor cursor) {
+    private ShardRead publishShardMarks(EventShard shard, @Nullable EventCursor cursor) {
         ShardMarks marks = new ShardMarks(shard, publisher);
         while (true) {
             boolean hasMoreMarks;
@@ -182,7 +194,7 @@ public final class EventFeed {
             }
             EventShard.Slice slice = shard.readEvents(cursor, MAX_CELLS_PER_READ);
             if (!hasMoreMarks || !slice.cells().isEmpty()) {
-                return slice;
+                return new ShardRead(slice, List.of(), hasMoreMarks);
             }
         }
     }
