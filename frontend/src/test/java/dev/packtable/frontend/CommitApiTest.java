@@ -333,6 +333,22 @@ final class CommitApiTest extends FrontendTestBase {
     }
 
     @Test
+    void rebaseDropsPatchThatMergedBranchReverted() throws Exception {
+        String mainId = runScript(FUNCTIONS + """
+                git checkout -qb topic; edit a 1; commit topic
+                git checkout -qb side main; edit a 1; commit side; git checkout -q main a; commit revert
+                git checkout -q main; commit main; git merge -q -m merge side; git rev-parse HEAD
+                """);
+        pushAll();
+        assertThat(post(ADMIN_TOKEN, "merge", "main", mainId, "'method':'rebase','revision':'topic'")
+                        .assertStatus(200)
+                        .getJson()
+                        .get("commit_id")
+                        .asText())
+                .isEqualTo(runScript("git rebase -q main topic 2>/dev/null; git rev-parse HEAD"));
+    }
+
+    @Test
     void refusesNonAsciiObjectId() throws Exception {
         post(ADMIN_TOKEN, "merge", "main", baseId.substring(1) + Character.toString(0x430), "'revision':'main'")
                 .assertStatus(400);

@@ -31,6 +31,9 @@ public interface History {
     /** Returns the commits of {@code git log EXCLUDED..TIP -- PATH}, lazily. An empty path selects every commit. */
     Stream<ObjectId> streamCommits(ObjectId tip, @Nullable ObjectId excluded, String path);
 
+    /** Like {@link #streamCommits}, but follows every parent of a merge, as {@code --full-history} does. */
+    Stream<ObjectId> streamFullHistory(ObjectId tip, ObjectId excluded, String path);
+
     /** Returns the commit of {@code git log -1 TIP -- PATH}, for a path that {@code tip} has. */
     Change findLastChange(ObjectId tip, String path);
 

@@ -208,7 +208,7 @@ public final class BranchMerger {
             return false;
         }
         for (ObjectId candidate :
-                history.streamCommits(target, topic, paths.getFirst()).toList()) {
+                history.streamFullHistory(target, topic, paths.getFirst()).toList()) {
             if (paths.equals(listPaths(candidate)) && hasSamePatches(listChanges(commit), listChanges(candidate))) {
                 return true;
             }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Walks ancestors in the default order of {@code git log}, with its default simplification. A parent that git knows to be
+ * Walks ancestors in the default order of {@code git log}, optionally simplified. A parent that git knows to be
  * excluded hides no other parent, and git learns that only as its walk by commit time proceeds. So with a path, the
  * excluded commits are walked too. Not thread-safe.
  */
@@ -34,6 +34,7 @@ final class CommitLog {
 
     private final int excludedTip;
     private final boolean hasPath;
+    private final boolean isSimplified;
     private final RoaringBitmap seen = new RoaringBitmap();
     private final Queue<QueuedCommit> queue = new PriorityQueue<>(Comparator.<QueuedCommit>comparingLong(
                     queued -> -queued.cursor().getCommit().getCommitTime())
@@ -41,7 +42,13 @@ final class CommitLog {
     private int nextSequence;
     private int queuedIncludedCount;
 
-    CommitLog(HistoryReader reader, GraphNode tip, @Nullable GraphNode excludedCommit, String path) {
+    CommitLog(
+            HistoryReader reader,
+            GraphNode tip,
+            @Nullable GraphNode excludedCommit,
+            String path,
+            boolean isSimplified) {
+        this.isSimplified = isSimplified;
         hasPath = !path.isEmpty();
         this.reader = reader;
         excludedTip = excludedCommit == null ? HistoryReader.NO_NUMBER : excludedCommit.getNumber();
@@ -84,7 +91,7 @@ final class CommitLog {
             if (isRelevant && excluded.contains(number)) {
                 unmarkedCommits.put(number, parent.getCommit());
             }
-            if (isRelevant && parent.getEntry().equals(cursor.getEntry())) {
+            if (isSimplified && isRelevant && parent.getEntry().equals(cursor.getEntry())) {
                 enqueue(parent);
                 return false;
             }

@@ -81,7 +81,18 @@ public final class GraphHistory implements History {
 
     @Override
     public Stream<ObjectId> streamCommits(ObjectId tip, @Nullable ObjectId excluded, String path) {
-        return new CommitLog(reader, reader.getCommit(tip), excluded == null ? null : reader.getCommit(excluded), path)
+        return new CommitLog(
+                        reader,
+                        reader.getCommit(tip),
+                        excluded == null ? null : reader.getCommit(excluded),
+                        path,
+                        /* isSimplified= */ true)
+                .stream().map(commit -> Codecs.decodeId(commit.getId()));
+    }
+
+    @Override
+    public Stream<ObjectId> streamFullHistory(ObjectId tip, ObjectId excluded, String path) {
+        return new CommitLog(reader, reader.getCommit(tip), reader.getCommit(excluded), path, /* isSimplified= */ false)
                 .stream().map(commit -> Codecs.decodeId(commit.getId()));
     }
 
