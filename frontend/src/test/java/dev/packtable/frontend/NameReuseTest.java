@@ -4,11 +4,15 @@ import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
 import static dev.packtable.frontend.TestFrontend.createToken;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
 import dev.packtable.frontend.access.Permission;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token for an exact name does not pass to the next repository of that name. */
 final class NameReuseTest extends FrontendTestBase {
@@ -61,6 +65,21 @@ final class NameReuseTest extends FrontendTestBase {
 
         assertReadStatus(oldToken, 200);
         assertReadStatus(otherToken, 404);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a token without iat has no time to compare", withExceptions = AssertionError.class)
+    void oldTokenWithoutIssueTimeDoesNotOpenNextRepository() throws Exception {
+        SignedJWT original = SignedJWT.parse(oldToken);
+        SignedJWT token = new SignedJWT(
+                original.getHeader(),
+                new JWTClaimsSet.Builder(original.getJWTClaimsSet())
+                        .issueTime(null)
+                        .build());
+        token.sign(new MACSigner(TestFrontend.SIGNING_KEY));
+        frontend.callApi("DELETE", APP, "");
+        createRepository(ADMIN_TOKEN);
+        assertReadStatus(token.serialize(), 404);
     }
 
     private void renameAndRenameBack() throws Exception {

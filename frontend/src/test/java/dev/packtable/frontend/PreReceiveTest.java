@@ -20,7 +20,12 @@ import java.net.URI;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -218,6 +223,31 @@ final class PreReceiveTest extends FrontendTestBase {
                         .getText());
         pushAll();
         assertThat(archives.getFirst()).contains("<" + runGit("-C work describe") + ">");
+    }
+
+    @Test
+    void tokenReadsWhileBrowseSlotsAreTaken() throws Exception {
+        CompletableFuture<Void> testEnd = new CompletableFuture<>();
+        CountDownLatch blockedReads = new CountDownLatch(3);
+        frontend.interceptor.beforeCall = _ -> {
+            blockedReads.countDown();
+            testEnd.join();
+        };
+        List<String> answers = new CopyOnWriteArrayList<>();
+        inspection = () -> answers.add(readFile(getObjectToken(), tipId, "README"));
+        try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                for (int i = 0; i < 3; i++) {
+                    var _ = clients.submit(() -> read("commit"));
+                }
+                assertThat(blockedReads.await(1, TimeUnit.MINUTES)).isTrue();
+                frontend.interceptor.beforeCall = _ -> {};
+                createTopicBranch().assertStatus(200);
+            } finally {
+                testEnd.complete(null);
+            }
+        }
+        assertThat(answers).containsExactly("first\n");
     }
 
     private TestFrontend.Response createTopicBranch() throws Exception {

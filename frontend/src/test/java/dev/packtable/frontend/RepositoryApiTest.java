@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.frontend.access.Permission;
+import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import java.util.ArrayList;
@@ -211,6 +212,18 @@ final class RepositoryApiTest extends FrontendTestBase {
                     .asString(UTF_8)
                     .containsSubsequence("{\"progress\":{\"phase\"", "\n{\"problem\":", "\"status\":503");
         }
+    }
+
+    @Test
+    void gcOfInconsistentPoolAdvisesVerify() throws Exception {
+
+        frontend.interceptor.injectFailure(
+                "runMaintenance", new DanglingReferenceException("repository private/fork is inconsistent"));
+        assertThat(frontend.callApi("POST", APP + "/-/maintenance", "{'tasks':['gc']}")
+                        .assertStatus(409)
+                        .getText())
+                .contains("run verify")
+                .doesNotContain("private/fork");
     }
 
     private List<String> listNames(String token, String prefix) throws Exception {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.Socket;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write that has taken effect is never reported as refused, and one whose caller has lost access takes no effect. */
 final class WriteOutcomeTest extends FrontendTestBase {
@@ -46,6 +47,14 @@ final class WriteOutcomeTest extends FrontendTestBase {
                 .doesNotContain("refs/heads/topic");
         assertThat(sendTopicDeletion(TestFrontend.createToken(Permission.WRITE, "*")))
                 .contains("ng refs/heads/topic");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the ref log cannot be read without a quorum", withExceptions = AssertionError.class)
+    void pushThatIsResentDuringOutageIsNotRejected() throws Exception {
+        sendTopicDeletion(TestFrontend.ADMIN_TOKEN);
+        frontend.storeMetadataInterceptor.injectFailure("read", new UnavailableException("no quorum"));
+        assertThat(sendTopicDeletion(TestFrontend.ADMIN_TOKEN)).doesNotContain("ng refs/heads/topic");
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -186,6 +187,11 @@ public final class RequestContext {
         if (CURRENT.isBound()) {
             CURRENT.get().context.query.addBytes(byteCount);
         }
+    }
+
+    /** Returns a reader, for any thread, of what {@link #reserveMemory} has reserved. */
+    public static LongSupplier getQueryBytesReader() {
+        return CURRENT.isBound() ? CURRENT.get().context.query.reservation::getSizeBytes : () -> 0;
     }
 
     /** Returns whether this thread may allocate heap buffers of {@code size} bytes. Does not wait. */

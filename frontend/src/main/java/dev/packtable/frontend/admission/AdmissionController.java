@@ -55,6 +55,7 @@ public final class AdmissionController {
     private final Counter evictions;
     private final MemoryPool memory;
     private final AtomicLong setAsideBytes = new AtomicLong();
+    private final AtomicLong setAsideQueryBytes = new AtomicLong();
     private final AtomicInteger memoryWaiterCount = new AtomicInteger();
 
     private final Semaphore slowClientSlots;
@@ -130,18 +131,23 @@ public final class AdmissionController {
         }
     }
 
-    /** Requests that are set aside get five eighths of the responses' memory, which leaves the rest to new ones. */
+    /** Requests that are set aside get five eighths of the responses' memory, and a quarter of the queries'. */
     private boolean trySetAside(Workload workload, FairQueue.Claim<AdmissionPermit> claim) {
         boolean isUpload = workload == Workload.PUSH;
         Semaphore spareSlots = isUpload ? slowUploadSlots : slowClientSlots;
         MemoryPool.Reservation responseMemory = claim.getOwner().getResponseMemory();
         long byteCount = isUpload ? 0 : Math.max(MIN_SET_ASIDE_BYTES, responseMemory.getSizeBytes());
-        if (setAsideBytes.get() + byteCount > responseMemory.getLimitBytes() / 8 * 5 || !spareSlots.tryAcquire()) {
+        long queryBytes = claim.getOwner().getQueryBytes();
+        if (setAsideQueryBytes.get() + queryBytes > memory.getLayout().getLimitBytes(MemoryUse.QUERIES) / 4
+                || setAsideBytes.get() + byteCount > responseMemory.getLimitBytes() / 8 * 5
+                || !spareSlots.tryAcquire()) {
             return false;
         }
         setAsideBytes.addAndGet(byteCount);
+        setAsideQueryBytes.addAndGet(queryBytes);
         claim.getOwner().replaceSlot(claim, () -> {
             setAsideBytes.addAndGet(-byteCount);
+            setAsideQueryBytes.addAndGet(-queryBytes);
             spareSlots.release();
         });
         return true;

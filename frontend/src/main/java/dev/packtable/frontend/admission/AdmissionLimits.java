@@ -39,7 +39,7 @@ public record AdmissionLimits(
         return switch (workload) {
             case SMALL -> new FairQueue<>(smallSlots, maxQueuedRequests, System::nanoTime);
             case LARGE -> new FairQueue<>(largeSlots, maxQueuedRequests / 4, System::nanoTime);
-            case FETCH, BROWSE, DOWNLOAD, MAINTENANCE ->
+            case FETCH, BROWSE, CALLBACK, DOWNLOAD, MAINTENANCE ->
                 new FairQueue<>(
                         Math.max(Math.min(4, largeSlots), largeSlots / 2), maxQueuedRequests / 4, System::nanoTime);
             case PUSH -> new FairQueue<>(pushSlots, maxQueuedRequests / 4, System::nanoTime);

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import org.apache.commons.io.output.CountingOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public final class AdmissionPermit implements AutoCloseable {
     private final ActiveRequest request;
     private final String fairnessKey;
     private final MemoryPool.Reservation responseMemory;
+    private final LongSupplier queryBytesReader = RequestContext.getQueryBytesReader();
     private volatile DoubleSupplier sentFraction = () -> 1;
     private FairQueue.@Nullable Claim<AdmissionPermit> currentClaim;
     private @Nullable Runnable slotReleaser;
@@ -143,6 +145,10 @@ public final class AdmissionPermit implements AutoCloseable {
 
     MemoryPool.Reservation getResponseMemory() {
         return responseMemory;
+    }
+
+    long getQueryBytes() {
+        return queryBytesReader.getAsLong();
     }
 
     ActiveRequest getRequest() {

@@ -14,6 +14,8 @@ public enum Workload {
     PUSH(Duration.ofSeconds(10)),
     /** API calls that read commits, trees and files. */
     BROWSE(Duration.ofSeconds(10)),
+    /** The reads of pre-receive callbacks, for which pushes wait. */
+    CALLBACK(Duration.ofSeconds(10)),
     /** Archives and large files. */
     DOWNLOAD(Duration.ofMinutes(5)),
     MAINTENANCE(Duration.ofMinutes(5));

@@ -34,6 +34,11 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
         return repository -> grant.requirePermission(permission, repository);
     }
 
+    /** A callback's reads have their own slots, so that browsing delays no push. */
+    void acquireSlot(Workload workload) {
+        permit.acquireSlot(grant.quarantineId() == null ? workload : Workload.CALLBACK);
+    }
+
     int getPageSize() {
         String text = exchange.getQueryParameter("page_size", Integer.toString(DEFAULT_PAGE_SIZE));
         int pageSize = text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : 0;

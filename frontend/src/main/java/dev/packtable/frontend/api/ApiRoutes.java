@@ -153,8 +153,9 @@ public final class ApiRoutes {
             exchange.checkQueryParameters(parameterNames);
             String fairnessKey = path.startsWith(REPOSITORY) ? exchange.getPathParameter("repository") : kind;
             try (AdmissionPermit permit = admission.createPermit(exchange.getRequest(), fairnessKey)) {
-                permit.acquireSlot(BROWSE_KINDS.contains(kind) ? Workload.BROWSE : Workload.SMALL);
-                endpoint.serve(new ApiCall(exchange, grant, permit, authenticator));
+                ApiCall call = new ApiCall(exchange, grant, permit, authenticator);
+                call.acquireSlot(BROWSE_KINDS.contains(kind) ? Workload.BROWSE : Workload.SMALL);
+                endpoint.serve(call);
                 exchange.finish();
             }
         });

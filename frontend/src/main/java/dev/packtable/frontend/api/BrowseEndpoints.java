@@ -142,7 +142,7 @@ final class BrowseEndpoints {
         if (ConditionalResponses.trySendNotModified(call, ArchiveVersion.compute(browser, commit))) {
             return;
         }
-        call.permit().acquireSlot(Workload.DOWNLOAD);
+        call.acquireSlot(Workload.DOWNLOAD);
         String directoryName = call.getRepositoryName().getLastLevel() + "-"
                 + commit.abbreviate(12).name();
         call.exchange()

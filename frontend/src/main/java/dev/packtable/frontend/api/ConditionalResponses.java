@@ -46,7 +46,7 @@ final class ConditionalResponses {
         long size = object.getSize();
         ByteRange requested = parseRange(exchange, formatTag(id), size);
         if (size > MAX_SMALL_OBJECT_BYTES) {
-            call.permit().acquireSlot(Workload.DOWNLOAD);
+            call.acquireSlot(Workload.DOWNLOAD);
         }
         ByteRange range = requireNonNullElse(requested, new ByteRange(0, size));
         try (InputStream content = object.openStream()) {

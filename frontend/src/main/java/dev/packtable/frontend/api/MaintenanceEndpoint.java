@@ -9,7 +9,10 @@ import dev.packtable.frontend.http.ProblemJson;
 import dev.packtable.frontend.request.Heartbeats;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.LatestProgress;
+import dev.packtable.frontend.request.Problem;
+import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.frontend.request.ResponseStream;
+import dev.packtable.store.InconsistentPoolException;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
@@ -28,9 +31,12 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs maintenance tasks, and answers with one report or with a stream of progress lines that ends in one. */
 final class MaintenanceEndpoint {
+    private static final Logger LOG = LoggerFactory.getLogger(MaintenanceEndpoint.class);
     private static final String STREAM_TYPE = "application/x-ndjson";
 
     record Body(@Nullable Set<MaintenanceTask> tasks) {}
@@ -91,7 +97,7 @@ final class MaintenanceEndpoint {
         if (String.valueOf(call.exchange().getHeader(HttpHeaderNames.ACCEPT)).contains(STREAM_TYPE)) {
             streamProgress(call.exchange(), maintenance);
         } else {
-            call.sendJson(maintenance.apply(ProgressListener.NONE));
+            call.sendJson(runTasks(maintenance, ProgressListener.NONE));
         }
     }
 
@@ -105,6 +111,16 @@ final class MaintenanceEndpoint {
         }
     }
 
+    private static ReportJson runTasks(Function<ProgressListener, ReportJson> maintenance, ProgressListener progress) {
+        try {
+            return maintenance.apply(progress);
+        } catch (InconsistentPoolException e) {
+            // The message can name a private member of the pool.
+            LOG.warn("maintenance was refused: {}", e.getMessage());
+            throw new ProblemException(Problem.CONFLICT, "the pool is inconsistent; run verify alone first");
+        }
+    }
+
     private void streamProgress(Exchange exchange, Function<ProgressListener, ReportJson> maintenance)
             throws IOException {
         ResponseStream output = exchange.openResponse(STREAM_TYPE);
@@ -114,7 +130,7 @@ final class MaintenanceEndpoint {
             Json.writeLine(output, Map.of("progress", progress.getReport()));
             output.flush();
         })) {
-            lastLine = Map.of("report", maintenance.apply(progress));
+            lastLine = Map.of("report", runTasks(maintenance, progress));
         } catch (RuntimeException e) {
             if (!exchange.isCommitted()) {
                 throw e;
