@@ -3,6 +3,7 @@ package dev.packtable.cluster.node;
 import dev.packtable.cluster.placement.ClusterReports;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.MetadataRead;
 import dev.packtable.cluster.proto.Ping;
 import dev.packtable.cluster.proto.ReplicaReport;
 import dev.packtable.cluster.proto.Request;
@@ -49,7 +50,36 @@ final class TabletRecovery {
                         nodeId -> node.peers
                                 .call(nodeId, ping, PeerMonitor.PING_TIMEOUT)
                                 .thenApply(Reply::response))
+                .thenCompose(reports -> checkNoLeader(tablet, reports).thenApply(_ -> reports))
                 .thenComposeAsync(reports -> commitIfNeeded(tablet, reports), node.context.scheduler());
+    }
+
+    /**
+     * A group may have a quorum that this node cannot reach. The caller retries a refusal, since a replica follows a lost
+     * leader until its heartbeat timeout. A leader must prove itself with a read: a learner's heartbeats keep it in its role.
+     */
+    private CompletableFuture<Done> checkNoLeader(Tablet tablet, ClusterReports reports) {
+        List<ReplicaReport> replicas = tablet.getHosts().stream()
+                .map(nodeId -> reports.getReplicaReport(tablet, nodeId))
+                .toList();
+        if (tablet.isContent() || reports.hasQuorum(tablet) || replicas.stream().anyMatch(ReplicaReport::getHalted)) {
+            return Done.asFuture();
+        }
+        Request read = tablet.newRequest()
+                .setMetadataRead(MetadataRead.getDefaultInstance())
+                .build();
+        return reports.findLeaderId(tablet)
+                .map(leaderId -> node.peers
+                        .call(leaderId, read, PeerMonitor.PING_TIMEOUT)
+                        .thenApply(Reply::isOk))
+                .orElseGet(() ->
+                        CompletableFuture.completedFuture(replicas.stream().anyMatch(ReplicaReport::getCaughtUp)))
+                .thenApply(hasLeader -> {
+                    if (hasLeader) {
+                        throw RpcException.ofRefusal(tablet + " still has a leader, so it may have a quorum");
+                    }
+                    return Done.DONE;
+                });
     }
 
     private CompletableFuture<Done> commitIfNeeded(Tablet tablet, ClusterReports reports) {
@@ -91,15 +121,6 @@ final class TabletRecovery {
                             tablet.getHosts().stream()
                                     .filter(reports::isReachable)
                                     .toList()));
-        }
-        List<ReplicaReport> replicas = tablet.getHosts().stream()
-                .map(nodeId -> reports.getReplicaReport(tablet, nodeId))
-                .toList();
-        // The caller retries, since a replica follows a lost leader until its heartbeat timeout.
-        if (!tablet.isContent()
-                && replicas.stream().anyMatch(ReplicaReport::getCaughtUp)
-                && replicas.stream().noneMatch(ReplicaReport::getHalted)) {
-            throw RpcException.ofRefusal(tablet + " still has a leader, so it may have a quorum");
         }
         ReplicaReport survivor = reports.getReplicaReport(tablet, survivorId);
         for (String nodeId : tablet.getHosts()) {

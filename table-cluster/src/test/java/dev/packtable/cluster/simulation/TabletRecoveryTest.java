@@ -15,7 +15,13 @@ import org.junit.jupiter.api.Test;
 class TabletRecoveryTest {
     private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
     private final SimulatedClient client = cluster.client;
-    private final SimulatedNode survivor = cluster.findLeader(TabletMap.PLACEMENT_GROUP_ID);
+    private final SimulatedNode survivor;
+
+    TabletRecoveryTest() {
+        // Leadership passes to the preferred replica after 10 s.
+        cluster.simulation.runFor(Duration.ofSeconds(12));
+        survivor = cluster.findLeader(TabletMap.PLACEMENT_GROUP_ID);
+    }
 
     private Reply requestRecovery(Tablet tablet, SimulatedNode node) {
         Request request = Request.newBuilder()
@@ -69,6 +75,26 @@ class TabletRecoveryTest {
         cluster.getNodesExcept(survivor).forEach(SimulatedNode::kill);
 
         assertThatThrownBy(this::recoverPlacementGroup).hasMessageContaining("older tablet map");
+    }
+
+    @Test
+    void leaderThatOnlyALearnerFollowsIsRecovered() {
+        SimulatedNode source = cluster.getNodesExcept(survivor).getFirst();
+        SimulatedNode learner = cluster.addNodeInZoneOf(source);
+        cluster.runUntilConverged(3);
+        cluster.network.interceptor =
+                (_, request) -> request.getJoinGroup().getLastLogIndex() > 0 ? Duration.ofDays(1) : Duration.ZERO;
+        var _ = client.admin.removeNode(client.process, source.id);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.getNodesExcept(survivor).stream()
+                .filter(node -> !node.equals(learner))
+                .forEach(SimulatedNode::kill);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.findLeader(TabletMap.PLACEMENT_GROUP_ID)).isEqualTo(survivor);
+
+        recoverPlacementGroup();
+
+        assertThat(client.collectNodeReports().listTabletsWithoutQuorum()).doesNotContain(TabletMap.PLACEMENT_GROUP_ID);
     }
 
     @Test
