@@ -40,6 +40,9 @@ final class MembershipDriver {
     private final RaftNetwork network;
     private long preferredLeaderUsableSinceNanos;
 
+    /** The last acknowledgement of {@link #commitPromotion}. */
+    private RaftEnvelope syntheticAcknowledgement = RaftEnvelope.getDefaultInstance();
+
     MembershipDriver(RaftReplica replica, RaftContext context) {
         this.replica = replica;
         this.scheduler = context.scheduler();
@@ -107,13 +110,14 @@ final class MembershipDriver {
         if (isInSecondZone
                 && formerVoters.size() == TabletMap.REPLICATION_FACTOR
                 && report.getEffectiveMembers().getVotingMembers().size() == VOTER_COUNT_DURING_MOVE) {
-            replica.receive(RaftEnvelope.newBuilder()
+            syntheticAcknowledgement = RaftEnvelope.newBuilder()
                     .setKind(RaftEnvelope.Kind.APPEND_SUCCESS)
                     .setSender(Endpoint.encode(source))
                     .setTargetToken(replica.getEndpoint().token())
                     .setTerm(report.getTerm().getTerm())
                     .setLogIndex(promotionIndex)
-                    .build());
+                    .build();
+            replica.receive(syntheticAcknowledgement);
         }
     }
 
@@ -151,6 +155,13 @@ final class MembershipDriver {
                     .filter(voter -> !targets.contains(voter.nodeId()) && !voter.equals(replica.getEndpoint()))
                     .findFirst()
                     .ifPresent(source -> withReport(report -> commitPromotion(report, source)));
+            return;
+        }
+        // MicroRaft never lowers a match index, so this voter must leave even if the move has been cancelled since.
+        Endpoint acknowledgedSource = Endpoint.of(syntheticAcknowledgement.getSender());
+        if (syntheticAcknowledgement.getTerm() == replica.getTerm() && voters.contains(acknowledgedSource)) {
+            removeMember(current, acknowledgedSource);
+            return;
         }
         boolean targetsVote = voters.stream().map(Endpoint::nodeId).toList().containsAll(targets);
         for (Endpoint member : Endpoint.castAll(current.getMembers())) {
