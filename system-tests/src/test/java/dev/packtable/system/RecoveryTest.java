@@ -90,7 +90,7 @@ class RecoveryTest {
 
     private void restartSurvivor(Path configFile, String config) throws Exception {
         // This front end may archive the ref log soon after its push. With a full disk, the survivor could not copy
-        // that chunk, so it would never be ready.
+        // that chunk, which salvage needs.
         cluster.killNode("frontend-0");
         cluster.killNode(SURVIVOR);
         Files.writeString(configFile, config);

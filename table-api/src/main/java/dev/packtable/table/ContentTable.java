@@ -18,6 +18,11 @@ public interface ContentTable {
     /** Returns once every cell is durable on a write quorum. After a failure, any subset of the cells may exist. */
     void write(List<Cell> cells);
 
+    /** Like {@link #write}, for cells that let the caller delete others. Nearly full disks still accept them. */
+    default void writeToReservedSpace(List<Cell> cells) {
+        write(cells);
+    }
+
     /**
      * Returns the values of cells that are known to have been written, in the order of {@code keys}. One good copy is
      * enough, and a missing or corrupt copy that the read meets is rewritten.

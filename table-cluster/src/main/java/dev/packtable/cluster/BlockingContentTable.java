@@ -19,6 +19,11 @@ record BlockingContentTable(ContentClient client) implements ContentTable {
     }
 
     @Override
+    public void writeToReservedSpace(List<Cell> cells) {
+        TableClient.await(scheduler -> client.writeToReservedSpace(scheduler, cells));
+    }
+
+    @Override
     public List<byte[]> read(List<CellKey> keys, CellVerifier verifier) {
         return TableClient.await(scheduler -> client.read(scheduler, keys, verifier));
     }

@@ -133,7 +133,7 @@ final class DiskFaults {
                 .toList();
         String deadId = otherZones.getFirst().getFirst();
         fillDisks(otherZones.getLast(), () -> {
-            // A node that starts with a full disk votes, but does not become ready.
+            // A node that starts with a full disk votes, but its replicas may not catch up.
             for (String id : otherZones.getLast()) {
                 Timing.waitUntil(
                         id + " is alive",

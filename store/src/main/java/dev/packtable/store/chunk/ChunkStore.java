@@ -58,7 +58,12 @@ public final class ChunkStore {
     }
 
     public ChunkWriter createWriter(WriteId writeId) {
-        return new ChunkWriter(table, runtime, writeId, writtenBytes);
+        return new ChunkWriter(table::write, runtime, writeId, writtenBytes);
+    }
+
+    /** Returns a writer for GC, which must be able to free space when the disks refuse pushes. */
+    public ChunkWriter createReservedSpaceWriter(WriteId writeId) {
+        return new ChunkWriter(table::writeToReservedSpace, runtime, writeId, writtenBytes);
     }
 
     public byte[] read(ChunkAddress address) {

@@ -8,7 +8,6 @@ import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
-import dev.packtable.table.ContentTable;
 import io.micrometer.core.instrument.Counter;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -17,13 +16,14 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 
 /** Stores the chunks of one write, in parallel batches. Not thread-safe. They are durable after {@link #flush}. */
 public final class ChunkWriter {
     private static final int BATCH_BYTES = 1 << 20;
     private static final int MAX_RUNNING_BATCH_COUNT = 8;
 
-    private final ContentTable table;
+    private final Consumer<List<Cell>> cellWriter;
     private final StoreRuntime runtime;
     private final ByteString writeId;
     private final Counter writtenBytesCounter;
@@ -33,8 +33,8 @@ public final class ChunkWriter {
     private int chunkCount;
     private long writtenBytes;
 
-    ChunkWriter(ContentTable table, StoreRuntime runtime, WriteId writeId, Counter writtenBytesCounter) {
-        this.table = table;
+    ChunkWriter(Consumer<List<Cell>> cellWriter, StoreRuntime runtime, WriteId writeId, Counter writtenBytesCounter) {
+        this.cellWriter = cellWriter;
         this.runtime = runtime;
         this.writeId = writeId.toBytes();
         this.writtenBytesCounter = writtenBytesCounter;
@@ -50,7 +50,7 @@ public final class ChunkWriter {
         if (batchBytes >= BATCH_BYTES) {
             awaitBatches(MAX_RUNNING_BATCH_COUNT - 1);
             List<Cell> cells = takeBatch();
-            runningBatches.add(Tasks.start(runtime, Executors.callable(() -> table.write(cells))));
+            runningBatches.add(Tasks.start(runtime, Executors.callable(() -> cellWriter.accept(cells))));
         }
         return ChunkPointer.newBuilder().setId(id).setSize(chunk.length).build();
     }
@@ -75,7 +75,7 @@ public final class ChunkWriter {
 
     public void flush() {
         if (!batch.isEmpty()) {
-            table.write(takeBatch());
+            cellWriter.accept(takeBatch());
         }
         awaitBatches(0);
     }

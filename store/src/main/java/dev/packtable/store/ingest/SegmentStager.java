@@ -49,7 +49,8 @@ record SegmentStager(NumberAllocator numbers, boolean needsCollisionCheck) {
         WriteId writeId = pool.createWriteId();
         Map<WriteId, RoaringBitmap> competitors = new HashMap<>();
         var stored = new CompletableFuture<SegmentBuilder.Result>();
-        Runnable segmentWrite = () -> stored.complete(SegmentBuilder.writeSegment(pool, writeId, content, progress));
+        Runnable segmentWrite = () -> stored.complete(
+                SegmentBuilder.writeSegment(pool, pool.getChunks().createWriter(writeId), content, progress));
         Runnable indexWrite = () -> writeIndexCells(push, writeId, history, competitors);
         Runnable collisionCheck = needsCollisionCheck ? () -> checkForCollisionAttacks(content) : () -> {};
         if (StagedSegment.isSmall(content)) {

@@ -3,7 +3,6 @@ package dev.packtable.store.layout;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.ChunkWriter;
-import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
@@ -47,19 +46,20 @@ public final class SegmentBuilder {
     private final SegmentWriter writer;
     private long payloadBytes;
 
-    private SegmentBuilder(Pool pool, WriteId writeId, SegmentContent content) {
+    private SegmentBuilder(Pool pool, ChunkWriter chunks, SegmentContent content) {
         this.pool = pool;
         this.content = content;
         pack = content.pack();
         deltas = new DeltaPlan(pool, content);
-        chunks = pool.getChunks().createWriter(writeId);
+        this.chunks = chunks;
         writer = new SegmentWriter(
                 chunks, pool.getScratch(), content.storedEntries().cardinality());
     }
 
     /** Returns once all chunks of the segment are durable. */
-    public static Result writeSegment(Pool pool, WriteId writeId, SegmentContent content, ProgressListener progress) {
-        return new SegmentBuilder(pool, writeId, content).write(progress);
+    public static Result writeSegment(
+            Pool pool, ChunkWriter chunks, SegmentContent content, ProgressListener progress) {
+        return new SegmentBuilder(pool, chunks, content).write(progress);
     }
 
     private Result write(ProgressListener listener) {

@@ -1,6 +1,7 @@
 package dev.packtable.store.maintenance;
 
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.graph.GraphNodeList;
@@ -63,7 +64,10 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
             }
             SegmentContent content = planContent(pool, inputs, kept, input, maySearchDeltas, progress);
             CompactionInput.dropUnusedBases(content, kept.getCardinality());
-            output = SegmentBuilder.writeSegment(pool, writeId, content, progress);
+            ChunkWriter chunks = holdsDeadObjects(pool, inputs)
+                    ? pool.getChunks().createReservedSpaceWriter(writeId)
+                    : pool.getChunks().createWriter(writeId);
+            output = SegmentBuilder.writeSegment(pool, chunks, content, progress);
         }
         MeterRegistry metrics = pool.getRuntime().getMetrics();
         metrics.counter("packtable.maintenance.compaction.written.bytes")
@@ -93,6 +97,14 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         }
         reservation.growTo(Item.SEARCHED_NODE_BYTE, nodeBytes);
         return true;
+    }
+
+    /** Returns whether {@code inputs} store dead objects, or keep them stored as delta bases. */
+    private static boolean holdsDeadObjects(Pool pool, List<SegmentEntry> inputs) {
+        return inputs.stream()
+                .map(pool::getSegment)
+                .anyMatch(segment -> RoaringBitmap.intersects(pool.getDead(), segment.getNumbers())
+                        || RoaringBitmap.intersects(pool.getDead(), segment.getExternalBases()));
     }
 
     /** Returns the objects of {@code inputs} that no newer segment supersedes. */

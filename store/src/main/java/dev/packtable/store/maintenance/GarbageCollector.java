@@ -3,6 +3,7 @@ package dev.packtable.store.maintenance;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.RepositoryVersion;
+import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.graph.TreeWalker;
 import dev.packtable.store.pool.Pool;
@@ -91,7 +92,7 @@ final class GarbageCollector {
     }
 
     private static StoredValue condemn(Pool pool, RoaringBitmap garbage, List<Mutation> otherMutations) {
-        StoredValue condemned = pool.writeValue(Codecs.encodeBitmap(garbage));
+        StoredValue condemned = writeBitmap(pool, garbage);
         PoolWrite write = new PoolWrite(pool);
         otherMutations.forEach(write::add);
         if (!write.putEpoch(pool.getManifest().getEpoch().toBuilder().setCondemned(condemned))
@@ -99,6 +100,13 @@ final class GarbageCollector {
             throw new PreemptedException();
         }
         return condemned;
+    }
+
+    private static StoredValue writeBitmap(Pool pool, RoaringBitmap numbers) {
+        ChunkWriter writer = pool.getChunks().createReservedSpaceWriter(pool.createWriteId());
+        StoredValue value = writer.writeValue(Codecs.encodeBitmap(numbers));
+        writer.flush();
+        return value;
     }
 
     /** Removes the rescued objects from {@code garbage}, and declares the rest dead. */
@@ -112,7 +120,7 @@ final class GarbageCollector {
                 throw new PreemptedException();
             }
             read.cells().list(PoolCell.RESCUE).forEach(rescue -> garbage.andNot(PoolCell.RESCUE.decode(rescue)));
-            StoredValue dead = pool.writeValue(Codecs.encodeBitmap(RoaringBitmap.or(pool.getDead(), garbage)));
+            StoredValue dead = writeBitmap(pool, RoaringBitmap.or(pool.getDead(), garbage));
             if (new PoolWrite(pool)
                     .requireNoneNewer(PoolCell.RESCUE.getRange())
                     .add(Mutation.deleteRange(PoolCell.RESCUE.getRange()))

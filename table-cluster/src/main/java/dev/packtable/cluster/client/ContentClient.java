@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The operations of {@link ContentTable}, asynchronously. Each is called and completes on the scheduler that it is given. */
@@ -31,6 +32,7 @@ public final class ContentClient {
     private static final int MAX_ROW_BATCH = 2048;
     private static final int MAX_REPAIR_BATCH = 256;
     private static final int MAX_SCAN_PAGE = 8192;
+    private static final int MIN_CLUSTER_VERSION_FOR_RESERVED_SPACE = 3;
 
     private final ClusterConnection cluster;
     private final String tableName;
@@ -47,6 +49,20 @@ public final class ContentClient {
     }
 
     public CompletableFuture<Done> write(Scheduler scheduler, List<Cell> cells) {
+        return write(scheduler, cells, WriteCells::newBuilder);
+    }
+
+    public CompletableFuture<Done> writeToReservedSpace(Scheduler scheduler, List<Cell> cells) {
+        return write(
+                scheduler,
+                cells,
+                () -> WriteCells.newBuilder()
+                        .setUseReservedSpace(
+                                cluster.getMap().getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_RESERVED_SPACE));
+    }
+
+    private CompletableFuture<Done> write(
+            Scheduler scheduler, List<Cell> cells, Supplier<WriteCells.Builder> requestFactory) {
         return BatchRunner.run(
                 cluster,
                 scheduler,
@@ -56,7 +72,7 @@ public final class ContentClient {
                         ContentCell::getSerializedSize,
                         MAX_WRITE_BATCH,
                         (attempt, batch) ->
-                                WriteCall.run(attempt, WriteCells.newBuilder().addAllCells(batch))));
+                                WriteCall.run(attempt, requestFactory.get().addAllCells(batch))));
     }
 
     public CompletableFuture<List<List<Cell>>> writeAndReadRows(Scheduler scheduler, List<Cell> cells) {

@@ -35,6 +35,7 @@ public final class ContentReplicas {
     private final CellStore cells;
     private final HintLog hints;
     private final BooleanSupplier diskFull;
+    private final BooleanSupplier reservedSpaceFull;
     private final long storeId;
     private volatile ReplicaView view;
 
@@ -44,12 +45,14 @@ public final class ContentReplicas {
             SequencedStore store,
             CellStore cells,
             BooleanSupplier diskFull,
+            BooleanSupplier reservedSpaceFull,
             RandomGenerator random) {
         this.nodeId = nodeId;
         this.store = store;
         this.cells = cells;
         this.hints = new HintLog(store, cells.deletedRecordBytes);
         this.diskFull = diskFull;
+        this.reservedSpaceFull = reservedSpaceFull;
         ContentStoreRecord record = loadRecord(nodeId, initialMap, store, random);
         this.storeId = record.getStoreId();
         this.view = new ReplicaView(
@@ -170,7 +173,7 @@ public final class ContentReplicas {
     /** Applies {@code write} if {@code tabletEpoch} is current. May block on the disk. */
     public CompletableFuture<Done> write(long tabletId, long tabletEpoch, WriteCells write) {
         view.checkCurrent(tabletId, tabletEpoch);
-        if (write.getCellsCount() > 0 && isDiskFull()) {
+        if (write.getCellsCount() > 0 && (write.getUseReservedSpace() ? reservedSpaceFull : diskFull).getAsBoolean()) {
             throw RpcException.ofRefusal("the disk is full");
         }
 

@@ -88,6 +88,7 @@ public final class Node {
                 disk.contentStore(),
                 new CellStore(disk.contentStore(), disk.valueFiles()),
                 context::isDiskFull,
+                context::isReservedSpaceFull,
                 context.random());
         if (!ClusterVersions.isSupported(
                 content.getMap().getRecord(), context.settings().software())) {
@@ -345,7 +346,7 @@ public final class Node {
             // A replica that is moving in or out serves no request that the others could not.
             boolean retained = tablet.getReplicas().contains(nodeId)
                     && tablet.getTargetReplicas().contains(nodeId);
-            ready &= replica.getCaughtUp() || !retained;
+            ready &= (tablet.isContent() ? replica.getVoting() : replica.getCaughtUp()) || !retained;
         }
         return report.setReady(ready).build();
     }

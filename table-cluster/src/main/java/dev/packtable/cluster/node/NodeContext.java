@@ -54,6 +54,11 @@ public record NodeContext(
         return disk.freeBytes().getAsLong() - settings.minFreeDiskBytes();
     }
 
+    /** Half of the minimum free space is reserved for writes that free space. The Raft logs need the other half. */
+    boolean isReservedSpaceFull() {
+        return disk.freeBytes().getAsLong() < settings.minFreeDiskBytes() / 2;
+    }
+
     boolean isDiskFull() {
         return getUsableDiskBytes() < 0;
     }

@@ -88,13 +88,14 @@ class ContentScenarioTest {
     void restartedNodeIsNotCaughtUpUntilItHasEveryMissedWrite() {
         first.kill();
         List<Cell> missed = client.writeNewCells(10);
-        first.freeDiskBytes = 0;
+        cluster.network.interceptor = (_, request) -> request.hasReadCells() ? Duration.ofDays(1) : Duration.ZERO;
         first.start();
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(first.getReport().getReady()).isFalse();
         assertThat(first.getReport().getReplicasList().getLast().getCaughtUp()).isFalse();
+        cluster.network.cutOneWay(client.id, first.id);
         List<Cell> recent = client.writeNewCells(10);
-        first.freeDiskBytes = 1 << 30;
+        cluster.network.interceptor = (_, _) -> Duration.ZERO;
         simulation.runUntil("the node is ready", () -> first.getReport().getReady());
         assertThat(Stream.concat(missed.stream(), recent.stream())).allMatch(first::hasCell);
     }

@@ -1,11 +1,13 @@
 package dev.packtable.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.table.Cell;
 import dev.packtable.table.TestCells;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Nodes whose free space is below the minimum. */
@@ -14,6 +16,38 @@ class FullNodeTest {
     private final Simulation simulation = cluster.simulation;
     private final SimulatedClient client = cluster.client;
     private final SimulatedNode node = cluster.nodes.getFirst();
+
+    @Test
+    void restartedNodeIsReadyButDegradedUntilItHasSpaceForMissedWrites() {
+        node.kill();
+        List<Cell> missed = client.writeNewCells(10);
+        node.freeDiskBytes = 0;
+        node.start();
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(node.getReport().getReady()).isTrue();
+        assertThat(node.getReport().getReplicasList().getLast().getCaughtUp()).isFalse();
+
+        List<Cell> recent = client.writeNewCells(10);
+        node.freeDiskBytes = 1 << 30;
+        simulation.runUntil("the node has caught up", node::isCaughtUp);
+
+        assertThat(Stream.concat(missed.stream(), recent.stream())).allMatch(node::hasCell);
+    }
+
+    @Test
+    void halfOfTheMinimumIsReservedForWritesThatFreeSpace() {
+        List<Cell> cells = TestCells.createCells(simulation.random, 1, 8);
+        cluster.nodes.forEach(each -> each.freeDiskBytes = SimulatedNode.MIN_FREE_DISK_BYTES / 2);
+
+        assertThatThrownBy(() -> client.writeNewCells(1)).hasMessageContaining("the disk is full");
+        client.await(client.content.writeToReservedSpace(client.process, cells));
+        client.assertCellsReadable(cells);
+
+        cluster.nodes.forEach(each -> each.freeDiskBytes--);
+        assertThatThrownBy(() -> client.await(client.content.writeToReservedSpace(client.process, cells)))
+                .hasMessageContaining("the disk is full");
+    }
 
     @Test
     void addedNodeTakesTabletsFromRestartedNode() {

@@ -25,7 +25,7 @@ final class SimulatedNode {
     static final Duration DEAD_NODE_TIMEOUT = Duration.ofSeconds(8);
     static final long REQUEST_BUDGET_BYTES = 4 << 20;
     static final long DISK_BYTES = 1L << 40;
-    private static final long MIN_FREE_DISK_BYTES = 1 << 20;
+    static final long MIN_FREE_DISK_BYTES = 1 << 20;
 
     NodeRecord record;
     final String id;
