@@ -82,8 +82,13 @@ final class Lease implements AutoCloseable {
         metadata.checkSchema(pool);
         PoolCells read = metadata.read(pool, RangeQuery.ofKey(kind.getKey()));
         Lease lease = new Lease(metadata, runtime, pool, kind, read);
-        if (findActive(runtime, kind.selectCells(read)).isPresent() || !lease.tryExtend()) {
-            return Optional.empty();
+        try {
+            if (findActive(runtime, kind.selectCells(read)).isPresent()
+                    || !lease.writeIfUnchanged(lease.createExtension())) {
+                return Optional.empty();
+            }
+        } catch (UnknownOutcomeException e) {
+            throw new UnavailableException("cannot acquire the " + kind + " lease of pool " + pool, e);
         }
         runtime.startIoTask(lease::renewUntilClosed);
         return Optional.of(lease);
@@ -133,27 +138,32 @@ final class Lease implements AutoCloseable {
 
     private void renewUntilClosed() {
         while (!Tasks.awaitCompletion(runtime, closed, DURATION.dividedBy(3))) {
-            mutex.callLocked(this::tryExtend);
+            mutex.callLocked(() -> !closed.isDone() && tryWrite(createExtension()));
         }
     }
 
-    private boolean tryExtend() {
+    private Mutation createExtension() {
         LeaseRecord record = LeaseRecord.newBuilder()
                 .setExpiryEpochMillis(runtime.getEpochMillis() + DURATION.toMillis())
                 .setMaxRank(maxRank)
                 .build();
-        return !closed.isDone() && tryWrite(new Mutation.Put(kind.getKey(), record.toByteString()));
+        return new Mutation.Put(kind.getKey(), record.toByteString());
     }
 
     private boolean tryWrite(Mutation mutation) {
         try {
-            List<Condition> conditions = List.of(new Condition.VersionEquals(kind.getKey(), cellVersion));
-            if (metadata.write(pool, conditions, List.of(mutation)) instanceof WriteResult.Applied applied) {
-                cellVersion = applied.version();
-                return true;
-            }
+            return writeIfUnchanged(mutation);
         } catch (UnavailableException | UnknownOutcomeException e) {
             LOG.debug("cannot write the {} lease of pool {}, which will expire", kind, pool, e);
+            return false;
+        }
+    }
+
+    private boolean writeIfUnchanged(Mutation mutation) {
+        List<Condition> conditions = List.of(new Condition.VersionEquals(kind.getKey(), cellVersion));
+        if (metadata.write(pool, conditions, List.of(mutation)) instanceof WriteResult.Applied applied) {
+            cellVersion = applied.version();
+            return true;
         }
         return false;
     }

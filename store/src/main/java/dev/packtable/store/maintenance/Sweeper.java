@@ -24,6 +24,7 @@ import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
+import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -96,6 +97,8 @@ final class Sweeper {
         writesByPool.forEach((pool, writes) -> {
             try {
                 findGarbageWrites(pool, writes);
+            } catch (UnavailableException | UnknownOutcomeException e) {
+                logSkippedPool(pool, e);
             } catch (DataLossException | IllegalStateException e) {
                 runtime.getMetrics().counter("packtable.maintenance.failures").increment();
                 LOG.error("cannot sweep pool {}: {}", pool, e.getMessage());
@@ -189,7 +192,12 @@ final class Sweeper {
                 decisionVersions.put(pool, version);
             }
         } catch (UnavailableException e) {
-            LOG.info("the sweep skips pool {}: {}", pool, e.getMessage());
+            logSkippedPool(pool, e);
         }
+    }
+
+    private void logSkippedPool(PoolId pool, RuntimeException failure) {
+        runtime.getMetrics().counter("packtable.maintenance.failures").increment();
+        LOG.info("the sweep skips pool {}: {}", pool, failure.getMessage());
     }
 }

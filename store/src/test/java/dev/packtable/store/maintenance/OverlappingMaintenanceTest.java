@@ -5,21 +5,31 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
+import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.pool.Pools;
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.table.Condition;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
 import dev.packtable.table.UnavailableException;
+import dev.packtable.table.WriteResult;
+import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -105,6 +115,38 @@ class OverlappingMaintenanceTest {
         TestMaintenance.create(fixture).collectIfDue();
 
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
+    }
+
+    @Test
+    void refusedLeaseWriteIsNotTakenForAnotherHolder() {
+        AtomicInteger writeCount = new AtomicInteger();
+        PoolMetadata metadata = new PoolMetadata(new InMemoryMetadataTable() {
+            @Override
+            public synchronized WriteResult write(
+                    ByteString partition, List<Condition> conditions, List<Mutation> mutations) {
+                assertThat(writeCount.incrementAndGet()).isOne();
+                throw new UnavailableException("the disk is full");
+            }
+        });
+
+        assertThatThrownBy(() -> Lease.acquire(metadata, pools.getRuntime(), poolId, Lease.Kind.MAJOR))
+                .isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void sweepContinuesPastAnUnavailablePool() {
+        Tables tables = new Tables(fixture.chunks, fixture.objectIndex, new InMemoryMetadataTable() {
+            @Override
+            public synchronized ReadResult read(ByteString partition, List<RangeQuery> queries) {
+                throw new UnavailableException("no quorum");
+            }
+        });
+        Pool pool = pools.readOrThrow(poolId).pool();
+        Pools unavailablePools =
+                new Pools(tables, pool.getRuntime(), pool.getCaches(), pool.getScratch(), pool.getHasher());
+
+        assertThat(new Sweeper(tables, unavailablePools, pool.getRuntime()).findGarbage())
+                .containsExactly(poolId);
     }
 
     @Test
