@@ -528,7 +528,7 @@ paths:
           description: The record.
           content: {application/json: {schema: {$ref: "#/components/schemas/TransferRecord"}}}
         default: {$ref: "#/components/responses/Problem"}
-    put:
+    post:
       operationId: replace_transfer_record
       summary: Replace the record of the given version, or create one with version 0.
       description: The answer is 409 if the version differs, and 412 below cluster version 3.

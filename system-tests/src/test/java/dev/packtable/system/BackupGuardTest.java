@@ -1,6 +1,7 @@
 package dev.packtable.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.Endpoint;
@@ -249,14 +250,14 @@ class BackupGuardTest extends BackupTestBase {
         String creation = "{\"version\": 0, \"value\": {}}";
         Frontend owner = cluster.connectAsAdminOf("a/*");
 
-        assertThat(callRecords(owner, "PUT", "/key", creation)).isEqualTo(403);
+        assertThat(callRecords(owner, "POST", "/key", creation)).isEqualTo(403);
         assertThat(callRecords(owner, "GET", "/key", "")).isEqualTo(403);
         assertThat(callRecords(owner, "GET", "", "")).isEqualTo(403);
-        assertThat(callRecords(cluster.getFrontend(), "PUT", "/key", "{\"version\": 0}"))
+        assertThat(callRecords(cluster.getFrontend(), "POST", "/key", "{\"version\": 0}"))
                 .isEqualTo(400);
-        assertThat(callRecords(cluster.getFrontend(), "PUT", "/KEY", creation)).isEqualTo(400);
-        assertThat(callRecords(cluster.getFrontend(), "PUT", "/key", creation)).isEqualTo(200);
-        assertThat(callRecords(cluster.getFrontend(), "PUT", "/key", creation)).isEqualTo(409);
+        assertThat(callRecords(cluster.getFrontend(), "POST", "/KEY", creation)).isEqualTo(400);
+        assertThat(callRecords(cluster.getFrontend(), "POST", "/key", creation)).isEqualTo(200);
+        assertThat(callRecords(cluster.getFrontend(), "POST", "/key", creation)).isEqualTo(409);
     }
 
     @Test
@@ -400,6 +401,15 @@ class BackupGuardTest extends BackupTestBase {
         }
 
         assertThat(eventCount.get()).isEqualTo(changeCount.get()).isLessThan(2 * backlogCount);
+    }
+
+    @Test
+    void refusesDefaultBranchBytesThatAreMalformedOrContradictTheText() {
+        for (String base64 : List.of("*", "Y2Fm6Q==")) {
+            assertThatThrownBy(() -> cluster.updateRepository(
+                            "a/app", Map.of("default_branch", "main", "default_branch_base64", base64)))
+                    .hasMessageContainingAll("default_branch_base64", "HTTP 400");
+        }
     }
 
     private static int callRecords(Frontend frontend, String method, String path, String body) throws Exception {

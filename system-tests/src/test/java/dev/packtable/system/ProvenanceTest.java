@@ -207,8 +207,8 @@ class ProvenanceTest extends TransferTestBase {
     @ParameterizedTest
     @CsvSource({
         "POST .*/git-upload-pack, 3",
-        "PUT .*/import-.*, 3",
-        "PUT .*/import-.*, 1",
+        "POST .*/import-.*, 3",
+        "POST .*/import-.*, 1",
         "POST .*/git-receive-pack, 3"
     })
     void slowUpdateDoesNotUndoLaterOne(String delayedRequest, int finalCommitIndex) throws Exception {

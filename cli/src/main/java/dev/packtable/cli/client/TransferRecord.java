@@ -65,7 +65,7 @@ public final class TransferRecord<T> {
             return;
         }
         try {
-            version = api.call("PUT", path, Map.of("version", version, "value", newValue))
+            version = api.call("POST", path, Map.of("version", version, "value", newValue))
                     .required("version")
                     .asLong();
             value = newValue;
@@ -88,7 +88,7 @@ public final class TransferRecord<T> {
     /** Returns whether the cluster stores records. It sends a write with a version that no record has. */
     public static boolean isSupported(ApiClient api) throws IOException, InterruptedException {
         try {
-            api.call("PUT", PATH + "/probe", Map.of("version", Long.MAX_VALUE, "value", Map.of()));
+            api.call("POST", PATH + "/probe", Map.of("version", Long.MAX_VALUE, "value", Map.of()));
         } catch (RequestException e) {
             if (!e.isProblem(Problem.CONFLICT)) {
                 throwUnlessUnsupported(e);

@@ -4,7 +4,6 @@ import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.PATCH;
 import static io.netty.handler.codec.http.HttpMethod.POST;
-import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import dev.packtable.frontend.access.Authenticator;
 import dev.packtable.frontend.access.Grant;
@@ -129,7 +128,7 @@ public final class ApiRoutes {
                 createRoute(POST, "/pools/{pool}/pack", "fetch_pool_pack", makePreemptible(pools::fetchPack)),
                 createRoute(GET, "/transfer-records?" + PAGING, "list_transfer_records", records::listRecords),
                 createRoute(GET, "/transfer-records/{key}", "get_transfer_record", records::getRecord),
-                createRoute(PUT, "/transfer-records/{key}", "replace_transfer_record", records::replaceRecord),
+                createRoute(POST, "/transfer-records/{key}", "replace_transfer_record", records::replaceRecord),
                 createRoute(POST, "/ssh-keys", "add_ssh_key", keys::addKey),
                 createRoute(GET, "/ssh-keys?" + PAGING, "list_ssh_keys", keys::listKeys),
                 createRoute(GET, "/ssh-keys/{id}", "get_ssh_key", keys::getKey),
