@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * The node's copy of the tablet map, and the fence that orders content writes against changes of it. Thread-safe.
  *
  * <p>A replica is absent, incomplete or complete. A move makes it incomplete and catch-up makes it complete; losing
- * writes makes it incomplete again; a map without it makes it absent and deletes its cells.
+ * writes makes it incomplete again; a map without it makes it absent and deletes its cells. A node that is being removed
+ * keeps them until {@link #deleteFormerReplica}.
  */
 public final class ContentReplicas {
     private static final byte[] RECORD_KEY = {0, 1};
@@ -122,6 +123,7 @@ public final class ContentReplicas {
             if (hosted && view.isCompleteInSuccessor(tablet)) {
                 completeTabletIds.add(tablet.getId());
             } else if (!hosted
+                    && !next.isRemovalRequested(nodeId)
                     && view.map()
                             .getContentTablet(tablet.getStartKey())
                             .getHosts()
@@ -138,6 +140,17 @@ public final class ContentReplicas {
             Futures.onSuccess(view.fence(), _ -> cells.mayHaveGarbage.set(true));
         }
         return true;
+    }
+
+    /** Deletes the cells of a tablet that this node does not host, unless the tablet has changed. */
+    public synchronized CompletableFuture<Done> deleteFormerReplica(Tablet tablet) {
+        if (view.map().getTablet(tablet.getId()).getEpoch() != tablet.getEpoch()) {
+            throw RpcException.ofRefusal(tablet + " has changed since epoch " + tablet.getEpoch());
+        }
+        Batch batch = new Batch();
+        cells.addTabletDelete(batch, tablet);
+        publishMap(view.map(), view.completeTabletIds(), batch);
+        return view.fence().whenComplete((_, _) -> cells.mayHaveGarbage.set(true));
     }
 
     /** The view changes before {@code batch} deletes anything, so a read that misses a deleted cell sees the new view. */

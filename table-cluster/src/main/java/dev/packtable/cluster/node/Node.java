@@ -23,6 +23,7 @@ import dev.packtable.cluster.raft.RaftHost;
 import dev.packtable.cluster.repair.AntiEntropy;
 import dev.packtable.cluster.repair.CatchUp;
 import dev.packtable.cluster.repair.CellCopier;
+import dev.packtable.cluster.repair.Handoff;
 import dev.packtable.cluster.repair.LostValueRepair;
 import dev.packtable.cluster.repair.Scrubber;
 import dev.packtable.cluster.rpc.Reply;
@@ -66,6 +67,7 @@ public final class Node {
     private final CatchUp catchUp;
     private final AntiEntropy antiEntropy;
     private final Scrubber scrubber;
+    private final Handoff handoff;
     private final LostValueRepair lostValues;
     private final Set<String> peerIdsWithHints = new TreeSet<>();
     private Scheduler.Timer reconcileTimer = Scheduler.Timer.NONE;
@@ -111,6 +113,7 @@ public final class Node {
         catchUp = new CatchUp(copier, peers::isReachable);
         antiEntropy = new AntiEntropy(copier, peers::isReachable);
         lostValues = new LostValueRepair(copier);
+        handoff = new Handoff(copier);
         scrubber = new Scrubber(copier, context.random(), context.meters());
     }
 
@@ -154,6 +157,7 @@ public final class Node {
             context.failureListener().accept(e);
         }
         scrubber.start();
+        handoff.start();
         new SpaceReclaimer(
                         content.getCells(),
                         context.scheduler(),

@@ -5,7 +5,6 @@ import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.Heartbeat;
 import dev.packtable.cluster.proto.MapRecord;
 import dev.packtable.cluster.proto.NodeRecord;
-import dev.packtable.cluster.proto.NodeState;
 import dev.packtable.cluster.proto.Ping;
 import dev.packtable.cluster.proto.Pong;
 import dev.packtable.cluster.proto.Request;
@@ -96,10 +95,8 @@ final class PeerMonitor implements RaftNetwork {
 
     /** Returns whether an operator is removing the node, and it has been unreachable for the dead-node timeout. */
     boolean isAbandoned(String nodeId) {
-        NodeRecord node = mapSupplier.get().findNode(nodeId);
         Peer peer = getPeer(nodeId);
-        return node != null
-                && node.getState() == NodeState.DRAINING
+        return mapSupplier.get().isRemovalRequested(nodeId)
                 && peer.attempted
                 && !peer.reachable
                 && context.scheduler()

@@ -102,6 +102,12 @@ public final class TabletMap {
         return nodes.get(nodeId);
     }
 
+    /** Returns whether an operator has removed the node, or is removing it. */
+    public boolean isRemovalRequested(String nodeId) {
+        NodeRecord node = findNode(nodeId);
+        return node != null && (node.getState() == NodeState.DRAINING || node.getState() == NodeState.REMOVED);
+    }
+
     public Collection<Tablet> getTablets() {
         return tablets.values();
     }

@@ -23,7 +23,7 @@ import java.util.function.BiConsumer;
  * a scan of the source with a local scan, and small cells arrive with the former, so no key is looked up.
  */
 final class TabletCopier {
-    private static final int PAGE_KEYS = 4096;
+    static final int PAGE_KEYS = 4096;
 
     private final CellCopier copier;
     private final Tablet tablet;
@@ -132,7 +132,7 @@ final class TabletCopier {
                 });
     }
 
-    private static void forEachKey(KeyList keys, BiConsumer<ByteString, Integer> keyAndSizeConsumer) {
+    static void forEachKey(KeyList keys, BiConsumer<ByteString, Integer> keyAndSizeConsumer) {
         for (int index = 0; index < keys.getKeysCount(); index++) {
             keyAndSizeConsumer.accept(keys.getKeys(index), keys.getValueSizes(index));
         }

@@ -1,4 +1,4 @@
-/** Background work that restores content replicas: catch-up, anti-entropy and scrubbing. */
+/** Background work that restores content replicas: catch-up, anti-entropy, scrubbing and handoff. */
 @NullMarked
 package dev.packtable.cluster.repair;
 

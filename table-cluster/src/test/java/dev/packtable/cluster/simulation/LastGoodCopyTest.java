@@ -86,6 +86,20 @@ class LastGoodCopyTest {
         assertRemovalLosesOnlyDamagedCell();
     }
 
+    @Test
+    void removedNodeHandsOffItsCopyButNoDeletedCell() {
+        assertRemovalLosesOnlyDamagedCell();
+        Cell deletedCell = cells.getLast();
+        client.await(client.content.delete(client.process, List.of(deletedCell.key())));
+
+        holder.start();
+
+        cluster.pollUntil(
+                "the removed node has deleted its cells", () -> cells.stream().noneMatch(holder::hasCell));
+        cluster.assertFullyReplicated(List.of(damagedCell));
+        assertThat(cluster.nodes).noneMatch(node -> node.hasCell(deletedCell));
+    }
+
     private void assertRemovalLosesOnlyDamagedCell() {
         addReplacement();
         client.await(client.admin.removeNode(client.process, holder.id));
