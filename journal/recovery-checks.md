@@ -8,6 +8,8 @@
 
 **Fix.** `TabletRecovery` collects the replicas' reports on the node. It refuses if they have a quorum, if the group still has a working leader, or if another replica is better than the survivor. It also refuses while the node's map is older than the command's: a placement group recovered from that map would undo finished moves, and their destinations would delete their cells. A resent request succeeds without a second recovery.
 
+**A mistake.** The first version took any leader for a quorum. The overlapping-fault simulation showed a leader that kept its role for a minute with only a learner, which would have blocked its recovery. A leader now has to answer a read.
+
 If a partition separates the command and the survivor together from the other nodes, nothing can tell that from their loss. The runbook's first step, stopping the lost nodes, covers it.
 
 **Cost.** One more round of pings per tablet, which times out after 2 s.

@@ -86,16 +86,18 @@ final class MovePlanner {
 
     void endMoves() {
         for (Tablet tablet : map.getTablets()) {
-            tablet.findDestination().ifPresent(destinationId -> endMoveIfDue(tablet, destinationId));
+            if (tablet.isMoving() && isMoveComplete(tablet)) {
+                editor.finishMove(tablet);
+            } else {
+                tablet.findDestination().ifPresent(destinationId -> unblockMove(tablet, destinationId));
+            }
         }
     }
 
-    private void endMoveIfDue(Tablet tablet, String destinationId) {
+    private void unblockMove(Tablet tablet, String destinationId) {
         boolean isDestinationFull =
                 tablet.isContent() && reports.getNodeReport(destinationId).getDiskFull();
-        if (isMoveComplete(tablet)) {
-            editor.finishMove(tablet);
-        } else if (isDestinationFull || (!isActive(destinationId) && canCancelMove(tablet, destinationId))) {
+        if (isDestinationFull || (!isActive(destinationId) && canCancelMove(tablet, destinationId))) {
             editor.cancelMove(tablet);
         } else if (!tablet.isContent() && getVoterIds(tablet).contains(destinationId)) {
             skipDeadLearner(tablet);

@@ -205,6 +205,22 @@ class PlacementScenarioTest {
     }
 
     @Test
+    void cancelledAdditionOfReplicaEnds() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 1);
+        cluster.network.interceptor = (_, request) -> request.hasJoinGroup() ? Duration.ofDays(1) : Duration.ZERO;
+        SimulatedNode destination = cluster.addNode();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        destination.kill();
+        cluster.simulation.runFor(SimulatedNode.DEAD_NODE_TIMEOUT.multipliedBy(2));
+        cluster.network.interceptor = (_, _) -> Duration.ZERO;
+
+        destination.start();
+        cluster.addNode();
+
+        assertZonesDistinct(cluster.runUntilConverged(3));
+    }
+
+    @Test
     void groupMoveEndsIfAnotherReplicaDiesAsLearner() {
         SimulatedCluster cluster = new SimulatedCluster(1, 3);
         SimulatedClient client = cluster.client;
