@@ -12,6 +12,6 @@
 
 **Cost.** The move waits while C is down. Meanwhile the tablet needs both A and B, although D has all its other cells, and D scans its keys again after every 5 s. `remove-node` ends the wait once C has been unreachable for `dead_node_timeout`. A removed node therefore keeps its cells until `Handoff` has compared the keys of the new replicas, and supplied each cell that only some have. If A has been emptied or moved by then, the cell looks deleted and is lost. `PullHints.after_sequence`, which pages past kept hints, is sent from cluster version 3.
 
-**Tests.** `LastGoodCopyTest`: four cases fail without the wait, two check that it ends, and one covers the handoff.
+**Tests.** `LastGoodCopyTest`: four cases fail without the wait, two check that it ends, and one covers the handoff. The handoff after A has been emptied is expected to fail.
 
 The random schedules could not find this bug, since they corrupted no cell. `OverlappingFaults` adds schedules in which corruption, outages and moves overlap. With the deferral removed, 4 of their 40 default seeds fail: three with a lost cell, and one with a quorum read that misses an acknowledged cell.

@@ -18,4 +18,4 @@
 
 **Cost.** Up to one more leadership transfer per move. Reports have two new fields, which 0.2.0 ignores. A leader that runs 0.2.0 still has the bug.
 
-**Tests.** `ZoneLossDuringMoveTest`. Five cases fail on the former code. The sixth fails when the rule on acknowledgements is removed.
+**Tests.** `ZoneLossDuringMoveTest`. Five cases fail on the former code. The sixth fails when the rule on acknowledgements is removed. What remains has a case that is expected to fail.

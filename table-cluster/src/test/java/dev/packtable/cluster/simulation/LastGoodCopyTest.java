@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One replica has missed a write, one has a corrupt copy of it, and the third is down with the only good copy. */
 class LastGoodCopyTest {
@@ -98,6 +99,21 @@ class LastGoodCopyTest {
                 "the removed node has deleted its cells", () -> cells.stream().noneMatch(holder::hasCell));
         cluster.assertFullyReplicated(List.of(damagedCell));
         assertThat(cluster.nodes).noneMatch(node -> node.hasCell(deletedCell));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a cell that no replica lists looks deleted", withExceptions = DataLossException.class)
+    void removedNodeHandsOffItsCopyAfterTheCorruptDiskIsReplaced() {
+        assertRemovalLosesOnlyDamagedCell();
+        corrupt.emptyDisk();
+        corrupt.start();
+        cluster.runUntilCaughtUp();
+
+        holder.start();
+
+        cluster.pollUntil(
+                "the removed node has deleted its cells", () -> cells.stream().noneMatch(holder::hasCell));
+        client.assertCellsReadable(cells);
     }
 
     private void assertRemovalLosesOnlyDamagedCell() {

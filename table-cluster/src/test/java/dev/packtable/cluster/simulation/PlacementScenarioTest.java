@@ -16,6 +16,7 @@ import dev.packtable.table.Cell;
 import dev.packtable.table.TestCells;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.WriteResult;
+import io.microraft.MembershipChangeMode;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -218,6 +219,33 @@ class PlacementScenarioTest {
         cluster.addNode();
 
         assertZonesDistinct(cluster.runUntilConverged(3));
+    }
+
+    /** The leader acknowledges the promotion for the source, whose match index then exceeds its log. */
+    @Test
+    void laggingSourceCatchesUpIfTheDestinationDiesAtItsPromotion() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3);
+        List<String> replicaIds =
+                cluster.initialMap.getTablet(SimulatedCluster.METADATA_GROUP_ID).getReplicas();
+        SimulatedNode source = cluster.getNode(replicaIds.getLast());
+        SimulatedNode destination = cluster.addNodeInZoneOf(source);
+        source.kill();
+        cluster.client.putValue("missed");
+        cluster.network.interceptor = (_, request) -> {
+            if (ZoneLossDuringMoveTest.hasMembershipChange(request, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER)) {
+                destination.kill();
+            }
+            return Duration.ZERO;
+        };
+        cluster.simulation.runUntil("the promotion is sent", () -> !destination.isRunning());
+        cluster.client.putValue("after the promotion");
+
+        source.start();
+
+        cluster.runUntilConverged(3);
+        cluster.getNode(replicaIds.get(1)).kill();
+        assertThat(cluster.client.getValue()).isEqualTo("after the promotion");
+        cluster.client.putValue("needs the source");
     }
 
     @Test

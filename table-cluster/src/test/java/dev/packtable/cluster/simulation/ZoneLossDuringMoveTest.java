@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.cluster.proto.RaftEnvelope;
 import dev.packtable.cluster.proto.Request;
+import dev.packtable.table.UnavailableException;
 import dev.packtable.table.WriteResult;
 import io.microraft.MembershipChangeMode;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A metadata group moves from its leader to another node of the leader's zone, and that zone is lost. */
 class ZoneLossDuringMoveTest {
@@ -36,7 +38,7 @@ class ZoneLossDuringMoveTest {
         var _ = client.admin.removeNode(client.process, source.id);
     }
 
-    private static boolean hasMembershipChange(Request request, MembershipChangeMode mode) {
+    static boolean hasMembershipChange(Request request, MembershipChangeMode mode) {
         return request.getTabletId() == GROUP_ID
                 && request.getRaft().getEntriesList().stream()
                         .anyMatch(entry -> entry.getMembershipChange().getMode().equals(mode.name()));
@@ -97,12 +99,24 @@ class ZoneLossDuringMoveTest {
         assertThat(client.getValue()).isEqualTo("after");
     }
 
-    @Test
-    void operatorRecoversGroupWhoseLeaderRestartsAsTheZoneIsLost() {
+    private void killZoneAndRestartLeader() {
         SimulatedNode leader = runUntilSent(MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
         killZone();
         leader.kill();
         retained.forEach(SimulatedNode::start);
+    }
+
+    @Test
+    @ExpectedToFail(value = "an election among four voters needs three", withExceptions = UnavailableException.class)
+    void groupWhoseLeaderRestartsAsTheZoneIsLostNeedsNoOperator() {
+        killZoneAndRestartLeader();
+
+        assertThat(client.getValue()).isEqualTo("before");
+    }
+
+    @Test
+    void operatorRecoversGroupWhoseLeaderRestartsAsTheZoneIsLost() {
+        killZoneAndRestartLeader();
 
         recoverWithoutLoss();
 
