@@ -243,7 +243,7 @@ final class AccessTest extends FrontendTestBase {
                 .map(RepositoryName::new)
                 .toList();
         frontend.interceptor.replacements.put(
-                "runMaintenance", () -> new MaintenanceReport(0, 1, 0, 1, List.of(), names, List.of()));
+                "runMaintenance", () -> new MaintenanceReport(0, 1, 0, 1, List.of(), names, List.of(), List.of()));
 
         assertThat(frontend.callApi(token, "POST", APP + "/-/maintenance", "{'tasks':['verify']}")
                         .getText())
