@@ -355,6 +355,17 @@ final class CommitApiTest extends FrontendTestBase {
     }
 
     @Test
+    void refusesTokenOfAnotherIdBeforeUpload() throws Exception {
+        try (Socket socket = frontend.sendRaw("POST /api/v1" + APP + "/-/commits HTTP/1.1\r\nAuthorization: Bearer "
+                + createToken(Permission.WRITE, "id:" + "0".repeat(32))
+                + "\r\nExpect: 100-continue\r\nContent-Length: 1000000\r\n\r\n")) {
+            assertThat(socket.getInputStream().readNBytes(12))
+                    .asString(ISO_8859_1)
+                    .isEqualTo("HTTP/1.1 404");
+        }
+    }
+
+    @Test
     void uploadOfCommitHoldsNoSlot() throws Exception {
         waitUntil(() -> frontend.readGauge("packtable.requests.active") == 0);
         try (Socket socket = frontend.sendRaw("POST /api/v1" + APP + "/-/commits HTTP/1.1\r\nAuthorization: Bearer "

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
@@ -62,6 +63,23 @@ class DuplicateTest {
                 .isEqualTo(UPDATED);
 
         fixture.assertCloneIsExact(FORK);
+    }
+
+    @Test
+    void omittedEmptyTreeIsNotLookedUpForEachCommit() throws IOException {
+        int commitCount = 200;
+        ObjectId tip = history.createCommit(Map.of());
+        TestPack pack = new TestPack().addObject(OBJ_COMMIT, history.readObject(tip));
+        for (int i = 1; i < commitCount; i++) {
+            tip = history.createCommit(Map.of(), tip);
+            pack.addObject(OBJ_COMMIT, history.readObject(tip));
+        }
+        AtomicInteger callCount = new AtomicInteger();
+        RepositoryStore store = fixture.createHookedStore(callCount::incrementAndGet);
+
+        assertThat(StoreFixture.pushPack(store.open(UPSTREAM), MAIN, tip, pack.toBytes()))
+                .isEqualTo(UPDATED);
+        assertThat(callCount).hasValueLessThan(commitCount);
     }
 
     @Test

@@ -71,6 +71,10 @@ final class CommitEndpoints {
 
     void createCommit(ApiCall call) throws IOException {
         Consumer<Repository> permissionCheck = call.createPermissionCheck(Permission.WRITE);
+        if (!call.grant().allows(Permission.WRITE, call.getRepositoryName())) {
+            // An id: pattern needs the repository, and is checked before the upload takes memory.
+            permissionCheck.accept(access.openReadable(call.grant(), call.getRepositoryName()));
+        }
         CommitRequests.CommitBody body = call.readLargeBody(CommitRequests.CommitBody.class);
         List<CommitRequests.Change> changes = Json.requireField(body.changes(), "changes");
         if (changes.isEmpty() || changes.size() > MAX_CHANGE_COUNT) {

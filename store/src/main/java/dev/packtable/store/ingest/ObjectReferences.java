@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class ObjectReferences {
     private final Map<Reference, Integer> externalHandles = new HashMap<>();
     private final List<Reference> externalReferences = new ArrayList<>();
     private final Map<ObjectId, NumberedObject> reachableObjects = new ConcurrentHashMap<>();
+    private final Set<ObjectId> missingIds = ConcurrentHashMap.newKeySet();
     private int resolvedCount;
 
     ObjectReferences(PushSnapshot snapshot, PackIndex packIndex) {
@@ -72,9 +74,12 @@ final class ObjectReferences {
         if (handle >= 0) {
             return handle;
         }
-        if (findExternal(handle) == null) {
-            reachableObjects.putAll(
-                    snapshot.findReachable(List.of(getReference(handle).id())));
+        ObjectId id = getReference(handle).id();
+        if (!reachableObjects.containsKey(id) && !missingIds.contains(id)) {
+            reachableObjects.putAll(snapshot.findReachable(List.of(id)));
+            if (!reachableObjects.containsKey(id)) {
+                missingIds.add(id);
+            }
         }
         NumberedObject object = findExternal(handle);
         return object == null ? DeltaSource.NO_BASE : SpooledPack.toPoolKey(object.number());
