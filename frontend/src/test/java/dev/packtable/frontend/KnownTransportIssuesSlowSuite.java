@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.packtable.frontend.ssh.HostKeys;
+import dev.packtable.store.MemoryPool;
+import dev.packtable.store.MemoryUse;
 import dev.packtable.table.KnownIssue;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
@@ -112,6 +115,34 @@ final class KnownTransportIssuesSlowSuite extends FrontendTestBase {
         Duration tarTime = measureArchiveTime("tar");
 
         assertFixed("[tar time]", () -> assertThat(tarTime).as("tar time").isLessThan(zipTime.multipliedBy(3)));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void stalledArchivesLeaveMemoryForQueries() throws Exception {
+        runScript("for index in $(seq 1200); do echo $index >file$index; done");
+        commitFile("last", generateRandomContent(16 << 20));
+        commitFile("text", "line\n".repeat(12_000));
+        pushAll();
+        MemoryPool memory = frontend.store.getMemory();
+        List<Socket> downloads = new ArrayList<>();
+        try (var reservation = memory.createReservation(MemoryUse.QUERIES)) {
+            // Leaves the query memory of a small heap.
+            reservation.growTo(memory.getLayout().getLimitBytes(MemoryUse.QUERIES) - (2 << 20));
+            read("diff?revision=main");
+            for (int index = 0; index < 4; index++) {
+                downloads.add(frontend.sendRaw(
+                        "GET /api/v1%s/-/archive?revision=main&format=zip HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\n\r\n"
+                                .formatted(APP, TestFrontend.ADMIN_TOKEN)));
+                Thread.sleep(Duration.ofSeconds(3));
+
+                assertFixed("the memory for queries is not free", () -> read("diff?revision=main"));
+            }
+        } finally {
+            for (Socket download : downloads) {
+                download.close();
+            }
+        }
     }
 
     private Duration measureArchiveTime(String format) throws Exception {
