@@ -771,6 +771,8 @@ components:
         lost_object_ids: {type: array, items: {$ref: "#/components/schemas/ObjectId"}}
         affected_repositories: {type: array, items: {type: string}}
         repaired_repositories: {type: array, items: {type: string}}
+        has_unverified_copies: {type: boolean, description: Whether a storage node did not check or repair all its copies.}
+        unverified_nodes: {type: array, items: {type: string}, description: The IDs of those nodes. Needs admin permission on *.}
     Ref:
       type: object
       required: [name, id]

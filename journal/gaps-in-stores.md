@@ -22,3 +22,5 @@ A store that 0.2.0 already opened with a gap cannot be recognized by its markers
 **Cost.** One put and one delete of an 11-byte key per write, a scan of those tombstones at each start, and one flush at the first start. 0.2.0 ignores the keys, so they need no cluster version.
 
 **Tests.** `TruncatedStoreTest` and `LostTableFileTest`: 7 of their 12 cases fail without the check.
+
+`RandomScheduleTest` had never lost older writes while keeping newer ones. It now does, with one peer stale and the others crashed. Without the check, 6 of seeds 1 to 40 fail: in two the metadata group never recovers, in two a quorum read misses an acknowledged write, and in two a replica ends without a cell.

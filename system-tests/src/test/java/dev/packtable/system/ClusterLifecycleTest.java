@@ -213,6 +213,9 @@ class ClusterLifecycleTest {
         cluster.killNode("storage-2");
 
         assertServesPushAndClone();
+        Execution verification = cluster.execute("verify", repository.value());
+        verification.expectFailure();
+        assertThat(verification.output()).contains("unverified node storage-2");
     }
 
     @Test

@@ -153,11 +153,16 @@ public final class VerifyCommand implements Callable<Integer> {
         report.path("lost_object_ids").forEach(id -> System.out.println("  lost object " + id.asText()));
         report.path("affected_repositories")
                 .forEach(affected -> System.out.println("  affected repository " + affected.asText()));
+        boolean hasUnverifiedCopies = report.path("has_unverified_copies").asBoolean();
+        if (hasUnverifiedCopies) {
+            System.out.println("  Some copies were not checked or not repaired. Repeat when all nodes are ready.");
+        }
+        report.path("unverified_nodes").forEach(nodeId -> System.out.println("  unverified node " + nodeId.asText()));
         if (hasDataLoss(report)) {
             System.out.println("  If the lost objects cannot be pushed again, run: packtable cluster salvage "
                     + report.path("affected_repositories").path(0).asText(name.value()) + " --accept-data-loss");
         }
-        return !hasDataLoss(report);
+        return !hasDataLoss(report) && !hasUnverifiedCopies;
     }
 
     static boolean hasDataLoss(JsonNode report) {

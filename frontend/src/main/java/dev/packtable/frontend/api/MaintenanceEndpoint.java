@@ -49,7 +49,9 @@ final class MaintenanceEndpoint {
             @Nullable Long lostObjectCount,
             List<String> lostObjectIds,
             List<String> affectedRepositories,
-            List<String> repairedRepositories) {
+            List<String> repairedRepositories,
+            boolean hasUnverifiedCopies,
+            List<String> unverifiedNodes) {
         /** The report covers the whole pool, so counts, names and IDs are limited to what {@code grant} may see. */
         static ReportJson from(MaintenanceReport report, Grant grant, Predicate<RepositoryName> isInScope) {
             return new ReportJson(
@@ -63,7 +65,9 @@ final class MaintenanceEndpoint {
                                     .toList()
                             : List.of(),
                     listReadableNames(report.affectedRepositories(), isInScope),
-                    listReadableNames(report.repairedRepositories(), isInScope));
+                    listReadableNames(report.repairedRepositories(), isInScope),
+                    !report.unverifiedNodeIds().isEmpty(),
+                    grant.isClusterAdmin() ? report.unverifiedNodeIds() : List.of());
         }
 
         private static List<String> listReadableNames(List<RepositoryName> names, Predicate<RepositoryName> isInScope) {
