@@ -10,6 +10,8 @@
 
 Treating the whole store as rolled back was rejected. Catch-up skips stored keys, so their records would have to be deleted, and a volume that was merely unmounted would lose them for good. The node can stay in read quorums, because it answers "corrupt" for such a cell and never "absent".
 
+The first version held back the replicas' health but not the node's readiness. Its test passed on a slow machine, where the copy ended before the elections did, and failed on a fast one. A second test now stops the only node that has the values.
+
 **Cost.** One scan of the location records before the node listens.
 
-**Tests.** `DiskFaultTest.nodeWithLostValuesHasEveryCellOnceReady` and `SpaceReclaimerTest.newValuesDoNotReuseIdOfLostFile`.
+**Tests.** `DiskFaultTest.nodeWithLostValuesHasEveryCellOnceReady`, `nodeWithLostValuesIsNotReadyUntilTheirLastHolderReturns` and `SpaceReclaimerTest.newValuesDoNotReuseIdOfLostFile`.

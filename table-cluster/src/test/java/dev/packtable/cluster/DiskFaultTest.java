@@ -144,17 +144,36 @@ class DiskFaultTest {
         assertDamagedNodeHas("chunk", cells);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void nodeWithLostValuesHasEveryCellOnceReady(boolean truncates) throws IOException {
+    @Test
+    void nodeWithLostValuesIsNotReadyUntilTheirLastHolderReturns() throws IOException {
+        List<Cell> cells = writeChunks();
+        cluster.stopNode(2);
+        for (int index = 0; index < 2; index++) {
+            cluster.stopNode(index);
+            Directories.deleteRecursively(cluster.getDataDirectory(index).resolve("content", "values"));
+            cluster.startNode(index);
+        }
+        try {
+            assertRows(chunks.readRows(getRows(cells.subList(0, 1))), cells.subList(0, 1));
+            Awaitility.await()
+                    .during(Duration.ofSeconds(4))
+                    .atMost(Duration.ofMinutes(1))
+                    .failFast(() -> cluster.isReady(0))
+                    .until(() -> !cluster.isReady(0));
+        } finally {
+            cluster.startNode(2);
+            cluster.waitUntilReady();
+        }
+        assertThat(cluster.connect().getContentTable("chunk").repair(getKeys(cells)))
+                .isEqualTo(NOTHING_TO_REPAIR);
+    }
+
+    @Test
+    void nodeWithLostValuesHasEveryCellOnceReady() throws IOException {
         List<Cell> cells = writeChunks();
         cluster.stopNode(0);
         for (Path file : listFiles("content/values", ".*")) {
-            if (truncates) {
-                Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) / 2));
-            } else {
-                Files.delete(file);
-            }
+            Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) / 2));
         }
         startDamagedNode();
         assertThat(cluster.connect().getContentTable("chunk").repair(getKeys(cells)))

@@ -105,6 +105,10 @@ final class LocalCluster implements AutoCloseable {
         nodes.remove(index).close();
     }
 
+    boolean isReady(int index) {
+        return nodes.get(index).isReady();
+    }
+
     void waitUntilReady() {
         waitUntil(() -> nodes.values().stream().allMatch(StorageNode::isReady));
     }

@@ -333,6 +333,7 @@ public final class Node {
                 .setSoftware(context.settings().software())
                 .addAllClients(clients.createReports());
         boolean ready = view.registered()
+                && lostValues.isFinished()
                 && view.map().getClusterId() != 0
                 && (antiEntropy.hasAppliedBacklog() || antiEntropy.isWaitingForSpace());
         for (Tablet tablet : view.map().getHostedTablets(nodeId)) {
