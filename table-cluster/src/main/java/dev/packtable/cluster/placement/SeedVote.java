@@ -3,6 +3,7 @@ package dev.packtable.cluster.placement;
 import dev.packtable.cluster.proto.MapRecord;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -45,7 +46,7 @@ public final class SeedVote {
         }
         return mapsByClusterId.values().stream()
                 .filter(kept -> isAccepted(kept.getClusterId()))
-                .findFirst();
+                .max(Comparator.comparingLong(MapRecord::getEpoch));
     }
 
     /** Returns whether maps have arrived, but none has been accepted. */
