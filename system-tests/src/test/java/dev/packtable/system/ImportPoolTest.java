@@ -70,4 +70,15 @@ class ImportPoolTest extends TransferTestBase {
         assertThat(restore.output()).contains("packtable verify b/app");
         assertThat(cluster.listNames()).containsExactly("b/app");
     }
+
+    @Test
+    void adoptedForkDoesNotDetermineThePoolOfItsSiblings() throws Exception {
+        createFork("b/app", createSource("a/app", Map.of(MAIN, history.get(1))), Map.of(MAIN, history.get(2)));
+        cluster.getApi().createRepository(new RepositoryName("b/app"), null);
+        cluster.run("import", sourceDirectory, "--adopt", "--only=b/app");
+
+        cluster.run("import", sourceDirectory, "--only=a/app");
+
+        assertThat(cluster.getPoolId("a/app")).isNotEqualTo(cluster.getPoolId("b/app"));
+    }
 }

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 
 /** Import and restore of a history that exceeds the limits of one push. */
@@ -51,6 +53,27 @@ class SplitTransferTest extends TransferTestBase {
             assertThat(execution.expectFailure() + execution.output()).contains("exceeds the limit of 100000 bytes");
             assertThat(target.listNames()).isEmpty();
         }
+    }
+
+    @Test
+    void splitUpdateDoesNotExposeHiddenHistory() throws Exception {
+        GitClient source = createSource("a/app", Map.of(MAIN, history.get(0)));
+        source.run("config", "transfer.hideRefs", "refs/private");
+        Set<String> observedNames = ConcurrentHashMap.newKeySet();
+
+        try (InMemoryCluster target = new InMemoryCluster(directory, MAX_PACK_BYTES);
+                LoadBalancer proxy = LoadBalancer.intercept(target.getFrontend(), exchange -> {
+                    observedNames.addAll(target.listRefs("a/app").keySet());
+                    return exchange.getRequestURI().toString();
+                })) {
+            target.run("import", sourceDirectory);
+            source.setRef("refs/private/topic", extendHistory(history.get(0)));
+            target.executeThrough(proxy, "import", sourceDirectory, "--update").expectSuccess();
+        }
+
+        assertThat(observedNames)
+                .anyMatch(name -> name.contains("packtable-import-"))
+                .allMatch(name -> name.equals(MAIN) || name.startsWith("refs/private/"));
     }
 
     private RawObject createBlob() {

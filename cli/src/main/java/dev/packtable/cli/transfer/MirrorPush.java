@@ -21,13 +21,18 @@ import org.eclipse.jgit.lib.ObjectId;
  * Does what {@code git push --mirror} does, and then reads back what it sent. Over HTTP, git compares each refspec with
  * each ref, which takes it 10 s for 4,000 refs. Here it only builds the pack.
  *
+ * @param partRefPrefix starts the names of the temporary refs of a split push
  * @param beforePush gets each atomic change before it is sent
  */
-record MirrorPush(Git source, GitTransport target, Jobs.Action<RefChange> beforePush) {
+record MirrorPush(Git source, GitTransport target, String partRefPrefix, Jobs.Action<RefChange> beforePush) {
     private static final String ZERO_ID = ObjectId.zeroId().name();
 
     /** A front end holds all commands of a push in memory. */
     private static final int MAX_COMMAND_COUNT = 100_000;
+
+    MirrorPush(Git source, GitTransport target, Jobs.Action<RefChange> beforePush) {
+        this(source, target, Constants.R_REFS, beforePush);
+    }
 
     /**
      * Changes the target's refs from {@code oldRefs} to {@code newRefs}, which must differ. Both map names to object IDs.
@@ -50,7 +55,7 @@ record MirrorPush(Git source, GitTransport target, Jobs.Action<RefChange> before
             if (!String.valueOf(e.getMessage()).contains(PushTooLargeException.ADVICE)) {
                 throw e;
             }
-            return pushInTwoSteps(change, change.splitByObjects().orElseThrow(() -> e));
+            return pushInTwoSteps(change, change.splitByObjects(partRefPrefix).orElseThrow(() -> e));
         }
     }
 

@@ -86,7 +86,10 @@ public final class PoolImporter {
             throw new CommandException("another repository has its name; rename or delete that one");
         } else if (existing != null) {
             String summary = updater.updateRepository(member, ApiClient.getId(existing));
-            if (policy == ConflictPolicy.ADOPT && target.get() == null) {
+            // A fork may have been detached, so only upstream determines the pool.
+            if (policy == ConflictPolicy.ADOPT
+                    && target.get() == null
+                    && member.equals(pool.members().getFirst())) {
                 PoolLink.linkToPool(api, pool, ApiClient.getPoolId(existing));
                 target.set(new TargetPool(ApiClient.getPoolId(existing), member.name(), /* isNew= */ false));
             }

@@ -18,8 +18,8 @@ import org.eclipse.jgit.lib.Constants;
 
 /** A change of a repository's refs, whose new objects are in {@code source}. Both maps have object IDs by ref name. */
 record RefChange(Git source, Map<String, String> oldRefs, Map<String, String> newRefs) {
-    /** Refs below this keep a part of a history reachable until the rest has arrived. */
-    private static final String PART_PREFIX = "refs/packtable-import-" + UUID.randomUUID() + "/";
+    /** Refs with this in their name keep a part of a history reachable until the rest has arrived. */
+    private static final String PART_DIRECTORY = "packtable-import-" + UUID.randomUUID() + "/";
 
     private static final int MAX_BLOBS_PER_PART = 50_000;
 
@@ -28,7 +28,7 @@ record RefChange(Git source, Map<String, String> oldRefs, Map<String, String> ne
         return Stream.concat(oldRefs.keySet().stream(), newRefs.keySet().stream())
                 .filter(name -> !Objects.equals(oldRefs.get(name), newRefs.get(name)))
                 .distinct()
-                .sorted(Comparator.<String, Boolean>comparing(name -> name.startsWith(PART_PREFIX))
+                .sorted(Comparator.<String, Boolean>comparing(name -> name.contains(PART_DIRECTORY))
                         .thenComparing(newRefs::containsKey)
                         .thenComparing(Comparator.naturalOrder()))
                 .toList();
@@ -54,14 +54,14 @@ record RefChange(Git source, Map<String, String> oldRefs, Map<String, String> ne
     }
 
     /** Returns refs that reach about half of the new objects, unless the change is too small to split. */
-    Optional<Map<String, String>> splitByObjects() throws IOException, InterruptedException {
+    Optional<Map<String, String>> splitByObjects(String partRefPrefix) throws IOException, InterruptedException {
         String range = Git.formatRange(listWants(), findHaves());
         Collection<String> partTips = findTipsOfOlderHalf(range);
         if (partTips.isEmpty()) {
             partTips = findHalfOfBlobs(range);
         }
         Map<String, String> refs = new HashMap<>(oldRefs);
-        partTips.forEach(id -> refs.put(PART_PREFIX + id, id));
+        partTips.forEach(id -> refs.put(partRefPrefix + PART_DIRECTORY + id, id));
         return partTips.isEmpty() ? splitByNames() : Optional.of(refs);
     }
 

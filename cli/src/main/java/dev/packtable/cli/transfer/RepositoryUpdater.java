@@ -7,6 +7,7 @@ import dev.packtable.cli.client.GitTransport;
 import dev.packtable.cli.client.RequestException;
 import dev.packtable.cli.client.TransferRecord;
 import dev.packtable.cli.support.CommandException;
+import dev.packtable.cli.support.Json;
 import dev.packtable.frontend.request.Problem;
 import java.io.IOException;
 import java.util.Collection;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.eclipse.jgit.lib.Constants;
 import org.jspecify.annotations.Nullable;
 
 /** Updates live repositories from their sources, as a compare-and-swap against their {@link Provenance}. Thread-safe. */
@@ -106,7 +108,13 @@ final class RepositoryUpdater {
         Provenance next =
                 source.createProvenance(liveId, content).markPublished().withUpdateCount(updateCount);
         try {
-            pushAndRecord(source, target, new RefChange(content.git(), liveRefs, refs), record, next);
+            pushAndRecord(
+                    source,
+                    target,
+                    new RefChange(content.git(), liveRefs, refs),
+                    record,
+                    next,
+                    selectPartRefPrefix(changes, live));
         } finally {
             if (deletesDefaultBranch
                     && DefaultBranch.parse(restrictedApi.getRepository(source.name()))
@@ -120,17 +128,29 @@ final class RepositoryUpdater {
         return changes.isEmpty() ? "already imported" : "updated " + String.join(", ", changes.keySet());
     }
 
+    /** Temporary refs can reach hidden history, so they get a hidden prefix: if possible, one that accepts blobs. */
+    private static String selectPartRefPrefix(Map<String, Object> changes, JsonNode live) {
+        JsonNode prefixes = Json.MAPPER.valueToTree(
+                changes.getOrDefault("hidden_ref_prefixes", live.required("hidden_ref_prefixes")));
+        return prefixes.valueStream()
+                .map(JsonNode::asText)
+                .min(Comparator.comparing(prefix -> prefix.startsWith(Constants.R_HEADS)))
+                .orElse(Constants.R_REFS);
+    }
+
     private void pushAndRecord(
             SourceRepository source,
             GitTransport target,
             RefChange change,
             TransferRecord<Provenance> record,
-            Provenance next)
+            Provenance next,
+            String partRefPrefix)
             throws IOException, InterruptedException {
         if (!change.oldRefs().equals(change.newRefs())) {
             source.printWarnings(new MirrorPush(
                             change.source(),
                             target,
+                            partRefPrefix,
                             push -> record.writeValue(next.withRefs(List.of(push.oldRefs(), push.newRefs()))))
                     .pushRefs(change.oldRefs(), change.newRefs()));
         }
