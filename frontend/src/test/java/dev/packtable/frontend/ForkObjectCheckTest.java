@@ -53,8 +53,9 @@ final class ForkObjectCheckTest extends FrontendTestBase {
                 .contains(messageId);
         assertThat(linkFromFork(commitId).assertStatus(400).getText()).contains(messageId);
         String merge =
-                "{'ref':'refs/heads/main','old_id':'%s','revision':'%s','source':'user/app','message':'m','author':{'name':'A','email':'a@example.com'}}";
-        assertThat(frontend.callApi("POST", APP + "/-/merge", merge.formatted(baseId, commitId))
+                "{'ref':'refs/heads/main','old_id':'%s','revision':'%s','source':'user/app','message':'m','author':{'name':'A','email':'a@example.com'}}"
+                        .formatted(baseId, commitId);
+        assertThat(frontend.callApi("POST", APP + "/-/merge", merge)
                         .assertStatus(400)
                         .getText())
                 .contains(messageId);

@@ -8,6 +8,9 @@ import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.packtable.frontend.access.Permission;
+import dev.packtable.table.UnavailableException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +57,35 @@ final class NameReuseTest extends FrontendTestBase {
         createRepository(ADMIN_TOKEN).assertStatus(201);
         renameAndRenameBack();
         assertReadStatus(oldToken, 404);
+    }
+
+    @Test
+    void restoredRepositoryKeepsItsTokens() throws Exception {
+        String id = frontend.callApi("GET", APP, "").getJson().get("id").asText();
+        frontend.callApi("DELETE", APP, "").assertStatus(204);
+        frontend.callApi("POST", "/repositories", "{'name':'acme/app','id':'" + id + "'}")
+                .assertStatus(201);
+        assertReadStatus(oldToken, 200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tokenIssuedDuringDeletionDoesNotOpenNextRepository(boolean isConfirmationLost) throws Exception {
+        List<String> tokens = new CopyOnWriteArrayList<>();
+        frontend.storeMetadataInterceptor.beforeCall = methodName -> {
+            if (methodName.equals("write") && tokens.isEmpty()) {
+                tokens.add(createToken(Permission.READ, "acme/app"));
+                if (isConfirmationLost) {
+                    frontend.interceptor.injectFailure("write", new UnavailableException("no quorum"));
+                }
+            }
+        };
+        frontend.callApi("DELETE", APP, "").assertStatus(204);
+        frontend.interceptor.replacements.clear();
+        createRepository(ADMIN_TOKEN).assertStatus(201);
+
+        assertReadStatus(createToken(Permission.READ, "acme/app"), 200);
+        assertReadStatus(tokens.getFirst(), 404);
     }
 
     @Test

@@ -194,7 +194,8 @@ final class RefApiTest extends FrontendTestBase {
     }
 
     private JsonNode readLog(String cursor) throws Exception {
-        return frontend.callApi(writeToken, "GET", APP + "/-/ref-log?cursor=" + cursor, "")
+        return frontend.callApi(
+                        createToken(Permission.WRITE, "acme/app"), "GET", APP + "/-/ref-log?cursor=" + cursor, "")
                 .assertStatus(200)
                 .getJson();
     }

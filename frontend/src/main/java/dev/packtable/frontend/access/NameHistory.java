@@ -21,15 +21,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Records when each name was last given up, so that an older token for that name does not open the next repository that
  * takes it. A name has a cell in the metadata table from its first rename or deletion on. Thread-safe.
  */
 public final class NameHistory {
+    private static final Logger LOG = LoggerFactory.getLogger(NameHistory.class);
     private static final int MIN_CLUSTER_VERSION = 3;
     private static final int PARTITION_COUNT = 16;
     private static final int MAX_CACHED_COUNT = 10_000;
+    private static final Assignment NONE = new Assignment("", Long.MIN_VALUE, null, Long.MIN_VALUE, false);
 
     /**
      * Which tokens for a name open one repository.
@@ -37,9 +41,15 @@ public final class NameHistory {
      * @param startMicros the earliest issue time, at which the previous repository gave the name up
      * @param creator the token that gave the repository this name, if it is older than that
      * @param endMicros when the repository last gave the name up, or {@code startMicros} if it never has
+     * @param isEndPending whether {@code endMicros} precedes the commit of that rename or deletion
      */
     record Assignment(
-            String repositoryId, long startMicros, @Nullable Issuance creator, long endMicros) {
+            String repositoryId, long startMicros, @Nullable Issuance creator, long endMicros, boolean isEndPending) {
+        Assignment withCurrentEnd(boolean isPending) {
+            long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+            return new Assignment(repositoryId, startMicros, creator, Math.max(endMicros, nowMicros), isPending);
+        }
+
         boolean accepts(Issuance token) {
             return token.epochMicros() >= startMicros || token.equals(creator);
         }
@@ -62,20 +72,20 @@ public final class NameHistory {
 
     /** Must precede the rename or deletion of {@code repository}. It has no effect while the repository keeps its name. */
     public void recordRelease(Repository repository) {
-        if (table.getClusterVersion() < MIN_CLUSTER_VERSION
-                || repository.getSettings().name().isStaging()) {
+        if (!isRecorded(repository.getSettings().name())) {
             return;
         }
-        try {
-            updateAssignment(
-                    repository,
-                    current -> new Assignment(
-                            current.repositoryId(),
-                            current.startMicros(),
-                            current.creator(),
-                            Math.max(current.endMicros(), ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))));
-        } catch (UnknownOutcomeException e) {
-            throw new UnavailableException("storage did not confirm a write to the history of the name", e);
+        updateAssignment(repository, current -> current.withCurrentEnd(/* isPending= */ true));
+    }
+
+    /** Follows each commit that gives up or takes {@code name}, so that a token from during its release counts as older. */
+    public void confirmRelease(RepositoryName name) {
+        if (isRecorded(name)) {
+            try {
+                var _ = readConfirmedCell(name, null);
+            } catch (UnavailableException e) {
+                LOG.debug("the next use of the name {} confirms its release", name, e);
+            }
         }
     }
 
@@ -87,8 +97,12 @@ public final class NameHistory {
         if (token != null && !accepts(repository, token)) {
             updateAssignment(
                     repository,
-                    current ->
-                            new Assignment(current.repositoryId(), current.startMicros(), token, current.endMicros()));
+                    current -> new Assignment(
+                            current.repositoryId(),
+                            current.startMicros(),
+                            token,
+                            current.endMicros(),
+                            current.isEndPending()));
         }
     }
 
@@ -98,34 +112,58 @@ public final class NameHistory {
             return true;
         }
         Assignment assignment =
-                decodeAssignment(readCell(repository.getSettings().name()), repository);
+                decodeAssignment(readConfirmedCell(repository.getSettings().name(), repository.getId()), repository);
         startMicrosByVersion.put(repository.getVersion(), assignment.startMicros());
         return assignment.accepts(token);
     }
 
+    private boolean isRecorded(RepositoryName name) {
+        return table.getClusterVersion() >= MIN_CLUSTER_VERSION && !name.isStaging();
+    }
+
     private void updateAssignment(Repository repository, UnaryOperator<Assignment> change) {
         RepositoryName name = repository.getSettings().name();
-        ByteString key = ByteString.copyFromUtf8(name.value());
-        for (boolean isApplied = false; !isApplied; ) {
-            Optional<VersionedCell> cell = readCell(name);
-            ByteString value = encodeAssignment(change.apply(decodeAssignment(cell, repository)));
-            Condition unchanged = new Condition.VersionEquals(
-                    key, cell.map(VersionedCell::version).orElse(0L));
-            isApplied = table.write(getPartition(name), List.of(unchanged), List.of(new Mutation.Put(key, value)))
-                    .isApplied();
+        Optional<VersionedCell> cell;
+        do {
+            cell = readConfirmedCell(name, repository.getId());
+        } while (!tryReplace(
+                name, cell.map(VersionedCell::version).orElse(0L), change.apply(decodeAssignment(cell, repository))));
+    }
+
+    /** Ends a pending release first, unless it is that of {@code holderId}, which still has the name. */
+    private Optional<VersionedCell> readConfirmedCell(RepositoryName name, @Nullable String holderId) {
+        while (true) {
+            Optional<VersionedCell> cell = table.readCell(getPartition(name), ByteString.copyFromUtf8(name.value()));
+            Assignment stored = cell.map(NameHistory::parseAssignment).orElse(NONE);
+            if (!stored.isEndPending() || stored.repositoryId().equals(holderId)) {
+                return cell;
+            }
+            var _ = tryReplace(name, cell.orElseThrow().version(), stored.withCurrentEnd(/* isPending= */ false));
         }
     }
 
-    private Optional<VersionedCell> readCell(RepositoryName name) {
-        return table.readCell(getPartition(name), ByteString.copyFromUtf8(name.value()));
+    private boolean tryReplace(RepositoryName name, long expectedVersion, Assignment assignment) {
+        ByteString key = ByteString.copyFromUtf8(name.value());
+        try {
+            return table.write(
+                            getPartition(name),
+                            List.of(new Condition.VersionEquals(key, expectedVersion)),
+                            List.of(new Mutation.Put(key, encodeAssignment(assignment))))
+                    .isApplied();
+        } catch (UnknownOutcomeException e) {
+            throw new UnavailableException("storage did not confirm a write to the history of the name", e);
+        }
     }
 
     private static Assignment decodeAssignment(Optional<VersionedCell> cell, Repository repository) {
-        Assignment stored = cell.map(found -> Json.parseDocument(found.value().toByteArray(), Assignment.class))
-                .orElse(new Assignment("", Long.MIN_VALUE, null, Long.MIN_VALUE));
+        Assignment stored = cell.map(NameHistory::parseAssignment).orElse(NONE);
         return stored.repositoryId().equals(repository.getId())
                 ? stored
-                : new Assignment(repository.getId(), stored.endMicros(), null, stored.endMicros());
+                : new Assignment(repository.getId(), stored.endMicros(), null, stored.endMicros(), false);
+    }
+
+    private static Assignment parseAssignment(VersionedCell cell) {
+        return Json.parseDocument(cell.value().toByteArray(), Assignment.class);
     }
 
     private static ByteString encodeAssignment(Assignment assignment) {

@@ -96,6 +96,7 @@ final class RepositoryEndpoints {
         }
         Repository repository = store.updateSettings(name, permissionCheck, change::applyTo);
         if (!repository.getSettings().name().equals(name)) {
+            names.confirmRelease(name);
             recordCreator(repository, call.grant());
         }
         call.sendJson(RepositoryJson.from(repository, call.grant()));
@@ -105,11 +106,13 @@ final class RepositoryEndpoints {
         store.delete(
                 call.getRepositoryName(),
                 call.createPermissionCheck(Permission.ADMIN).andThen(names::recordRelease));
+        names.confirmRelease(call.getRepositoryName());
         call.exchange().setStatus(HttpResponseStatus.NO_CONTENT.code());
     }
 
     private void recordCreator(Repository repository, Grant grant) {
         RequestContext.recordCommit();
+        names.confirmRelease(repository.getSettings().name());
         names.recordCreator(repository, grant);
     }
 
