@@ -768,6 +768,7 @@ components:
         verified_object_count: {type: integer}
         repaired_copy_count: {type: integer}
         lost_object_count: {type: integer}
+        pool_id: {type: string, description: The pool of the repository when the tasks started.}
         lost_object_ids: {type: array, items: {$ref: "#/components/schemas/ObjectId"}}
         affected_repositories: {type: array, items: {type: string}}
         repaired_repositories: {type: array, items: {type: string}}

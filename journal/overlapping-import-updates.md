@@ -17,3 +17,6 @@ design](transfer-records.md).
 **Cost:** One record write and one more read per repository and update. Not timed.
 
 **Test:** `ProvenanceTest.slowUpdateDoesNotUndoLaterOne`
+
+**Open:** `ProvenanceTest.latePushOfSlowUpdateIsRevertedBesideUsersPush` is expected to fail. A full fix needs a push that is
+conditional on all refs and on the record.

@@ -8,8 +8,8 @@ had. With a scoped token, it printed withheld counts as 0.
 **Cause:** It marked a pool as checked, and then sent the request to a member's name.
 
 **Fix:** A pool counts only if the same repository has that name and pool after the request. The command lists again to
-follow the others by ID. A name that leaves and returns during one request still goes unnoticed.
+follow the others by ID. That misses a name that leaves and returns during one request, so the report also names its pool.
 
-**Cost:** One more read per pool, and a read of the event feed.
+**Cost:** One more read per pool, a read of the event feed, and the response field `pool_id`.
 
 **Test:** `VerifyCommandTest`

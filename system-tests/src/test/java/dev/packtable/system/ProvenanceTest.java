@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code import --update} changes only what an import from the same source wrote. */
 class ProvenanceTest extends TransferTestBase {
@@ -220,12 +221,7 @@ class ProvenanceTest extends TransferTestBase {
             if ((exchange.getRequestMethod() + " " + target).matches(delayedRequest) && !isCutOver.get()) {
                 source.setRef(MAIN, history.get(finalCommitIndex));
                 source.run("update-ref", "-d", "refs/heads/temporary");
-                // InMemoryCluster.run would wait for the slow command.
-                isCutOver.set(
-                        Main.executeCommand(Stream.of(cluster.addEndpointOptions("import", sourceDirectory, "--update"))
-                                        .map(Object::toString)
-                                        .toArray(String[]::new))
-                                == 0);
+                isCutOver.set(runConcurrentUpdate());
             }
             return target;
         })) {
@@ -299,6 +295,33 @@ class ProvenanceTest extends TransferTestBase {
 
         assertThat(otherCluster.listRefs("a/app"))
                 .containsEntry(MAIN, history.get(2).getId());
+    }
+
+    @Test
+    @ExpectedToFail("A late push is reverted only if the record matches all other refs")
+    void latePushOfSlowUpdateIsRevertedBesideUsersPush() throws Exception {
+        source.setRef("refs/heads/temporary", history.get(0));
+
+        try (LoadBalancer proxy = LoadBalancer.intercept(cluster.getFrontend(), exchange -> {
+            String target = exchange.getRequestURI().toString();
+            if (target.endsWith("/git-receive-pack")) {
+                source.run("update-ref", "-d", "refs/heads/temporary");
+                if (runConcurrentUpdate()) {
+                    source.run("push", cluster.getGitUrl("a/app"), "next:main");
+                }
+            }
+            return target;
+        })) {
+            cluster.executeThrough(proxy, "import", sourceDirectory, "--update");
+        }
+
+        assertThat(cluster.listRefs("a/app")).doesNotContainKey("refs/heads/temporary");
+    }
+
+    /** Returns whether the update succeeded. {@link InMemoryCluster#run} would wait for the running command. */
+    private boolean runConcurrentUpdate() {
+        Object[] arguments = cluster.addEndpointOptions("import", sourceDirectory, "--update");
+        return Main.executeCommand(Stream.of(arguments).map(Object::toString).toArray(String[]::new)) == 0;
     }
 
     private void assertUpdateFails(InMemoryCluster target, String expectedOutput) {

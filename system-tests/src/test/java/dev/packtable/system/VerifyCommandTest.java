@@ -54,4 +54,29 @@ class VerifyCommandTest extends BackupTestBase {
                 .contains("Pools checked: 1.")
                 .doesNotContain("0 objects");
     }
+
+    @Test
+    void checksPoolWhoseNameLeavesAndReturnsDuringTheRequest() throws Exception {
+        Set<String> checkedPoolIds = ConcurrentHashMap.newKeySet();
+
+        try (LoadBalancer proxy = LoadBalancer.intercept(cluster.getFrontend(), exchange -> {
+            String target = exchange.getRequestURI().toString();
+            if (cluster.listNames().contains("c/renamed")) {
+                cluster.deleteRepository("c/tool");
+                cluster.updateRepository("c/renamed", Map.of("name", "c/tool"));
+            }
+            if (target.endsWith("/c/tool/-/maintenance")) {
+                if (checkedPoolIds.isEmpty()) {
+                    cluster.updateRepository("c/tool", Map.of("name", "c/renamed"));
+                    cluster.getApi().createRepository(new RepositoryName("c/tool"), null);
+                }
+                checkedPoolIds.add(cluster.getPoolId("c/tool"));
+            }
+            return target;
+        })) {
+            cluster.executeThrough(proxy, "verify");
+        }
+
+        assertThat(checkedPoolIds).contains(cluster.getPoolId("c/tool"));
+    }
 }

@@ -110,7 +110,12 @@ public final class VerifyCommand implements Callable<Integer> {
             }
             System.err.printf("%s verifying pool %s of %s%n", counts, poolId.get(), name);
             try {
-                failureCount += verifyPool(client, name) ? 0 : 1;
+                JsonNode report = client.runMaintenance(name, List.of(MaintenanceTask.VERIFY), new ProgressPrinter());
+                failureCount += printReport(name, report) ? 0 : 1;
+                // A front end of release 0.2.0 sends no pool_id.
+                if (!report.path("pool_id").asText(poolId.get()).equals(poolId.get())) {
+                    return false;
+                }
             } catch (CommandException e) {
                 if (e instanceof RequestException failure && failure.isProblem(Problem.NOT_FOUND)) {
                     return false;
@@ -136,8 +141,8 @@ public final class VerifyCommand implements Callable<Integer> {
         failureCount++;
     }
 
-    private static boolean verifyPool(ApiClient client, RepositoryName name) throws IOException, InterruptedException {
-        JsonNode report = client.runMaintenance(name, List.of(MaintenanceTask.VERIFY), new ProgressPrinter());
+    /** Returns whether the pool is intact. */
+    private static boolean printReport(RepositoryName name, JsonNode report) {
         if (report.has("verified_object_count")) {
             System.out.printf(
                     "%s: %d objects verified, %d copies repaired, %d objects lost%n",

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -43,6 +44,7 @@ final class MaintenanceEndpoint {
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record ReportJson(
+            @Nullable String poolId,
             @Nullable Long removedObjectCount,
             @Nullable Long verifiedObjectCount,
             @Nullable Long repairedCopyCount,
@@ -53,8 +55,10 @@ final class MaintenanceEndpoint {
             boolean hasUnverifiedCopies,
             List<String> unverifiedNodes) {
         /** The report covers the whole pool, so counts, names and IDs are limited to what {@code grant} may see. */
-        static ReportJson from(MaintenanceReport report, Grant grant, Predicate<RepositoryName> isInScope) {
+        static ReportJson from(
+                @Nullable String poolId, MaintenanceReport report, Grant grant, Predicate<RepositoryName> isInScope) {
             return new ReportJson(
+                    poolId,
                     grant.isClusterAdmin() ? report.removedObjectCount() : null,
                     grant.isClusterAdmin() ? report.verifiedObjectCount() : null,
                     grant.isClusterAdmin() ? report.repairedCopyCount() : null,
@@ -90,14 +94,16 @@ final class MaintenanceEndpoint {
             throw new InvalidRequestException("tasks must have at least one of compact, gc, verify and detach");
         }
         call.permit().acquireSlot(Workload.MAINTENANCE);
-        Function<ProgressListener, ReportJson> maintenance = progress -> ReportJson.from(
-                store.runMaintenance(
-                        call.getRepositoryName(),
-                        permissionCheck,
-                        tasks,
-                        call.grant().isClusterAdmin() ? progress : ProgressListener.NONE),
-                call.grant(),
-                name -> isInScope(call, name));
+        Function<ProgressListener, ReportJson> maintenance = progress -> {
+            AtomicReference<String> poolId = new AtomicReference<>();
+            MaintenanceReport report = store.runMaintenance(
+                    call.getRepositoryName(),
+                    permissionCheck.andThen(repository ->
+                            poolId.set(repository.getPoolStatistics().id())),
+                    tasks,
+                    call.grant().isClusterAdmin() ? progress : ProgressListener.NONE);
+            return ReportJson.from(poolId.get(), report, call.grant(), name -> isInScope(call, name));
+        };
         if (String.valueOf(call.exchange().getHeader(HttpHeaderNames.ACCEPT)).contains(STREAM_TYPE)) {
             streamProgress(call.exchange(), maintenance);
         } else {
