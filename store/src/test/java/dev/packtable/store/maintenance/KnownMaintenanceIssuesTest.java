@@ -71,8 +71,6 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** The README's known issues of GC, the sweep, detach, verify and salvage. */
 class KnownMaintenanceIssuesTest {
-    private static final String TOPIC = "refs/heads/topic";
-
     @TempDir
     Path directory;
 
