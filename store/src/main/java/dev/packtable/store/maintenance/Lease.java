@@ -2,6 +2,7 @@ package dev.packtable.store.maintenance;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.pool.LeaseRecords;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolCells;
@@ -105,17 +106,7 @@ final class Lease implements AutoCloseable {
     }
 
     static Optional<LeaseRecord> findActive(StoreRuntime runtime, List<VersionedCell> cells) {
-        return findActive(runtime, cells, DURATION);
-    }
-
-    /** An expiry that is over twice {@code duration} away came from a wrong clock, and counts as past. */
-    static Optional<LeaseRecord> findActive(StoreRuntime runtime, List<VersionedCell> cells, Duration duration) {
-        long nowMillis = runtime.getEpochMillis();
-        return cells.stream()
-                .map(PoolCell.LEASE::decode)
-                .filter(record -> record.getExpiryEpochMillis() > nowMillis
-                        && record.getExpiryEpochMillis() <= nowMillis + 2 * duration.toMillis())
-                .findFirst();
+        return LeaseRecords.findActive(runtime, cells, DURATION);
     }
 
     /** Returns the version of the pool just before this lease was acquired. */

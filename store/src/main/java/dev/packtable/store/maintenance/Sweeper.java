@@ -5,6 +5,7 @@ import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.index.IndexCell;
+import dev.packtable.store.pool.LeaseRecords;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolMetadata;
@@ -77,7 +78,8 @@ final class Sweeper {
                 .build();
         Condition unclaimed = new Condition.VersionEquals(
                 SWEEP_KEY, cell.map(VersionedCell::version).orElse(0L));
-        return Lease.findActive(runtime, cell.stream().toList(), interval).isEmpty()
+        return LeaseRecords.findActive(runtime, cell.stream().toList(), interval)
+                        .isEmpty()
                 && metadata.write(
                                 SWEEP_KEY,
                                 List.of(unclaimed),

@@ -41,10 +41,16 @@ public final class RepositoryState {
     private final VersionedCell cell;
     private final RepositoryRecord record;
     private final List<VersionedCell> overlayCells;
+    private final boolean isPushPaused;
     private volatile @Nullable RefSet refs;
     private volatile @Nullable RoaringBitmap reachable;
 
     public RepositoryState(Pool pool, VersionedCell cell, List<VersionedCell> overlayCells) {
+        this(pool, cell, overlayCells, /* isPushPaused= */ false);
+    }
+
+    private RepositoryState(Pool pool, VersionedCell cell, List<VersionedCell> overlayCells, boolean isPushPaused) {
+        this.isPushPaused = isPushPaused;
         this.pool = pool;
         this.cell = cell;
         this.overlayCells = overlayCells;
@@ -59,17 +65,21 @@ public final class RepositoryState {
 
     /** Reads those of {@code members} that exist, at one instant. */
     public static List<RepositoryState> readAll(Pools pools, PoolId poolId, List<Long> members) {
-        RangeQuery[] queries = new RangeQuery[2 * members.size()];
+        RangeQuery[] queries = new RangeQuery[3 * members.size()];
         for (int i = 0; i < members.size(); i++) {
-            queries[2 * i] = RangeQuery.ofKey(PoolCell.REPOSITORY.getKey(members.get(i)));
-            queries[2 * i + 1] = PoolCell.REF.createQuery(members.get(i));
+            queries[3 * i] = RangeQuery.ofKey(PoolCell.REPOSITORY.getKey(members.get(i)));
+            queries[3 * i + 1] = PoolCell.REF.createQuery(members.get(i));
+            queries[3 * i + 2] = PushPause.createQuery(members.get(i));
         }
         List<RepositoryState> states = new ArrayList<>();
         pools.read(poolId, queries).ifPresent(read -> {
             for (long member : members) {
                 for (VersionedCell repositoryCell : read.cells().list(PoolCell.REPOSITORY, member)) {
                     states.add(new RepositoryState(
-                            read.pool(), repositoryCell, read.cells().list(PoolCell.REF, member)));
+                            read.pool(),
+                            repositoryCell,
+                            read.cells().list(PoolCell.REF, member),
+                            PushPause.isActive(pools.getRuntime(), read.cells(), member)));
                 }
             }
         });
@@ -118,6 +128,10 @@ public final class RepositoryState {
 
     public RepositoryRecord getRecord() {
         return record;
+    }
+
+    boolean isPushPaused() {
+        return isPushPaused;
     }
 
     public long getRecordVersion() {

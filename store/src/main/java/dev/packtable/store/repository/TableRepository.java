@@ -30,6 +30,7 @@ import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.proto.SegmentRecord;
+import dev.packtable.store.refs.PushPause;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositorySize;
@@ -166,6 +167,7 @@ record TableRepository(
         if (pack != null) {
             maintenance.throttlePush(state.getPool());
         }
+        PushPause.awaitEnd(state);
         EventFeed.Notifier notifier = events.startChange();
         PushOutcome outcome;
         try {

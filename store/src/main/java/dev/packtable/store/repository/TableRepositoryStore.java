@@ -34,6 +34,7 @@ import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.EventMarks;
 import dev.packtable.store.refs.InheritedRefs;
+import dev.packtable.store.refs.PushPause;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RefNames;
@@ -65,6 +66,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link RepositoryStore} on a set of tables. It holds only caches, so any number of instances can share them. */
 public final class TableRepositoryStore implements RepositoryStore {
+    private static final int FORK_CONFLICTS_BEFORE_PAUSE = 2;
+
     private static final int MAX_SETTINGS_BYTES = 16 << 10;
 
     private final Tables tables;
@@ -143,6 +146,7 @@ public final class TableRepositoryStore implements RepositoryStore {
             @Nullable String restoredId) {
         EventFeed.Notifier notifier = events.startChange();
         NameRegistry.Reservation reservation = null;
+        int conflictCount = 0;
         for (Backoff backoff = new Backoff(runtime, "creating " + name); ; backoff.awaitRetry()) {
             // A push conflicts with this write from the read of the parent on, so a retry does all else before that
             // read.
@@ -169,6 +173,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                     .require(Condition.requireAbsent(PoolCell.REPOSITORY.getKey(id.member())))
                     .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_HEADS)))
                     .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_TAGS)))
+                    .add(PushPause.createDeletion(parent))
                     .rescue(parent::getReachable)
                     .add(PoolCell.REPOSITORY.createPut(record, id.member()));
             EventMarks.markCreation(pools, id, record).ifPresent(write::add);
@@ -179,6 +184,9 @@ public final class TableRepositoryStore implements RepositoryStore {
             }
             if (write.tryCommit()) {
                 return openAfterWrite(id, settings.name(), id.toBytes(), notifier);
+            }
+            if (++conflictCount >= FORK_CONFLICTS_BEFORE_PAUSE) {
+                PushPause.startPause(parent);
             }
         }
     }
