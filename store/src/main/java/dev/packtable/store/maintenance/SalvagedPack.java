@@ -9,6 +9,8 @@ import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.Codecs;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,6 +26,12 @@ final class SalvagedPack {
     private final PoolObjects objects;
     private final RoaringBitmap numbers;
 
+    /** The further numbers of objects that have several. git 2.39 refuses a pack that has a delta base twice. */
+    private final RoaringBitmap omittedNumbers = new RoaringBitmap();
+
+    /** The numbers under which such objects are written. Their deltas could form a cycle. */
+    private final RoaringBitmap wholeNumbers = new RoaringBitmap();
+
     SalvagedPack(Pool pool, RoaringBitmap numbers) {
         objects = new PoolObjects(pool);
         this.numbers = numbers;
@@ -31,15 +39,17 @@ final class SalvagedPack {
 
     /** Returns once the content of {@code file} is durable. */
     void writeTo(Path file) throws IOException {
+        findDuplicates();
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             var output = new DigestOutputStream(
                     new BufferedOutputStream(Channels.newOutputStream(channel)), Codecs.createDigest("SHA-1"));
-            output.write(PackHeader.of(numbers.getCardinality()).encode());
+            output.write(PackHeader.of(numbers.getCardinality() - omittedNumbers.getCardinality())
+                    .encode());
             for (ChunkSelection selection : objects.pool().selectEntries(numbers)) {
-                byte[] localIndex =
-                        objects.pool().getChunks().read(selection.chunk().index());
-                for (int entry : selection.entries().stream().toArray()) {
-                    writeEntry(ObjectInfo.parse(localIndex, entry), output);
+                for (ObjectInfo object : objects.readInfos(selection)) {
+                    if (!omittedNumbers.contains(object.number())) {
+                        writeEntry(object, output);
+                    }
                 }
             }
             output.write(output.getMessageDigest().digest());
@@ -48,9 +58,26 @@ final class SalvagedPack {
         }
     }
 
+    private void findDuplicates() {
+        Long2IntMap numbersByIdPrefix = new Long2IntOpenHashMap();
+        for (ChunkSelection selection : objects.pool().selectEntries(numbers)) {
+            for (ObjectInfo object : objects.readInfos(selection)) {
+                long idPrefix =
+                        Codecs.encodeId(object.id()).asReadOnlyByteBuffer().getLong();
+                numbersByIdPrefix.putIfAbsent(idPrefix, object.number());
+                int firstNumber = numbersByIdPrefix.get(idPrefix);
+                if (firstNumber != object.number()
+                        && objects.readInfo(firstNumber).id().equals(object.id())) {
+                    omittedNumbers.add(object.number());
+                    wholeNumbers.add(firstNumber);
+                }
+            }
+        }
+    }
+
     private void writeEntry(ObjectInfo object, OutputStream output) throws IOException {
         DeltaSource.Entry stored = objects.getEntry(object.number());
-        boolean isDelta = numbers.contains(stored.baseKey());
+        boolean isDelta = numbers.contains(stored.baseKey()) && !wholeNumbers.contains(object.number());
         Payload payload = isDelta || stored.baseKey() == DeltaSource.NO_BASE
                 ? stored.payload()
                 : Payload.deflate(
