@@ -10,8 +10,8 @@
 
 **Rejected without building it:** always finishing the move, and having C hand over all its cells before it deletes them. Until C returned, B and D would be a read quorum that calls an acknowledged cell absent. C would also bring back everything that was deleted while it was down.
 
-**Cost.** The move waits while C is down. Meanwhile the tablet needs both A and B, although D has all its other cells, and D scans its keys again after every 5 s. `remove-node` ends the wait once C has been unreachable for `dead_node_timeout`. A removed node therefore keeps its cells until `Handoff` has compared the keys of the new replicas, and supplied each cell that only some have. If A has been emptied or moved by then, the cell looks deleted and is lost. `PullHints.after_sequence`, which pages past kept hints, is sent from cluster version 3.
+**Cost.** The move waits while C is down. Meanwhile the tablet needs both A and B, although D has all its other cells, and D scans its keys again after every 5 s. `remove-node --accept-data-loss` ends the wait once C has been unreachable for `dead_node_timeout`. The first version took any removal for that consent, which a model tester pointed out. That still holds before cluster version 3, whose map cannot record it. A removed node keeps its cells until `Handoff` has compared the keys of the new replicas, and supplied each cell that only some have. If A has been emptied or moved by then, the cell looks deleted and is lost. `PullHints.after_sequence`, which pages past kept hints, is sent from cluster version 3.
 
-**Tests.** `LastGoodCopyTest`: four cases fail without the wait, two check that it ends, and one covers the handoff. The handoff after A has been emptied is expected to fail.
+**Tests.** `LastGoodCopyTest`: four cases fail without the wait, two check that it ends, one that a plain removal does not end it, and one covers the handoff.
 
-The random schedules could not find this bug, since they corrupted no cell. `OverlappingFaults` adds schedules in which corruption, outages and moves overlap. With the deferral removed, 4 of their 40 default seeds fail: three with a lost cell, and one with a quorum read that misses an acknowledged cell.
+The random schedules could not find this bug, since they corrupted no cell. `OverlappingFaults` adds schedules in which corruption, outages and moves overlap. With the deferral removed, 8 of their 40 default seeds failed: six with a lost or missing copy, and two with a quorum read that misses an acknowledged cell.

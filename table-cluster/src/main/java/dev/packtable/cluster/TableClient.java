@@ -86,6 +86,11 @@ public final class TableClient implements AutoCloseable {
         await(scheduler -> admin.removeNode(scheduler, nodeId));
     }
 
+    /** Like {@link #removeNode}, but does not wait for a dead node that may have the last good copy of a cell. */
+    public void abandonNode(String nodeId) {
+        await(scheduler -> admin.removeNode(scheduler, nodeId, /* acceptsDataLoss= */ true));
+    }
+
     /**
      * Restores a tablet whose other replicas are lost for good from the one that is left. This can lose acknowledged
      * writes. The abandoned replicas must not be running.

@@ -63,7 +63,12 @@ public final class ClusterCommand {
 
     @Command(name = "remove-node", description = "Move all tablets off a storage node, alive or dead, and remove it.")
     void removeNode(
-            @ArgGroup(multiplicity = "1") ClusterOptions cluster, @Parameters(paramLabel = "NODE_ID") String nodeId)
+            @ArgGroup(multiplicity = "1") ClusterOptions cluster,
+            @Parameters(paramLabel = "NODE_ID") String nodeId,
+            @Option(
+                            names = "--accept-data-loss",
+                            description = "Do not wait for a dead node that may hold the last good copy of some data.")
+                    boolean acceptsDataLoss)
             throws IOException, InterruptedException {
         LocalCluster localCluster = cluster.findLocalCluster().orElse(null);
         if (localCluster != null
@@ -71,7 +76,11 @@ public final class ClusterCommand {
             throw new CommandException(nodeId + " is not a storage node");
         }
         try (TableClient client = cluster.connectClient()) {
-            client.removeNode(nodeId);
+            if (acceptsDataLoss) {
+                client.abandonNode(nodeId);
+            } else {
+                client.removeNode(nodeId);
+            }
         }
         if (localCluster != null) {
             localCluster.unregisterNode(nodeId);

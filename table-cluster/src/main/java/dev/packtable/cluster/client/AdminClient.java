@@ -73,16 +73,24 @@ public final class AdminClient {
      * supplies a first map. An accepted removal goes on if the caller stops waiting.
      */
     public CompletableFuture<Done> removeNode(Scheduler scheduler, String nodeId) {
+        return removeNode(scheduler, nodeId, /* acceptsDataLoss= */ false);
+    }
+
+    /** With {@code acceptsDataLoss}, a move does not wait for a dead node that may have the last good copy of a cell. */
+    public CompletableFuture<Done> removeNode(Scheduler scheduler, String nodeId, boolean acceptsDataLoss) {
         return cluster.awaitMap(cluster.startDeadline(scheduler))
-                .thenCompose(_ -> requestRemoval(scheduler, nodeId))
+                .thenCompose(map -> requestRemoval(scheduler, nodeId, acceptsDataLoss && map.canRecordAbandonedNodes()))
                 .thenCompose(isRemoved -> isRemoved
                         ? Done.asFuture()
-                        : scheduler.sleep(POLL_PERIOD).thenCompose(_ -> removeNode(scheduler, nodeId)));
+                        : scheduler
+                                .sleep(POLL_PERIOD)
+                                .thenCompose(_ -> removeNode(scheduler, nodeId, acceptsDataLoss)));
     }
 
     /** Returns whether the removal has completed. The request is idempotent. */
-    private CompletableFuture<Boolean> requestRemoval(Scheduler scheduler, String nodeId) {
-        return updateMap(scheduler, Request.newBuilder().setRemoveNode(nodeId))
+    private CompletableFuture<Boolean> requestRemoval(Scheduler scheduler, String nodeId, boolean shouldAbandon) {
+        Request.Builder request = Request.newBuilder();
+        return updateMap(scheduler, shouldAbandon ? request.setAbandonNode(nodeId) : request.setRemoveNode(nodeId))
                 .thenApply(map -> requireNonNull(map.findNode(nodeId)).getState() == NodeState.REMOVED)
                 .exceptionallyCompose(failure -> {
                     if (Futures.unwrap(failure) instanceof UnavailableException e) {

@@ -93,10 +93,10 @@ final class PeerMonitor implements RaftNetwork {
         return getPeer(nodeId).reachable;
     }
 
-    /** Returns whether an operator is removing the node, and it has been unreachable for the dead-node timeout. */
+    /** Returns whether an operator has abandoned the node, and it has been unreachable for the dead-node timeout. */
     boolean isAbandoned(String nodeId) {
         Peer peer = getPeer(nodeId);
-        return mapSupplier.get().isRemovalRequested(nodeId)
+        return mapSupplier.get().isAbandoned(nodeId)
                 && peer.attempted
                 && !peer.reachable
                 && context.scheduler()

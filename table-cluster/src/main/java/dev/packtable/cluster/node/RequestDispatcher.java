@@ -105,7 +105,7 @@ public final class RequestDispatcher implements RequestHandler {
                     case PULL_HINTS -> request.getPullHints();
                     case REGISTER_NODE -> request.getRegisterNode();
                     case RECOVER_TABLET -> request.getRecoverTablet();
-                    case PING, REMOVE_NODE, RAISE_CLUSTER_VERSION, BODY_NOT_SET -> request;
+                    case PING, REMOVE_NODE, ABANDON_NODE, RAISE_CLUSTER_VERSION, BODY_NOT_SET -> request;
                 });
         request.getMetadataRead().getQueriesList().forEach(query -> UnknownFields.checkAbsent(query, query.getRange()));
         request.getWriteCells().getCellsList().forEach(UnknownFields::checkAbsent);
@@ -139,6 +139,7 @@ public final class RequestDispatcher implements RequestHandler {
                         Reply.of(Response.newBuilder().setPong(node.answerPing(request.getPing()))));
             case REGISTER_NODE -> updateMap(editor -> editor.registerNode(request.getRegisterNode()));
             case RAISE_CLUSTER_VERSION -> raiseClusterVersion(request.getRaiseClusterVersion());
+            case ABANDON_NODE -> updateMap(editor -> editor.abandonNode(request.getAbandonNode()));
             case REMOVE_NODE -> updateMap(editor -> editor.drainNode(request.getRemoveNode()));
             case RECOVER_TABLET ->
                 new TabletRecovery(node, request).recoverTablet().thenApply(_ -> createMapReply());

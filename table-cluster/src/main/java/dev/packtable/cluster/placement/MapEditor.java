@@ -102,6 +102,15 @@ public final class MapEditor {
         }
     }
 
+    /** Drains a node, and lets its moves finish without it. The node revokes that when it registers again. */
+    public void abandonNode(String nodeId) {
+        drainNode(nodeId);
+        NodeRecord node = Objects.requireNonNull(base.findNode(nodeId));
+        if (node.getState() != NodeState.REMOVED) {
+            setNodeState(node.toBuilder().setAbandoned(true).build(), NodeState.DRAINING);
+        }
+    }
+
     void setNodeState(NodeRecord node, NodeState state) {
         NodeRecord updated = node.toBuilder().setState(state).build();
         if (!Objects.equals(updated, base.findNode(node.getId()))) {

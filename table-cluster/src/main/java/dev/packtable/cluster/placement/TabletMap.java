@@ -34,6 +34,8 @@ public final class TabletMap {
 
     public static final int REPLICATION_FACTOR = 3;
 
+    private static final int MIN_CLUSTER_VERSION_FOR_ABANDONED_NODES = 3;
+
     private final MapRecord record;
     private final Map<String, NodeRecord> nodes = new LinkedHashMap<>();
     private final Map<Long, Tablet> tablets = new LinkedHashMap<>();
@@ -106,6 +108,20 @@ public final class TabletMap {
     public boolean isRemovalRequested(String nodeId) {
         NodeRecord node = findNode(nodeId);
         return node != null && (node.getState() == NodeState.DRAINING || node.getState() == NodeState.REMOVED);
+    }
+
+    public boolean canRecordAbandonedNodes() {
+        return getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_ABANDONED_NODES;
+    }
+
+    /**
+     * Returns whether moves may give up cells that only this node can have. While the map cannot record that consent, any
+     * removal implies it, since an upgrade cannot be finalized before a dead node has been removed.
+     */
+    public boolean isAbandoned(String nodeId) {
+        return isRemovalRequested(nodeId)
+                && (!canRecordAbandonedNodes()
+                        || requireNonNull(findNode(nodeId)).getAbandoned());
     }
 
     public Collection<Tablet> getTablets() {

@@ -3,15 +3,16 @@ package dev.packtable.cluster.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.packtable.cluster.runtime.Done;
 import dev.packtable.table.Cell;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One replica has missed a write, one has a corrupt copy of it, and the third is down with the only good copy. */
 class LastGoodCopyTest {
@@ -79,17 +80,17 @@ class LastGoodCopyTest {
         holder.corruptCell(damagedCell);
         holder.start();
 
-        assertRemovalLosesOnlyDamagedCell();
+        assertRemovalLosesOnlyDamagedCell(/* acceptsDataLoss= */ false);
     }
 
     @Test
-    void removalOfTheDeadNodeEndsTheWait() {
-        assertRemovalLosesOnlyDamagedCell();
+    void acceptedLossEndsTheWait() {
+        assertRemovalLosesOnlyDamagedCell(/* acceptsDataLoss= */ true);
     }
 
     @Test
     void removedNodeHandsOffItsCopyButNoDeletedCell() {
-        assertRemovalLosesOnlyDamagedCell();
+        assertRemovalLosesOnlyDamagedCell(/* acceptsDataLoss= */ true);
         Cell deletedCell = cells.getLast();
         client.await(client.content.delete(client.process, List.of(deletedCell.key())));
 
@@ -102,23 +103,23 @@ class LastGoodCopyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a cell that no replica lists looks deleted", withExceptions = DataLossException.class)
-    void removedNodeHandsOffItsCopyAfterTheCorruptDiskIsReplaced() {
-        assertRemovalLosesOnlyDamagedCell();
+    void removalWaitsForTheGoodCopyUnlessItsLossIsAccepted() {
+        addReplacement();
+        CompletableFuture<Done> removal = client.admin.removeNode(client.process, holder.id);
+        cluster.simulation.runFor(SimulatedNode.DEAD_NODE_TIMEOUT.multipliedBy(3));
+        assertThat(removal).isNotDone();
         corrupt.emptyDisk();
         corrupt.start();
-        cluster.runUntilCaughtUp();
 
         holder.start();
 
-        cluster.pollUntil(
-                "the removed node has deleted its cells", () -> cells.stream().noneMatch(holder::hasCell));
-        client.assertCellsReadable(cells);
+        client.await(removal);
+        cluster.assertFullyReplicated(cells);
     }
 
-    private void assertRemovalLosesOnlyDamagedCell() {
+    private void assertRemovalLosesOnlyDamagedCell(boolean acceptsDataLoss) {
         addReplacement();
-        client.await(client.admin.removeNode(client.process, holder.id));
+        client.await(client.admin.removeNode(client.process, holder.id, acceptsDataLoss));
 
         cluster.assertFullyReplicated(cells.subList(1, cells.size()));
         assertThatThrownBy(() -> client.assertCellsReadable(cells)).isInstanceOf(DataLossException.class);

@@ -25,7 +25,7 @@ final class OverlappingFaults {
             this::loseZoneDuringPromotion,
             this::addNode,
             this::toggleFullDisk,
-            this::emptyOrRemoveBadDisk);
+            this::emptyBadDiskOrRemoveNode);
 
     OverlappingFaults(SimulatedCluster cluster, List<Cell> acknowledgedCells) {
         this.cluster = cluster;
@@ -103,10 +103,9 @@ final class OverlappingFaults {
                         () -> simulation.pickRandom(cluster.nodes).freeDiskBytes = 0);
     }
 
-    /** Removing a node that is down gives up its copies, so no other node may be removed. */
-    private void emptyOrRemoveBadDisk() {
+    private void emptyBadDiskOrRemoveNode() {
         if (simulation.random.nextInt(4) == 0) {
-            var _ = cluster.client.admin.removeNode(cluster.client.process, nodeWithBadDisk.id);
+            var _ = cluster.client.admin.removeNode(cluster.client.process, simulation.pickRandom(cluster.nodes).id);
         } else {
             nodeWithBadDisk.emptyDisk();
             nodeWithBadDisk.start();
