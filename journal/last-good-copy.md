@@ -14,4 +14,4 @@
 
 **Tests.** `LastGoodCopyTest`: four cases fail without the wait, two check that it ends, one that a plain removal does not end it, and one covers the handoff.
 
-The random schedules could not find this bug, since they corrupted no cell. `OverlappingFaults` adds schedules in which corruption, outages and moves overlap. With the deferral removed, 8 of their 40 default seeds failed: six with a lost or missing copy, and two with a quorum read that misses an acknowledged cell.
+The random schedules could not find this bug, since they corrupted no cell. `OverlappingFaults` adds schedules in which corruption, outages and moves overlap. With the deferral removed, 8 of seeds 1 to 40 failed, 3 of them among the 12 default ones: six with a lost or missing copy, and two with a quorum read that misses an acknowledged cell.

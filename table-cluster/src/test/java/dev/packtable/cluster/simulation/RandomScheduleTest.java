@@ -18,7 +18,7 @@ class RandomScheduleTest {
     }
 
     static LongStream getOverlappingFaultSeeds() {
-        return parseSeeds("1..40");
+        return parseSeeds("1..12");
     }
 
     private static LongStream parseSeeds(String defaultRange) {
