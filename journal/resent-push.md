@@ -1,14 +1,14 @@
-# A resent push was reported as rejected
+# A resent push is reported as rejected
+
+This bug is open.
 
 - **Found by:** a model tester of Git clients.
 - **Symptom:** libcurl repeated a POST after a lost connection. git printed `[remote rejected]`, although the ref had moved.
-- **Cause:** The second copy had a stale old ID.
-- **Fix:** Before an HTTP push reports a rejection, it looks in the last 1,000 ref log entries for the push that made it
-  stale. If that has the same subject and commands, the answer is "outcome unknown".
-- **Rejected:** Answering `ok` would let two equal racing pushes both win. The protocol has no request ID, so their bytes are
-  the same as those of a resent one.
-- **Limit:** A second copy that is refused for overload, a lost quorum or by the callback while the first is still running is
-  not recognized. Nor is one that is refused for overload or a lost quorum later, when the log cannot be read.
-- **Cost:** Up to two metadata reads for each rejected push. The loser of two equal pushes of one subject gets "outcome
-  unknown".
-- **Tests:** `WriteOutcomeTest.resentPushIsNeitherRejectedNorAcknowledged` and `olderEqualPushDoesNotHideLostRace`.
+- **Cause:** The second copy has a stale old ID. The protocol has no request ID, so its bytes are those of a second client of the
+  same subject that races with the same update. P4 requires a rejection for that client.
+- **Failed attempt:** Before a rejection, the front end searched the ref log for an equal push of that subject, and answered
+  "outcome unknown". That broke P4 and FM7 without any fault: 3 of the chaos seeds 31001 to 31006 failed, since two clients had
+  deleted the same tags or created the same branch. The change was undone.
+- **Rejected:** Answering `ok` would let both racing pushes win.
+- **Not tried:** Redirecting the advertisement to a URL with a nonce, which git would then use for its POST.
+- **Test:** `WriteOutcomeTest.resentPushIsNotRejected` is expected to fail.

@@ -118,12 +118,6 @@ public interface Repository {
      */
     List<RefLogEntry> readRefLog(long afterSequence, int limit, IntConsumer memoryReserver);
 
-    /**
-     * Returns whether one of {@code rejectedCommands} is stale because of a recent push that {@code subject} made with
-     * {@code commands}, or a part of them.
-     */
-    boolean hasLoggedPush(String subject, List<RefCommand> commands, List<RefCommand> rejectedCommands);
-
     /** Returns whether release 0.1.0, whose cursors name no ref log, can have issued {@code sequence} for this log. */
     boolean acceptsBareSequence(long sequence, IntConsumer memoryReserver);
 

@@ -55,7 +55,6 @@ class FsckTest {
     private RepositoryName repository;
     private GitClient source;
     private String url;
-    private int pushCount;
 
     @BeforeEach
     void createRepositories(@TempDir Path directory) throws Exception {
@@ -220,10 +219,9 @@ class FsckTest {
         assertThat(source.execute("push", url, MAIN).expectFailure()).contains("gitmodulesUrl");
     }
 
-    /** Each push creates another ref, since an exact repetition counts as a resent push and gets no report. */
     private List<String> pushPack(RawObject tip, byte[] pack) throws Exception {
         return new WireClient(frontend, repository, Protocol.V0)
-                .createRef("refs/tags/push-" + pushCount++, tip, pack)
+                .createRef("refs/tags/" + tip.getId(), tip, pack)
                 .lines();
     }
 }

@@ -97,11 +97,6 @@ public final class GitSession implements AutoCloseable {
         return repository;
     }
 
-    /** Reads the current state of the repository, within the current slot and grant. */
-    Repository reopenRepository() {
-        return protocol.getAccess().openReadable(grant, call.repositoryName());
-    }
-
     void writeRefs(Repository repository, RefFormat format) throws IOException {
         protocol.getAdvertiser().writeRefs(new VisibleRefs(repository, grant), format, streams.output());
         writer.writeFlushPacket();

@@ -5,25 +5,19 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.request.LatestProgress;
-import dev.packtable.frontend.request.Problem;
-import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
-import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.RequestContext;
-import dev.packtable.store.RequestTooLargeException;
 import dev.packtable.table.UnavailableException;
-import dev.packtable.table.UnknownOutcomeException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.IntStream;
 
 /**
  * One push. See gitprotocol-pack(5). A ref is reported as rejected only if it is known to be unchanged; any other
@@ -102,41 +96,7 @@ final class ReceivePack {
                     session.getGrant(),
                     session.getCall().grantReader(),
                     new PushAuthorizer.Proposal(arguments.getCommands(), isAtomic, arguments.getOptions()));
-            List<RefResult> results;
-            try {
-                results = repository.push(request, pack, new PushListener(progress, warnings));
-            } catch (InvalidRequestException e) {
-                checkNotResent(request, request.commands());
-                throw e;
-            }
-            checkNotResent(
-                    request,
-                    IntStream.range(0, results.size())
-                            .filter(i -> results.get(i) instanceof RefResult.Rejected)
-                            .mapToObj(request.commands()::get)
-                            .toList());
-            return results;
-        }
-    }
-
-    /**
-     * An HTTP library sends a push again if its connection is lost. If the first copy took effect, a rejection would be
-     * false. So could an acknowledgment, because a racing push of the same update looks alike.
-     */
-    private void checkNotResent(PushRequest request, List<RefCommand> rejectedCommands) {
-        if (rejectedCommands.isEmpty() || !session.getCall().isStateless()) {
-            return;
-        }
-        try {
-            if (session.reopenRepository().hasLoggedPush(request.subject(), request.commands(), rejectedCommands)) {
-                throw new ProblemException(
-                        Problem.UNKNOWN_OUTCOME,
-                        "outcome unknown: this push, or an equal one of the same subject, has already taken effect");
-            }
-        } catch (UnavailableException | RequestTooLargeException e) {
-            throw new UnknownOutcomeException("the ref log could not be read", e);
-        } catch (RepositoryNotFoundException _) {
-            // The repository was renamed or deleted after the results were decided.
+            return repository.push(request, pack, new PushListener(progress, warnings));
         }
     }
 

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
-import dev.packtable.store.RequestContext;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.pool.Pool;
@@ -25,14 +24,11 @@ import java.time.Instant;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +40,6 @@ public final class RefLog {
 
     /** A listing ends with the entry that takes it past this many updates. */
     private static final int MAX_LISTED_UPDATE_COUNT = 10_000;
-
-    private static final int MAX_SEARCHED_RECORD_COUNT = 1_000;
 
     private final RepositoryState state;
     private final ChunkStore chunks;
@@ -155,44 +149,13 @@ public final class RefLog {
     public Stream<RefLogRecord> streamRecords(long afterSequence, IntConsumer memoryReserver) {
         Stream<RefLogRecord> archived = archive.getPagesList().stream()
                 .filter(page -> page.getLastSequence() > afterSequence)
-                .flatMap(page -> readPage(page, memoryReserver).stream())
+                .map(page -> Codecs.parseRecord(RefLogPage.parser(), readValue(page.getRecords(), memoryReserver)))
+                .flatMap(page -> page.getRecordsList().stream())
                 .filter(record -> record.getSequence() > afterSequence);
         Stream<RefLogRecord> unarchived = recentCells.stream()
                 .filter(recent -> toSequence(recent.cell().version()) > afterSequence)
                 .map(recent -> readRecord(recent, memoryReserver));
         return Stream.concat(archived, unarchived);
-    }
-
-    /** Returns whether the last push that left the old ID of one of {@code staleCommands} had {@code subject} and only {@code commands}. */
-    public boolean hasPush(String subject, List<RefCommand> commands, List<RefCommand> staleCommands) {
-        Map<String, RefCommand> commandsByName = new HashMap<>();
-        commands.forEach(command -> commandsByName.put(command.name(), command));
-        Map<String, ObjectId> oldIds = new HashMap<>();
-        staleCommands.forEach(command -> oldIds.put(command.name(), command.oldId()));
-        Iterator<RefLogRecord> records = streamNewestFirst().iterator();
-        for (int i = 0; i < MAX_SEARCHED_RECORD_COUNT && !oldIds.isEmpty() && records.hasNext(); i++) {
-            RefLogEntry entry = toEntry(records.next());
-            int previousCount = oldIds.size();
-            entry.commands().forEach(update -> oldIds.remove(update.name(), update.oldId()));
-            if (oldIds.size() < previousCount
-                    && entry.subject().equals(subject)
-                    && entry.commands().stream().allMatch(update -> update.equals(commandsByName.get(update.name())))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private Stream<RefLogRecord> streamNewestFirst() {
-        return Stream.concat(
-                recentCells.reversed().stream().map(recent -> readRecord(recent, RequestContext::reserveMemory)),
-                archive.getPagesList().reversed().stream()
-                        .flatMap(page -> readPage(page, RequestContext::reserveMemory).reversed().stream()));
-    }
-
-    private List<RefLogRecord> readPage(RefLogArchive.Page page, IntConsumer memoryReserver) {
-        return Codecs.parseRecord(RefLogPage.parser(), readValue(page.getRecords(), memoryReserver))
-                .getRecordsList();
     }
 
     /** Returns the parts of the log that are in chunks. */

@@ -9,7 +9,6 @@ import dev.packtable.store.PoolStatistics;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.Ref;
-import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
@@ -218,14 +217,6 @@ record TableRepository(
             state.refresh();
         }
         return entries;
-    }
-
-    @Override
-    public boolean hasLoggedPush(String subject, List<RefCommand> commands, List<RefCommand> rejectedCommands) {
-        List<RefCommand> staleCommands = rejectedCommands.stream()
-                .filter(command -> !state.getRefs().getIdOrZero(command.name()).equals(command.oldId()))
-                .toList();
-        return !staleCommands.isEmpty() && RefLog.read(state).hasPush(subject, commands, staleCommands);
     }
 
     @Override
