@@ -15,3 +15,6 @@ name if the source of upstream has all its tips.
 
 **Test:** `ProvenanceTest.refusesToAdoptWithoutTransferRecords`,
 `ImportPoolTest.forkJoinsUpstreamThatClusterVersion2Imported`
+
+The rule for pools first missed an upstream that had taken pushes. One that reaches the source's `HEAD` now counts too
+(`forkJoinsUnlinkedUpstreamThatHasTakenPush`).

@@ -8,15 +8,16 @@ deleted.
 **Cause:** The update read the source before the live refs, so its compare-and-swap accepted the cut-over's refs as the old
 ones.
 
-**Fix:** It reads the provenance record first and the source last, and starts again if the record has changed. That order
-alone is not enough if the source has undone a change, since the later update then has nothing to write. So every update
-raises a counter in the record. A push that is already in flight can still succeed in that case; its command then reverts it.
-If that command is killed first, or a user pushes first, the stale ref stays and the next update fails. See [the
-design](transfer-records.md).
+**Fix:** It reads the [provenance record](transfer-records.md) first and the source last, and starts again if the record has
+changed. That order alone is not enough if the source has undone a change, since the later update then has nothing to write.
+So every update raises a counter in the record.
 
 **Cost:** One record write and one more read per repository and update. Not timed.
 
 **Test:** `ProvenanceTest.slowUpdateDoesNotUndoLaterOne`
 
-**Open:** `ProvenanceTest.latePushOfSlowUpdateIsRevertedBesideUsersPush` is expected to fail. A full fix needs a push that is
-conditional on all refs and on the record.
+**Open:** A push that is already in flight can still succeed in that case. Its command exits with 1 and names the refs.
+`latePushOfSlowUpdateChangesNoRef` is expected to fail. A full fix needs a fence in the write that commits the push.
+
+**Failed attempt:** The command reverted such a push if the record matched the refs without it. A model tester showed that this
+also reverts a user's acknowledged push of the same commit (`slowUpdateKeepsUsersPushOfTheSameCommitAndNamesTheRef`).

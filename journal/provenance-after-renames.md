@@ -13,3 +13,6 @@ record of another origin does not block a new repository.
 **Cost:** One listing of all records per run, after the first mismatch.
 
 **Test:** `ProvenanceTest.followsRepeatedRenamesAndReuseOfFormerName`
+
+**Failed attempt:** Comparing whole origins let a moved source revive a deleted repository. Only the last components of the
+paths are compared (`movedSourceRevivesNoDeletedRepository`).

@@ -81,4 +81,18 @@ class ImportPoolTest extends TransferTestBase {
 
         assertThat(cluster.getPoolId("a/app")).isNotEqualTo(cluster.getPoolId("b/app"));
     }
+
+    @Test
+    void forkJoinsUnlinkedUpstreamThatHasTakenPush() throws Exception {
+        GitClient fork =
+                createFork("b/app", createSource("a/app", Map.of(MAIN, history.get(1))), Map.of(MAIN, history.get(2)));
+        cluster.setClusterVersion(2);
+        cluster.run("import", sourceDirectory, "--only=a/app");
+        cluster.setClusterVersion(3);
+        fork.run("push", cluster.getGitUrl("a/app"), "main");
+
+        cluster.run("import", sourceDirectory, "--update", "--only=b/app");
+
+        assertThat(cluster.getPoolId("b/app")).isEqualTo(cluster.getPoolId("a/app"));
+    }
 }

@@ -206,12 +206,7 @@ class ProvenanceTest extends TransferTestBase {
 
     /** The slow update has {@code refs/heads/temporary} in its source, which is deleted before the cut-over. */
     @ParameterizedTest
-    @CsvSource({
-        "POST .*/git-upload-pack, 3",
-        "POST .*/import-.*, 3",
-        "POST .*/import-.*, 1",
-        "POST .*/git-receive-pack, 3"
-    })
+    @CsvSource({"POST .*/git-upload-pack, 3", "POST .*/import-.*, 3", "POST .*/import-.*, 1"})
     void slowUpdateDoesNotUndoLaterOne(String delayedRequest, int finalCommitIndex) throws Exception {
         source.setRef("refs/heads/temporary", history.get(0));
         AtomicBoolean isCutOver = new AtomicBoolean();
@@ -298,8 +293,8 @@ class ProvenanceTest extends TransferTestBase {
     }
 
     @Test
-    @ExpectedToFail("A late push is reverted only if the record matches all other refs")
-    void latePushOfSlowUpdateIsRevertedBesideUsersPush() throws Exception {
+    @ExpectedToFail("A push is not conditional on the provenance record")
+    void latePushOfSlowUpdateChangesNoRef() throws Exception {
         source.setRef("refs/heads/temporary", history.get(0));
 
         try (LoadBalancer proxy = LoadBalancer.intercept(cluster.getFrontend(), exchange -> {
@@ -316,6 +311,30 @@ class ProvenanceTest extends TransferTestBase {
         }
 
         assertThat(cluster.listRefs("a/app")).doesNotContainKey("refs/heads/temporary");
+    }
+
+    @Test
+    void slowUpdateKeepsUsersPushOfTheSameCommitAndNamesTheRef() throws Exception {
+        source.setRef(MAIN, history.get(2));
+        cluster.runBefore("planPack", () -> {
+            source.setRef(MAIN, history.get(1));
+            assertThat(runConcurrentUpdate()).isTrue();
+            source.run("push", cluster.getGitUrl("a/app"), "next:main");
+        });
+
+        assertUpdateFails(cluster, "may have changed [refs/heads/main]");
+
+        assertThat(cluster.listRefs("a/app")).containsEntry(MAIN, history.get(2).getId());
+    }
+
+    @Test
+    void movedSourceRevivesNoDeletedRepository() throws Exception {
+        cluster.deleteRepository("a/app");
+        sourceDirectory = Files.move(sourceDirectory, directory.resolve("moved"));
+
+        assertUpdateFails(cluster, "deleted after its import");
+
+        assertThat(cluster.listNames()).isEmpty();
     }
 
     /** Returns whether the update succeeded. {@link InMemoryCluster#run} would wait for the running command. */

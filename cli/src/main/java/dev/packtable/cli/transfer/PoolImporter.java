@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import org.apache.commons.io.FilenameUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Imports the members of a pool, each as a fork of a member that the cluster already has. Thread-safe. */
@@ -105,9 +106,11 @@ public final class PoolImporter {
     /** Throws if {@code member}, whose name is unused, has been imported under that name before. */
     private void refuseRevival(SourceRepository member) throws IOException, InterruptedException {
         Optional<Provenance> previous = Provenance.read(api, member.name()).findValue();
-        // Another origin is a new repository with a reused name, except after the move of a source that --adopt is for.
+        // A new repository can reuse the name. A source that has only moved keeps the name of its directory.
         if (previous.isEmpty()
-                || (policy != ConflictPolicy.ADOPT && !previous.get().origin().equals(member.origin()))) {
+                || (policy != ConflictPolicy.ADOPT
+                        && !FilenameUtils.getName(previous.get().origin())
+                                .equals(FilenameUtils.getName(member.origin())))) {
             return;
         }
         RepositoryName liveName = getLive().nameById().get(previous.get().repositoryId());

@@ -63,7 +63,7 @@ public record PoolLink(String poolId) {
 
     /**
      * An import before cluster version 3 stores no link. The repository with upstream's name then counts as its copy if it has
-     * refs, and upstream has the objects of all of them.
+     * refs, and either upstream has the objects of all of them, or they reach upstream's HEAD.
      */
     private static Optional<TargetPool> findUnlinkedTarget(ApiClient api, SourcePool source)
             throws IOException, InterruptedException {
@@ -74,14 +74,13 @@ public record PoolLink(String poolId) {
         if (live == null) {
             return Optional.empty();
         }
-        Set<String> tips = Set.copyOf(new GitTransport(api.restrictToRepository(ApiClient.getId(live)), upstream.name())
-                .listRefs()
-                .values());
-        if (tips.isEmpty()
-                || !new Git(Path.of(upstream.origin()))
-                        .findObjectTypes(tips)
-                        .keySet()
-                        .equals(tips)) {
+        GitTransport transport = new GitTransport(api.restrictToRepository(ApiClient.getId(live)), upstream.name());
+        Set<String> tips = Set.copyOf(transport.listRefs().values());
+        Git git = new Git(Path.of(upstream.origin()));
+        Set<String> headIds = git.findObjectTypes(List.of("HEAD")).keySet();
+        boolean isCopy = (!tips.isEmpty() && git.findObjectTypes(tips).keySet().equals(tips))
+                || (!headIds.isEmpty() && transport.reachesAll(headIds));
+        if (!isCopy) {
             return Optional.empty();
         }
         linkToPool(api, source, ApiClient.getPoolId(live));

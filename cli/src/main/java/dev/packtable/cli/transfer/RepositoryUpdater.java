@@ -8,11 +8,11 @@ import dev.packtable.cli.client.RequestException;
 import dev.packtable.cli.client.TransferRecord;
 import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.support.Json;
+import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.frontend.request.Problem;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,7 +41,10 @@ final class RepositoryUpdater {
             try {
                 return attemptUpdate(source, liveId);
             } catch (RequestException e) {
-                if (!e.isProblem(Problem.CONFLICT) || attempt == MAX_ATTEMPT_COUNT) {
+                // A second attempt to overwrite would discard pushes that followed the other update.
+                if (!e.isProblem(Problem.CONFLICT)
+                        || attempt == MAX_ATTEMPT_COUNT
+                        || policy == ConflictPolicy.OVERWRITE) {
                     throw e;
                 }
             }
@@ -158,7 +161,7 @@ final class RepositoryUpdater {
             record.writeValue(next);
         } catch (RequestException e) {
             if (e.isProblem(Problem.CONFLICT)) {
-                revertLatePush(target, change);
+                throwIfPushMayBeLate(target, change);
             }
             throw e;
         }
@@ -166,19 +169,22 @@ final class RepositoryUpdater {
 
     /**
      * A push compares only the refs that it changes. It can therefore succeed after a later update, if the source has undone
-     * {@code change} in between. The record then has the live refs without {@code change}.
+     * {@code change} in between. A user's push can leave the same refs, so nothing may be reverted.
      */
-    private void revertLatePush(GitTransport target, RefChange change) throws IOException, InterruptedException {
+    private void throwIfPushMayBeLate(GitTransport target, RefChange change) throws IOException, InterruptedException {
         Map<String, String> liveRefs = target.listRefs();
-        Map<String, String> revertedRefs = new HashMap<>(liveRefs);
-        for (String name : change.listChangedNames()) {
-            if (Objects.equals(liveRefs.get(name), change.newRefs().get(name))) {
-                revertedRefs.compute(name, (_, _) -> change.oldRefs().get(name));
-            }
-        }
-        Provenance latest = Provenance.read(api, target.name()).findValue().orElseThrow();
-        if (!latest.hasRefs(liveRefs) && latest.hasRefs(revertedRefs)) {
-            new MirrorPush(change.source(), target, _ -> {}).pushRefs(liveRefs, revertedRefs);
+        List<String> suspectNames = change.listChangedNames().stream()
+                .filter(name ->
+                        Objects.equals(liveRefs.get(name), change.newRefs().get(name)))
+                .map(Latin1Strings::toText)
+                .toList();
+        if (!suspectNames.isEmpty()
+                && !Provenance.read(api, target.name())
+                        .findValue()
+                        .orElseThrow()
+                        .hasRefs(liveRefs)) {
+            throw new CommandException("its push may have changed " + suspectNames
+                    + " after a later update; check these refs in the ref log");
         }
     }
 
