@@ -15,10 +15,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.layout.TestPack;
 import dev.packtable.table.KnownIssue;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -85,6 +90,28 @@ class KnownRequestIssuesTest {
                 "Expecting code to raise a throwable",
                 () -> assertThatThrownBy(() -> fixture.store.create(RepositorySettings.createDefault(FORK), id))
                         .hasMessageContaining(id));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void settingsChangeNeedsNoEventShard() {
+        InMemoryMetadataTable metadata = new InMemoryMetadataTable() {
+            @Override
+            public synchronized ReadResult read(ByteString partition, List<RangeQuery> queries) {
+                if (partition.toStringUtf8().startsWith("event_feed/")) {
+                    throw new UnavailableException("the shard has no quorum");
+                }
+                return super.read(partition, queries);
+            }
+        };
+        try (RepositoryStore store = fixture.createStore(
+                new Tables(fixture.chunks, fixture.objectIndex, metadata), false, ObjectHasher.SHA_1)) {
+            store.create(new RepositorySettings(UPSTREAM, "main", /* isPublic= */ true, false, List.of(), List.of()));
+
+            assertFixed(
+                    "the shard has no quorum",
+                    () -> store.updateSettings(UPSTREAM, _ -> RepositorySettings.createDefault(UPSTREAM)));
+        }
     }
 
     @Test
