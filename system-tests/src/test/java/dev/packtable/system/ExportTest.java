@@ -166,7 +166,6 @@ class ExportTest extends TransferTestBase {
                 "getPoolStatistics",
                 () -> cluster.runBefore("getPoolStatistics", () -> {
                     source.run("push", cluster.getGitUrl("a/app"), "+main");
-                    // Until a requested GC, a fetch can still name the replaced tip.
                     cluster.getFrontend().runMaintenance(new RepositoryName("a/app"), MaintenanceTask.GC);
                 }));
 
