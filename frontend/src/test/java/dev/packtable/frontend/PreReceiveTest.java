@@ -13,6 +13,7 @@ import dev.packtable.store.PushPolicy;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.table.KnownIssue;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import java.io.IOException;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class PreReceiveTest extends FrontendTestBase {
     private HttpServer forge;
@@ -158,6 +160,22 @@ final class PreReceiveTest extends FrontendTestBase {
                         .getExpirationTime()
                         .toInstant())
                 .isBefore(Instant.now().plus(ForgeClient.DEFAULT_TIMEOUT).plusSeconds(1));
+    }
+
+    /** A front end whose writes fail leaves its quarantine behind, as a crashed one does. */
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void objectTokenEndsWithAFailedFrontend() throws Exception {
+        inspection = () -> {
+            frontend.storeMetadataInterceptor.injectFailure("write", new UnavailableException("no quorum"));
+            return null;
+        };
+        createTopicBranch().assertStatus(503);
+        frontend.storeMetadataInterceptor.replacements.clear();
+
+        var response = frontend.callApi(getObjectToken(), "GET", APP + "/-/objects/" + tipId, "");
+
+        KnownIssue.assertFixed("but was: 200", () -> response.assertStatus(404));
     }
 
     @Test

@@ -13,8 +13,10 @@ import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.layout.TestPack;
 import dev.packtable.table.DataLossException;
 import io.micrometer.core.instrument.Counter;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -50,6 +52,24 @@ class DuplicateTest {
         fixture.push(FORK, MAIN, tip);
         assertThat(fixture.store.open(FORK).getPoolStatistics()).isEqualTo(before);
         fixture.assertCloneIsExact(FORK);
+    }
+
+    @Test
+    void policyIsNotToldOfTheAddedEmptyTree() throws IOException {
+        ObjectId tip = history.createCommit(Map.of());
+        byte[] pack =
+                new TestPack().addObject(OBJ_COMMIT, history.readObject(tip)).toBytes();
+        List<Long> objectCounts = new ArrayList<>();
+        PushPolicy policy = push -> {
+            objectCounts.add(push.objectSizes().getCount());
+            return Map.of();
+        };
+        var request = new PushRequest(
+                List.of(new RefCommand(MAIN, ObjectId.zeroId(), tip)), true, /* isAdmin= */ true, policy, "test");
+
+        fixture.store.open(UPSTREAM).push(request, new ByteArrayInputStream(pack), ProgressListener.NONE);
+
+        assertThat(objectCounts).containsExactly(1L);
     }
 
     @Test

@@ -22,6 +22,7 @@ final class PackIndex {
     private final SpooledPack pack;
     private final IntBuffer slots;
     private final BitSet distinctEntries = new BitSet();
+    private boolean hasAddedEmptyTree;
     private final int hashSeed;
 
     private PackIndex(SpooledPack pack) {
@@ -60,6 +61,7 @@ final class PackIndex {
         pack.addEmptyTree();
         slots.put(findSlot(pack.getId(entry)), entry);
         distinctEntries.set(entry);
+        hasAddedEmptyTree = true;
         return true;
     }
 
@@ -75,6 +77,11 @@ final class PackIndex {
     /** Returns the first entry of each ID. */
     BitSet getDistinctEntries() {
         return (BitSet) distinctEntries.clone();
+    }
+
+    /** Like {@link #getDistinctEntries}, without an entry that {@link #tryAddEmptyTree} has added. */
+    BitSet getSentEntries() {
+        return distinctEntries.get(0, pack.getEntryCount() - (hasAddedEmptyTree ? 1 : 0));
     }
 
     /** Passes {@code entries} and their IDs to {@code task} in parallel batches. Each batch covers a narrow range of IDs. */

@@ -51,7 +51,7 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
                 snapshot.state().getPublicId(),
                 commands.getPending(),
                 nonFastForwardRefs,
-                packIndex.getDistinctEntries().stream()
+                packIndex.getSentEntries().stream()
                         .mapToLong(packIndex.getPack()::getObjectSize)
                         .summaryStatistics(),
                 () -> QuarantinedPack.write(snapshot.state(), packIndex.getPack(), findBorrowed(history))));
