@@ -13,9 +13,21 @@ page of keys, and leaves a pool without a quorum to its next pass. `deletePool` 
 Reading the references again instead would not do. After a recovery, an unreferenced write can be above the restored write floor,
 so it can still be published.
 
-**What remains.** The read and the deletion are two calls. A front end that is paused between them for the whole loss and recovery
-still deletes that batch. Closing this needs the content table to compare a metadata generation, which was not built.
+**The first fix left a gap.** The read and the deletion are two calls, so a front end that was paused between them for the whole
+loss and recovery still deleted that batch. So did a delayed request, and the hint of a delete that had reached one replica. The
+content table now has a deletion fence, which is the map epoch of the last recovery of a metadata tablet.
 
-**Cost.** One metadata read per compaction, and one per pool with garbage in each page of 4,096 swept keys.
+| Where the delete waits | What cancels it |
+| --- | --- |
+| In the front end | It takes the fence before its metadata read. The client compares that before each attempt, and never refreshes it. |
+| In the network, or in a client with an old map | The recovery raises the epoch of every content tablet, so replicas refuse the request. |
+| In a hint | The hint records the fence, and a peer skips its deletes if the fence has risen. |
 
-**Test.** `RecoveryFenceTest`.
+A fence in each request, without new tablet epochs, would not do: a node that has not received the new map would accept the delete
+after `verify` had passed. With new epochs, a replica must have that map to answer `verify`. A delete that arrives earlier is part
+of the loss, which salvage and `verify` then see.
+
+**Cost.** One metadata read per compaction, and one per pool with garbage in each page of 4,096 swept keys. A recovery makes the
+content requests in flight retry, and leaves the cancelled deletes to the next sweep. Hints have the fence only from cluster version 3.
+
+**Tests.** `RecoveryFenceTest` for the store, and `DeletionFenceTest` for each row of the table.

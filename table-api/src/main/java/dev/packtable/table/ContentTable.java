@@ -71,8 +71,17 @@ public interface ContentTable {
      */
     RepairReport repair(List<CellKey> keys);
 
-    /** Deletes cells. A replica that misses the delete may resurrect the cell, which the caller can delete again. */
-    void delete(List<CellKey> keys);
+    /**
+     * Deletes cells. A replica that misses the delete may resurrect the cell, which the caller can delete again.
+     *
+     * @param fence a result of {@link #getDeletionFence} from before the metadata read that showed the cells to be garbage.
+     *     Once the fence has risen the call fails, and it deletes no cell that a later {@link #repair} has found, however
+     *     long the caller or its requests were delayed.
+     */
+    void delete(List<CellKey> keys, long fence);
+
+    /** Returns a number that rises when an operator recovers part of the {@link MetadataTable}. Reads nothing. */
+    long getDeletionFence();
 
     /**
      * Returns a number that starts at 0 and rises when an operator recovers part of the table from a replica that may

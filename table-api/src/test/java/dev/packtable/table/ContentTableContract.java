@@ -40,7 +40,7 @@ public abstract class ContentTableContract {
     @Test
     protected void acceptsEmptyBatches() {
         table.write(List.of());
-        table.delete(List.of());
+        table.delete(List.of(), table.getDeletionFence());
         assertThat(table.read(List.of(), CHECKSUM_ONLY)).isEmpty();
         assertThat(table.readRows(List.of())).isEmpty();
         assertThat(table.repair(List.of())).isEqualTo(new RepairReport(0, List.of()));
@@ -158,7 +158,7 @@ public abstract class ContentTableContract {
         List<Cell> cells = createCells(random, 20, 10);
         table.write(cells);
         Awaitility.await().untilAsserted(() -> {
-            table.delete(getKeys(cells.subList(0, 10)));
+            table.delete(getKeys(cells.subList(0, 10)), table.getDeletionFence());
             assertRows(table.readRows(getRows(cells)), cells.subList(10, 20));
         });
     }

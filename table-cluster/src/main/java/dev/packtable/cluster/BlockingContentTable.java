@@ -54,8 +54,13 @@ record BlockingContentTable(ContentClient client) implements ContentTable {
     }
 
     @Override
-    public void delete(List<CellKey> keys) {
-        TableClient.await(scheduler -> client.delete(scheduler, keys));
+    public void delete(List<CellKey> keys, long fence) {
+        TableClient.await(scheduler -> client.delete(scheduler, keys, fence));
+    }
+
+    @Override
+    public long getDeletionFence() {
+        return client.getDeletionFence();
     }
 
     @Override

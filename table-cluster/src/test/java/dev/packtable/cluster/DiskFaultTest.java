@@ -116,7 +116,7 @@ class DiskFaultTest {
         List<Cell> sample = cells.subList(0, 1000);
         assertRows(index.readRows(getRows(sample)), sample);
         assertDamagedNodeHas("object_index", cells);
-        index.delete(getKeys(cells));
+        index.delete(getKeys(cells), index.getDeletionFence());
     }
 
     @ParameterizedTest

@@ -238,7 +238,7 @@ public final class TableBenchmark {
             chunks.write(cells);
             deletedKeys.addAll(TestCells.getKeys(cells.subList(0, cellsPerChunk)));
         }
-        chunks.delete(deletedKeys);
+        chunks.delete(deletedKeys, chunks.getDeletionFence());
         System.out.printf(
                 "reclaim: %d MB of live replicas; MB on disk every 10 s:",
                 3L * 9 * batchCount * CHUNK_BYTES / 1_000_000);

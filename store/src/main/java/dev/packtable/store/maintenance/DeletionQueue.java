@@ -34,8 +34,9 @@ final class DeletionQueue {
         if (!keys.isEmpty() && capacity.tryAcquire(keys.size())) {
             tasks.schedule("delete chunks", keys.getFirst(), gracePeriod, () -> {
                 capacity.release(keys.size());
+                long fence = chunks.getDeletionFence();
                 if (!metadata.wasRecoveredSince(poolId, version)) {
-                    chunks.delete(keys);
+                    chunks.delete(keys, fence);
                 }
             });
         }

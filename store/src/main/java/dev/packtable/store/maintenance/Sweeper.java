@@ -179,9 +179,10 @@ final class Sweeper {
         KeyScan.readPages(table, rows).forEach(keys -> {
             List<CellKey> garbage = new ArrayList<>(keys);
             garbage.removeIf(isGarbage.negate());
+            long fence = table.getDeletionFence();
             garbage.stream().map(poolOf).distinct().forEach(this::confirmDecision);
             garbage.removeIf(key -> !decisionVersions.containsKey(poolOf.apply(key)));
-            table.delete(garbage);
+            table.delete(garbage, fence);
             runtime.getMetrics().counter("packtable.maintenance.swept.cells").increment(garbage.size());
         });
     }

@@ -37,11 +37,7 @@ import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
-import dev.packtable.store.support.MemoryBudget;
-import dev.packtable.table.CellKey;
-import dev.packtable.table.ContentTable;
 import dev.packtable.table.KnownIssue;
-import dev.packtable.table.memory.InMemoryContentTable;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -49,14 +45,11 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -89,30 +82,6 @@ class KnownMaintenanceIssuesTest {
     @AfterEach
     void closeStore() {
         fixture.store.close();
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
-    void pausedDeletionKeepsRecoveredChunks() {
-        Runnable rollback = ((InMemoryMetadataTable) fixture.tables.metadata()).createRollback();
-        ContentTable pausingChunks = new InMemoryContentTable() {
-            @Override
-            public void delete(List<CellKey> keys) {
-                rollback.run();
-                fixture.chunks.delete(keys);
-            }
-        };
-        Queue<Runnable> scheduledTasks = new ConcurrentLinkedQueue<>();
-        StoreRuntime runtime = createRuntime("schedule", arguments -> scheduledTasks.add((Runnable) arguments[1]));
-        var deletions = new DeletionQueue(pausingChunks, Duration.ZERO, new BackgroundTasks(runtime), 1 << 20);
-        var compactor = new Compactor(new MemoryBudget(runtime.getMemory()), deletions);
-        Pool pool = readState().getPool();
-        assertThat(compactor.compact(pool, pool.getManifest().getSegments(), ProgressListener.NONE))
-                .isTrue();
-
-        runQueuedTasks(scheduledTasks);
-
-        assertFixed("no replica has a good copy", () -> fixture.assertCloneIsExact(UPSTREAM));
     }
 
     @Test
@@ -322,13 +291,6 @@ class KnownMaintenanceIssuesTest {
         };
         try (var store = (TableRepositoryStore) fixture.createColdStore()) {
             store.createSalvager().salvagePool(fixture.getMemberId(UPSTREAM).pool(), ProgressListener.NONE, listener);
-        }
-    }
-
-    /** Runs the tasks that are in {@code tasks} now, and not those that they add. */
-    private static void runQueuedTasks(Queue<Runnable> tasks) {
-        for (int count = tasks.size(); count > 0; count--) {
-            tasks.remove().run();
         }
     }
 

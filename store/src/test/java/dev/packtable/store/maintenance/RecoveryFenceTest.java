@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.StoreFixture;
+import dev.packtable.store.Tables;
 import dev.packtable.store.pool.Pools;
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.table.CellKey;
+import dev.packtable.table.ContentTable;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,10 +25,18 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Deferred deletions, with and without a tablet recovery that undoes the write which made the cells garbage. */
 class RecoveryFenceTest {
+    enum Recovery {
+        NONE,
+        BEFORE_CHECK,
+        /** The front end is paused between its last metadata read and the delete. */
+        AFTER_CHECK
+    }
+
+    private Runnable deleteListener = () -> {};
     private StoreFixture fixture;
     private Pools pools;
     private Runnable rollback;
@@ -40,8 +52,8 @@ class RecoveryFenceTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void compactionDeletesItsInputsUnlessItWasUndone(boolean isRecovered) throws IOException {
+    @EnumSource
+    void compactionDeletesItsInputsUnlessItWasUndone(Recovery recovery) throws IOException {
         List<Runnable> deferredTasks = new ArrayList<>();
         BackgroundTasks tasks = new BackgroundTasks(new InlineRuntime() {
             @Override
@@ -51,31 +63,39 @@ class RecoveryFenceTest {
         });
         Compactor compactor = new Compactor(
                 new MemoryBudget(pools.getRuntime().getMemory()),
-                new DeletionQueue(fixture.chunks, Duration.ZERO, tasks, 1 << 20));
+                new DeletionQueue(observeDeletes(fixture.chunks), Duration.ZERO, tasks, 1 << 20));
         new PoolMaintenance(
                         pools, pools.getRuntime(), fixture.getMemberId(UPSTREAM).pool(), compactor)
                 .runOnRequest(/* shouldCollect= */ false, /* shouldCompact= */ true, ProgressListener.NONE);
 
-        assertDeletionIsFenced(isRecovered, () -> deferredTasks.forEach(Runnable::run));
+        assertDeletionIsFenced(recovery, () -> deferredTasks.forEach(Runnable::run));
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void sweepDeletesAPoolUnlessItsDeletionWasUndone(boolean isRecovered) throws IOException {
+    @EnumSource
+    void sweepDeletesAPoolUnlessItsDeletionWasUndone(Recovery recovery) throws IOException {
         PoolMaintenance maintenance = TestMaintenance.create(fixture);
         fixture.store.delete(UPSTREAM);
         maintenance.collectIfDue();
-        Sweeper sweeper = new Sweeper(fixture.tables, pools, pools.getRuntime());
+        Tables tables = new Tables(
+                observeDeletes(fixture.chunks), observeDeletes(fixture.objectIndex), fixture.tables.metadata());
+        Sweeper sweeper = new Sweeper(tables, pools, pools.getRuntime());
         sweeper.findGarbage();
 
-        assertDeletionIsFenced(isRecovered, sweeper::deleteGarbage);
+        assertDeletionIsFenced(
+                recovery,
+                () -> new BackgroundTasks(new InlineRuntime()).runNow("sweep", sweeper, sweeper::deleteGarbage));
 
-        assertThat(fixture.objectIndex.getValues()).hasSize(isRecovered ? 3 : 0);
+        assertThat(fixture.objectIndex.getValues()).hasSize(recovery == Recovery.NONE ? 0 : 3);
     }
 
-    private void assertDeletionIsFenced(boolean isRecovered, Runnable deletion) throws IOException {
-        if (isRecovered) {
-            rollback.run();
+    private void assertDeletionIsFenced(Recovery recovery, Runnable deletion) throws IOException {
+        if (recovery != Recovery.NONE) {
+            if (recovery == Recovery.BEFORE_CHECK) {
+                recoverMetadata();
+            } else {
+                deleteListener = this::recoverMetadata;
+            }
             deletion.run();
             assertThat(fixture.chunks.getValues().keySet()).containsAll(initialChunkKeys);
             fixture.assertCloneIsExact(UPSTREAM);
@@ -83,5 +103,25 @@ class RecoveryFenceTest {
             deletion.run();
             assertThat(fixture.chunks.getValues().keySet()).doesNotContainAnyElementsOf(initialChunkKeys);
         }
+    }
+
+    private void recoverMetadata() {
+        rollback.run();
+        fixture.chunks.raiseDeletionFence();
+        fixture.objectIndex.raiseDeletionFence();
+    }
+
+    private ContentTable observeDeletes(ContentTable table) {
+        return (ContentTable) Proxy.newProxyInstance(
+                ContentTable.class.getClassLoader(), new Class<?>[] {ContentTable.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("delete")) {
+                        deleteListener.run();
+                    }
+                    try {
+                        return method.invoke(table, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
     }
 }

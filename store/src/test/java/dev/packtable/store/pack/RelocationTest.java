@@ -79,7 +79,7 @@ class RelocationTest {
                 @Override
                 public void write(byte[] bytes, int offset, int length) throws IOException {
                     if (pack.size() >= compactionCount * BYTES_PER_COMPACTION) {
-                        fixture.chunks.delete(compactPool());
+                        fixture.chunks.delete(compactPool(), fixture.chunks.getDeletionFence());
                     }
                     pack.write(bytes, offset, length);
                 }
@@ -165,7 +165,7 @@ class RelocationTest {
                     if (length == ChunkStore.MAX_CHUNK_BYTES && compactionCount == 0) {
                         List<CellKey> replacedKeys = compactPool();
                         beforeDeletion.run();
-                        fixture.chunks.delete(replacedKeys);
+                        fixture.chunks.delete(replacedKeys, fixture.chunks.getDeletionFence());
                     }
                     pack.write(bytes, offset, length);
                 }

@@ -87,15 +87,20 @@ record SimulatedContentTable(
 
     /** A partial delete that returns normally stands for a replica that resurrects the other cells. */
     @Override
-    public void delete(List<CellKey> keys) {
+    public void delete(List<CellKey> keys, long fence) {
         simulateRequest("delete", keys.size());
         boolean isPartial = faults.shouldInject(Fault.PARTIAL_DELETE);
         List<CellKey> deletedKeys = isPartial ? random.selectSubset(keys, 0.5) : keys;
-        storage.delete(deletedKeys);
+        storage.delete(deletedKeys, fence);
         deleteListener.accept(deletedKeys);
         if (isPartial && random.nextBoolean()) {
             throw new UnavailableException("injected partial delete from " + name);
         }
+    }
+
+    @Override
+    public long getDeletionFence() {
+        return storage.getDeletionFence();
     }
 
     @Override

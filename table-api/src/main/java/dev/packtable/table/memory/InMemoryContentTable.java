@@ -8,6 +8,7 @@ import dev.packtable.table.ContentTable;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.RepairReport;
+import dev.packtable.table.UnavailableException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public class InMemoryContentTable implements ContentTable {
     private final NavigableMap<CellKey, byte[]> values = new ConcurrentSkipListMap<>();
     private final AtomicLong generation = new AtomicLong();
+    private long deletionFence;
 
     /** Returns the live cells, which a test may inspect or damage. */
     public NavigableMap<CellKey, byte[]> getValues() {
@@ -88,7 +90,20 @@ public class InMemoryContentTable implements ContentTable {
     }
 
     @Override
-    public void delete(List<CellKey> keys) {
+    public synchronized void delete(List<CellKey> keys, long fence) {
+        if (fence != deletionFence) {
+            throw new UnavailableException("the deletion fence has risen from " + fence + " to " + deletionFence);
+        }
         keys.forEach(values::remove);
+    }
+
+    @Override
+    public synchronized long getDeletionFence() {
+        return deletionFence;
+    }
+
+    /** Refuses all earlier fences, like a recovery of a metadata tablet. */
+    public synchronized void raiseDeletionFence() {
+        deletionFence++;
     }
 }

@@ -15,6 +15,7 @@ import dev.packtable.table.CellVerifier;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.RepairReport;
+import dev.packtable.table.UnavailableException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -101,14 +102,21 @@ public final class ContentClient {
         return ContentKeys.createCell(ContentKeys.encode(tableId, cell.key()), cell.value());
     }
 
-    public CompletableFuture<Done> delete(Scheduler scheduler, List<CellKey> keys) {
+    public long getDeletionFence() {
+        return cluster.hasMapOrStartFetch() ? cluster.getMap().getDeletionFence() : 0;
+    }
+
+    /** An attempt is routed before {@code fence} is compared, so it has a tablet epoch that any later recovery ends. */
+    public CompletableFuture<Done> delete(Scheduler scheduler, List<CellKey> keys, long fence) {
         return runBatches(
                 scheduler,
                 encodeKeys(keys),
                 key -> key,
                 MAX_WRITE_BATCH,
-                (attempt, batch) ->
-                        WriteCall.run(attempt, WriteCells.newBuilder().addAllDeletedKeys(batch)));
+                (attempt, batch) -> fence == getDeletionFence()
+                        ? WriteCall.run(attempt, WriteCells.newBuilder().addAllDeletedKeys(batch))
+                        : CompletableFuture.failedFuture(new UnavailableException(
+                                "a metadata tablet was recovered after the deletion was decided")));
     }
 
     public CompletableFuture<List<byte[]>> read(Scheduler scheduler, List<CellKey> keys, CellVerifier verifier) {

@@ -195,7 +195,8 @@ public final class ContentReplicas {
             return cells.write(write, batch -> commit(tabletId, tabletEpoch, batch, null));
         }
         long batchId = write.getBatchId();
-        return cells.write(write, batch -> commit(tabletId, tabletEpoch, batch, HintLog.encodeHint(write)))
+        byte[] hint = HintLog.encodeHint(write, view.map().getHintDeletionFence());
+        return cells.write(write, batch -> commit(tabletId, tabletEpoch, batch, hint))
                 .thenApply(done -> {
                     hints.recordAppliedBatch(batchId);
                     return done;

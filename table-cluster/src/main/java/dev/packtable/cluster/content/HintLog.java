@@ -57,7 +57,7 @@ public final class HintLog {
                 .array();
     }
 
-    static byte[] encodeHint(WriteCells write) {
+    static byte[] encodeHint(WriteCells write, long deletionFence) {
         KeyList.Builder written = KeyList.newBuilder();
         write.getCellsList()
                 .forEach(cell -> written.addKeys(cell.getKey())
@@ -66,6 +66,7 @@ public final class HintLog {
                 .setBatchId(write.getBatchId())
                 .setWritten(written)
                 .addAllDeletedKeys(write.getDeletedKeysList())
+                .setDeletionFence(write.getDeletedKeysCount() > 0 ? deletionFence : 0)
                 .build()
                 .toByteArray();
     }

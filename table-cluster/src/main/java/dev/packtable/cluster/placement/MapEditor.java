@@ -173,6 +173,11 @@ public final class MapEditor {
             throw new IllegalArgumentException("node '" + survivorId + "' has no replica of " + tablet);
         }
         setReplicas(tablet, List.of(survivorId)).setRecoveryEpoch(epoch);
+        if (!tablet.isContent() && tabletId != TabletMap.PLACEMENT_GROUP_ID) {
+            // The recovered metadata can refer to former garbage. New epochs make replicas refuse the deletes in
+            // flight.
+            base.getTablets().stream().filter(Tablet::isContent).forEach(this::editTablet);
+        }
     }
 
     private TabletRecord.Builder setReplicas(Tablet tablet, List<String> replicas) {

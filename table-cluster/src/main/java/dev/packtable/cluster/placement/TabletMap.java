@@ -35,6 +35,7 @@ public final class TabletMap {
     public static final int REPLICATION_FACTOR = 3;
 
     private static final int MIN_CLUSTER_VERSION_FOR_ABANDONED_NODES = 3;
+    private static final int MIN_CLUSTER_VERSION_FOR_FENCED_HINTS = 3;
 
     private final MapRecord record;
     private final Map<String, NodeRecord> nodes = new LinkedHashMap<>();
@@ -91,6 +92,16 @@ public final class TabletMap {
     /** Returns the epoch of the last operator recovery of a tablet of {@code tableName}, or 0. */
     public long getRecoveryEpoch(String tableName) {
         return recoveryEpochsByTable.getOrDefault(tableName, 0L);
+    }
+
+    /** Returns the epoch of the last recovery of a metadata tablet, which cancels all earlier deletes of content, or 0. */
+    public long getDeletionFence() {
+        return getRecoveryEpoch("metadata");
+    }
+
+    /** Returns the fence that hinted deletes carry and must have, which is 0 while hints cannot record one. */
+    public long getHintDeletionFence() {
+        return getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_FENCED_HINTS ? getDeletionFence() : 0;
     }
 
     /** Returns the nodes that have not been removed. */

@@ -192,7 +192,7 @@ public final class AntiEntropy {
                     Hint.Builder combined = Hint.newBuilder();
                     page.getHintsList().forEach(combined::mergeFrom);
                     return copier.copyMissing(combined.getWritten(), peerId)
-                            .thenCompose(deferredKeys -> copier.deleteCells(combined.getDeletedKeysList())
+                            .thenCompose(deferredKeys -> copier.deleteCells(page.getHintsList())
                                     .thenCompose(_ -> compareRanges(peerId, combined.getCaughtUpRangesList()))
                                     .thenApply(areRangesDeferred ->
                                             selectDeferredBatchIds(page, deferredKeys, areRangesDeferred)));

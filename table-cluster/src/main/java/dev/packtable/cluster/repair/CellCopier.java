@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import dev.packtable.cluster.content.ContentReplicas;
 import dev.packtable.cluster.placement.ContentKeys;
 import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.ContentCell;
 import dev.packtable.cluster.proto.FoundCells;
+import dev.packtable.cluster.proto.Hint;
 import dev.packtable.cluster.proto.KeyList;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.WriteCells;
@@ -103,6 +105,7 @@ public final class CellCopier {
         Set<ByteString> deferredKeys = new HashSet<>();
         long startNanos = scheduler.getNanoTime();
         Supplier<Map<Tablet, List<NeededCell>>> select = () -> groupByHostedTablet(
+                replicas.getMap(),
                 IntStream.range(0, keys.getKeysCount())
                         .filter(index -> selector.test(keys.getKeys(index)))
                         .mapToObj(index -> new NeededCell(keys.getKeys(index), keys.getValueSizes(index)))
@@ -119,15 +122,22 @@ public final class CellCopier {
                 .thenApply(_ -> deferredKeys);
     }
 
-    CompletableFuture<Done> deleteCells(List<ByteString> keys) {
+    /** Applies the deletes of {@code hints} that no recovery has cancelled. One map supplies the fence and the epochs. */
+    CompletableFuture<Done> deleteCells(List<Hint> hints) {
+        TabletMap map = replicas.getMap();
+        List<ByteString> keys = hints.stream()
+                .filter(hint -> hint.getDeletionFence() >= map.getHintDeletionFence())
+                .flatMap(hint -> hint.getDeletedKeysList().stream())
+                .toList();
         return Batches.runSequentially(
-                groupByHostedTablet(keys, key -> key).entrySet(),
+                groupByHostedTablet(map, keys, key -> key).entrySet(),
                 workers,
                 entry -> write(entry.getKey(), WriteCells.newBuilder().addAllDeletedKeys(entry.getValue())));
     }
 
-    private <T> Map<Tablet, List<T>> groupByHostedTablet(List<T> items, Function<T, ByteString> keyFunction) {
-        Map<Tablet, List<T>> byTablet = replicas.getMap().groupByTablet(items, keyFunction);
+    private <T> Map<Tablet, List<T>> groupByHostedTablet(
+            TabletMap map, List<T> items, Function<T, ByteString> keyFunction) {
+        Map<Tablet, List<T>> byTablet = map.groupByTablet(items, keyFunction);
         byTablet.keySet().removeIf(tablet -> !tablet.getHosts().contains(nodeId));
         return byTablet;
     }
@@ -215,7 +225,8 @@ public final class CellCopier {
     CompletableFuture<Done> storeCopies(List<ContentCell> copies) {
         copiedCells.increment(copies.size());
         return Batches.runSequentially(
-                groupByHostedTablet(copies, ContentCell::getKey).entrySet(),
+                groupByHostedTablet(replicas.getMap(), copies, ContentCell::getKey)
+                        .entrySet(),
                 workers,
                 entry -> write(entry.getKey(), WriteCells.newBuilder().addAllCells(entry.getValue())));
     }

@@ -148,7 +148,7 @@ class ContentScenarioTest {
     void missedDeleteIsAppliedLater() {
         List<Cell> cells = writeToAllReplicas(10);
         first.kill();
-        client.await(client.content.delete(client.process, TestCells.getKeys(cells)));
+        client.deleteCells(TestCells.getKeys(cells));
         first.start();
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(cells).noneMatch(first::hasCell);
@@ -204,7 +204,7 @@ class ContentScenarioTest {
         List<Cell> cells = writeToAllReplicas(1);
         List<CellKey> keys = TestCells.getKeys(cells);
         first.kill();
-        client.await(client.content.delete(client.process, keys));
+        client.deleteCells(keys);
 
         assertThatThrownBy(() -> client.assertCellsReadable(cells))
                 .isInstanceOf(MissingCellException.class)
@@ -353,7 +353,7 @@ class ContentScenarioTest {
                 .isInstanceOf(UnavailableException.class)
                 .hasMessageContaining("disk is full");
         client.assertRowsReadable(missed);
-        client.await(client.content.delete(client.process, TestCells.getKeys(cells)));
+        client.deleteCells(TestCells.getKeys(cells));
         cluster.nodes.forEach(node -> node.freeDiskBytes = 1 << 30);
         cluster.assertFullyReplicated(missed);
     }

@@ -106,7 +106,7 @@ class FullNodeTest {
         for (int count = 0; count < 4200; count++) {
             client.await(client.content.write(client.process, missed));
         }
-        client.await(client.content.delete(client.process, TestCells.getKeys(deleted)));
+        client.deleteCells(TestCells.getKeys(deleted));
         node.freeDiskBytes = 0;
 
         node.start();

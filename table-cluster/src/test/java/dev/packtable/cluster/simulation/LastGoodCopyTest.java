@@ -92,7 +92,7 @@ class LastGoodCopyTest {
     void removedNodeHandsOffItsCopyButNoDeletedCell() {
         assertRemovalLosesOnlyDamagedCell(/* acceptsDataLoss= */ true);
         Cell deletedCell = cells.getLast();
-        client.await(client.content.delete(client.process, List.of(deletedCell.key())));
+        client.deleteCells(List.of(deletedCell.key()));
 
         holder.start();
 

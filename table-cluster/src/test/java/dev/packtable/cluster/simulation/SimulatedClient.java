@@ -10,6 +10,7 @@ import dev.packtable.cluster.client.MetadataClient;
 import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.proto.ClientRecord;
 import dev.packtable.table.Cell;
+import dev.packtable.table.CellKey;
 import dev.packtable.table.CellVerifier;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
@@ -71,6 +72,10 @@ final class SimulatedClient {
         List<Cell> cells = TestCells.createCells(simulation.random, count, 8);
         await(content.write(process, cells));
         return cells;
+    }
+
+    void deleteCells(List<CellKey> keys) {
+        await(content.delete(process, keys, content.getDeletionFence()));
     }
 
     void assertRowsReadable(List<Cell> cells) {
