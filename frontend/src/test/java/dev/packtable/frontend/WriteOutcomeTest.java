@@ -37,6 +37,27 @@ final class WriteOutcomeTest extends FrontendTestBase {
     }
 
     @Test
+    void gitDoesNotResendPushWhoseReportIsLost() throws Exception {
+        String commitId = commitFile("file", "content");
+        try (var proxy = new ReportDroppingProxy(frontend.server.getHttpPort())) {
+            String url = frontend.getGitUrl().replace(":" + frontend.server.getHttpPort(), ":" + proxy.getPort());
+
+            assertThat(runFailingGit("-C work push " + url + " main"))
+                    .doesNotContain("rejected")
+                    .contains("RPC failed");
+        }
+        assertThat(runGit("ls-remote " + frontend.getGitUrl() + " main")).contains(commitId);
+    }
+
+    @Test
+    void probeBeforeLargePushClosesItsConnection() throws Exception {
+        assertThat(frontend.callService("receive-pack", 0, "0000")
+                        .assertStatus(200)
+                        .getHeader("Connection"))
+                .isEqualTo("close");
+    }
+
+    @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
     void resentPushIsNotRejected() throws Exception {
         assertThat(sendTopicDeletion(TestFrontend.ADMIN_TOKEN)).contains("ok refs/heads/topic");

@@ -124,6 +124,11 @@ public final class Exchange {
         return responseBody.isCommitted();
     }
 
+    /** Closes the connection after this response, which must not be committed yet. */
+    public void disableKeepAlive() {
+        HttpUtil.setKeepAlive(responseHead, false);
+    }
+
     /** Reports a failure as plain text, which git prints, instead of JSON. */
     public void usePlainTextErrors() {
         hasPlainTextErrors = true;
@@ -136,7 +141,7 @@ public final class Exchange {
             requestBody.release();
             boolean isRequestEndUnknown = isMalformed() || requestBody.isAborted() || requestBody.isContinueExpected();
             if (!isCommitted() && (!connection.isReusable() || isRequestEndUnknown)) {
-                HttpUtil.setKeepAlive(responseHead, false);
+                disableKeepAlive();
             }
             responseBody.finish();
         }

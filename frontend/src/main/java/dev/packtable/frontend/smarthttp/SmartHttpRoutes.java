@@ -33,6 +33,9 @@ public final class SmartHttpRoutes {
     /** git reads the refusal of a push only after it has sent the whole pack. */
     private static final Duration MAX_SKIP_TIME = Duration.ofMinutes(2);
 
+    /** Before a large request, git tests its credentials with a lone flush packet. */
+    private static final String PROBE_CONTENT_LENGTH = "4";
+
     private final Authenticator authenticator;
     private final GitProtocol protocol;
 
@@ -60,6 +63,7 @@ public final class SmartHttpRoutes {
         exchange.usePlainTextErrors();
         GitCall call = createCall(exchange, GitService.fromProgramName(exchange.getQueryParameter("service", "")));
         try (GitSession session = openSession(exchange, call, exchange.getRequestBody(), "advertisement")) {
+            preventPushResend(exchange, call);
             session.writeAdvertisement();
             exchange.finish();
         }
@@ -75,6 +79,9 @@ public final class SmartHttpRoutes {
         }
         try (InputStream input = decodeBody(exchange);
                 GitSession session = openSession(exchange, call, input, "result")) {
+            if (PROBE_CONTENT_LENGTH.equals(exchange.getHeader(HttpHeaderNames.CONTENT_LENGTH))) {
+                preventPushResend(exchange, call);
+            }
             try {
                 session.serveCommands();
             } catch (RuntimeException e) {
@@ -82,6 +89,16 @@ public final class SmartHttpRoutes {
             }
             exchange.getRequestBody().skipRemaining(MAX_SKIP_TIME);
             exchange.finish();
+        }
+    }
+
+    /**
+     * Makes the push that follows {@code exchange} use a new connection. libcurl silently resends a request whose reused
+     * connection is lost, and the second copy of an applied push would be rejected. See journal/resent-push.md.
+     */
+    private static void preventPushResend(Exchange exchange, GitCall call) {
+        if (call.service() == GitService.RECEIVE_PACK) {
+            exchange.disableKeepAlive();
         }
     }
 

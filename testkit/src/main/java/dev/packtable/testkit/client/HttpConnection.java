@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.config.Http1Config;
@@ -20,21 +21,25 @@ import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One HTTP/1.1 connection, used by the calling thread alone. Unlike a pooling client, it never retries or reorders a
- * request, and it adds no thread handoff to a latency.
+ * One HTTP/1.1 connection, used by the calling thread alone, and reopened after {@code Connection: close}. Unlike a
+ * pooling client, it never retries or reorders a request, and it adds no thread handoff to a latency.
  */
 public final class HttpConnection implements Closeable {
     private static final Http1Config CONFIG =
             Http1Config.custom().setBufferSize(16 << 10).build();
 
     private final Endpoint endpoint;
-    private final DefaultBHttpClientConnection connection = new DefaultBHttpClientConnection(CONFIG);
-    private final Socket socket;
+    private DefaultBHttpClientConnection connection;
+    private boolean isReusable = true;
     private InputStream responseBody = InputStream.nullInputStream();
 
     public HttpConnection(Endpoint endpoint) throws IOException {
         this.endpoint = endpoint;
-        socket = endpoint.socketFactory().createSocket();
+        connection = openConnection(endpoint);
+    }
+
+    private static DefaultBHttpClientConnection openConnection(Endpoint endpoint) throws IOException {
+        Socket socket = endpoint.socketFactory().createSocket();
         try {
             int timeoutMillis = (int) endpoint.timeout().toMillis();
             socket.setTcpNoDelay(true);
@@ -43,7 +48,9 @@ public final class HttpConnection implements Closeable {
                     new InetSocketAddress(
                             endpoint.url().getHost(), endpoint.url().getPort()),
                     timeoutMillis);
+            DefaultBHttpClientConnection connection = new DefaultBHttpClientConnection(CONFIG);
             connection.bind(socket);
+            return connection;
         } catch (IOException e) {
             socket.close();
             throw e;
@@ -59,6 +66,11 @@ public final class HttpConnection implements Closeable {
     public InputStream sendRequest(String method, String path, Map<String, String> headers, @Nullable HttpEntity body)
             throws IOException {
         responseBody.close();
+        if (!isReusable) {
+            connection.close();
+            connection = openConnection(endpoint);
+            isReusable = true;
+        }
         ClassicHttpRequest request =
                 new BasicClassicHttpRequest(method, null, null, endpoint.url().getRawPath() + path);
         request.addHeader("Host", endpoint.url().getAuthority());
@@ -85,6 +97,8 @@ public final class HttpConnection implements Closeable {
 
     private InputStream receiveResponse() throws IOException, HttpException {
         ClassicHttpResponse response = connection.receiveResponseHeader();
+        Header connectionHeader = response.getFirstHeader("Connection");
+        isReusable = connectionHeader == null || !connectionHeader.getValue().equals("close");
         if (response.getCode() == 204) {
             return InputStream.nullInputStream();
         }
@@ -101,6 +115,6 @@ public final class HttpConnection implements Closeable {
 
     @Override
     public void close() throws IOException {
-        socket.close();
+        connection.close();
     }
 }
