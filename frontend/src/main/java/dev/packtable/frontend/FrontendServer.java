@@ -138,7 +138,7 @@ public final class FrontendServer implements AutoCloseable {
         httpServer.stopAccepting();
         Optional.ofNullable(sshServer).ifPresent(GitSshServer::stopAccepting);
         waitUntil(
-                () -> tracker.getActiveCount() == 0 && (sshServer == null || !sshServer.hasClients()),
+                () -> tracker.getActiveCount() == 0 && (sshServer == null || !sshServer.hasActiveClients()),
                 startNanos + timeoutNanos);
         httpServer.close();
         Optional.ofNullable(sshServer).ifPresent(GitSshServer::close);

@@ -12,20 +12,20 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.PublicKey;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
 import org.apache.sshd.common.AttributeRepository.AttributeKey;
+import org.apache.sshd.common.channel.Channel;
 import org.apache.sshd.common.cipher.BuiltinCiphers;
 import org.apache.sshd.common.compression.BuiltinCompressions;
 import org.apache.sshd.common.io.nio2.Nio2ServiceFactoryFactory;
-import org.apache.sshd.common.session.ConnectionService;
 import org.apache.sshd.common.session.Session;
 import org.apache.sshd.common.session.SessionListener;
-import org.apache.sshd.common.session.helpers.AbstractConnectionService;
 import org.apache.sshd.common.util.threads.SshThreadPoolExecutor;
 import org.apache.sshd.core.CoreModuleProperties;
+import org.apache.sshd.server.ServerBuilder;
 import org.apache.sshd.server.SshServer;
 import org.apache.sshd.server.auth.pubkey.UserAuthPublicKeyFactory;
 import org.apache.sshd.server.channel.ChannelSession;
@@ -37,13 +37,16 @@ import org.apache.sshd.server.session.ServerSession;
 public final class GitSshServer implements AutoCloseable {
     private static final AttributeKey<String> KEY_ID = new AttributeKey<>();
     private static final int LISTEN_BACKLOG = 4096;
-    private static final int MAX_CHANNELS_PER_CONNECTION = 10;
+
+    /** How long a drain waits for a client that has just logged in to open its channel. */
+    private static final Duration DRAIN_IDLE_TIMEOUT = Duration.ofSeconds(2);
     /** How much a client may send ahead of the server's reads, on each channel. */
     private static final long WINDOW_BYTES = 1 << 20;
 
     public record Options(InetSocketAddress address, Path hostKeyFile, int maxConnections, Duration clientTimeout) {}
 
-    private final SshServer server = SshServer.setUpDefaultServer();
+    private final UnbindableServer server = (UnbindableServer)
+            ServerBuilder.builder().factory(UnbindableServer::new).build();
     private final SshKeyStore keys;
     private volatile boolean isAccepting = true;
 
@@ -53,7 +56,12 @@ public final class GitSshServer implements AutoCloseable {
         configureTransport(options);
         server.setUserAuthFactories(List.of(UserAuthPublicKeyFactory.INSTANCE));
         server.setPublickeyAuthenticator((_, key, session) -> authenticate(key, session));
-        server.setChannelFactories(List.of(ChannelSessionFactory.INSTANCE));
+        server.setChannelFactories(List.of(new ChannelSessionFactory() {
+            @Override
+            public Channel createChannel(Session session) {
+                return new GitChannelSession(() -> isAccepting);
+            }
+        }));
         CommandFactory commands = (channel, commandLine) -> new SshChannel(
                 channel,
                 options.clientTimeout(),
@@ -77,14 +85,20 @@ public final class GitSshServer implements AutoCloseable {
         return server.getPort();
     }
 
-    /** Refuses new connections. */
+    /** Closes the listening socket, and refuses all channels but the first of a connection. */
     public void stopAccepting() {
         isAccepting = false;
+        server.unbind();
     }
 
-    /** Returns whether a client is logged in. It may still be reading the output of a command that has ended. */
-    public boolean hasClients() {
-        return server.getActiveSessions().stream().anyMatch(Session::isAuthenticated);
+    /** Returns whether a connection is in use. A channel stays open until its client has read all output. */
+    public boolean hasActiveClients() {
+        return server.getActiveSessions().stream()
+                .filter(Session::isAuthenticated)
+                .anyMatch(session -> GitChannelSession.countChannels(session) > 0
+                        || session.getIdleTimeoutStart()
+                                .plus(DRAIN_IDLE_TIMEOUT)
+                                .isAfter(Instant.now()));
     }
 
     /** Closes all connections. */
@@ -119,7 +133,6 @@ public final class GitSshServer implements AutoCloseable {
                 Thread.ofVirtual().name("ssh-io").factory())));
         CoreModuleProperties.TCP_NODELAY.set(server, true);
         CoreModuleProperties.WINDOW_SIZE.set(server, WINDOW_BYTES);
-        CoreModuleProperties.MAX_CONCURRENT_CHANNELS.set(server, MAX_CHANNELS_PER_CONNECTION);
         CoreModuleProperties.IDLE_TIMEOUT.set(server, options.clientTimeout());
         CoreModuleProperties.WINDOW_TIMEOUT.set(server, options.clientTimeout());
         CoreModuleProperties.NIO2_MIN_WRITE_TIMEOUT.set(server, options.clientTimeout());
@@ -135,8 +148,7 @@ public final class GitSshServer implements AutoCloseable {
             @Override
             public void sessionCreated(Session session) {
                 var address = (InetSocketAddress) session.getRemoteAddress();
-                (isAccepting ? anonymous.add(address.getAddress(), session, _ -> true) : Optional.of(session))
-                        .ifPresent(evicted -> evicted.close(true));
+                anonymous.add(address.getAddress(), session, _ -> true).ifPresent(evicted -> evicted.close(true));
             }
 
             @Override
@@ -144,7 +156,10 @@ public final class GitSshServer implements AutoCloseable {
                 if (event == Event.Authenticated) {
                     anonymous.remove(session);
                     authenticated
-                            .add(session.getAttribute(KEY_ID), session, other -> !hasOpenChannels(other))
+                            .add(
+                                    session.getAttribute(KEY_ID),
+                                    session,
+                                    other -> GitChannelSession.countChannels(other) == 0)
                             .ifPresent(evicted -> evicted.close(true));
                     session.addCloseFutureListener(_ -> authenticated.remove(session));
                 }
@@ -155,12 +170,6 @@ public final class GitSshServer implements AutoCloseable {
                 anonymous.remove(session);
             }
         });
-    }
-
-    private static boolean hasOpenChannels(Session session) {
-        return !((AbstractConnectionService) session.getService(ConnectionService.class))
-                .getChannels()
-                .isEmpty();
     }
 
     /** MINA calls this again with the key whose signature it then verifies, so the last call is the one that counts. */
@@ -179,5 +188,11 @@ public final class GitSshServer implements AutoCloseable {
         return keys.findKey(channel.getSession().getAttribute(KEY_ID))
                 .orElseThrow(() -> new ProblemException(Problem.UNAUTHORIZED, "the SSH key is not registered"))
                 .grant();
+    }
+
+    private static final class UnbindableServer extends SshServer {
+        void unbind() {
+            acceptor.unbind();
+        }
     }
 }

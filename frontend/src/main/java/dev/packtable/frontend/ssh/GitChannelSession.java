@@ -1,0 +1,61 @@
+package dev.packtable.frontend.ssh;
+
+import java.io.IOException;
+import java.util.function.BooleanSupplier;
+import org.apache.sshd.client.future.DefaultOpenFuture;
+import org.apache.sshd.client.future.OpenFuture;
+import org.apache.sshd.common.SshConstants;
+import org.apache.sshd.common.channel.exception.SshChannelOpenException;
+import org.apache.sshd.common.session.ConnectionService;
+import org.apache.sshd.common.session.Session;
+import org.apache.sshd.common.session.helpers.AbstractConnectionService;
+import org.apache.sshd.common.util.buffer.Buffer;
+import org.apache.sshd.server.channel.ChannelSession;
+
+/** A channel that can be refused or interrupted without any effect on the other channels of its connection. */
+final class GitChannelSession extends ChannelSession {
+    private static final int MAX_CHANNELS_PER_CONNECTION = 11;
+
+    private final BooleanSupplier isAccepting;
+
+    GitChannelSession(BooleanSupplier isAccepting) {
+        this.isAccepting = isAccepting;
+    }
+
+    /** {@code session} must be authenticated. */
+    static int countChannels(Session session) {
+        return ((AbstractConnectionService) session.getService(ConnectionService.class))
+                .getChannels()
+                .size();
+    }
+
+    /** After a refusal, OpenSSH opens another connection, unless the channel was its connection's first. */
+    @Override
+    protected OpenFuture doInit(Buffer buffer) {
+        if (countChannels(getSession()) > MAX_CHANNELS_PER_CONNECTION) {
+            return refuseChannel("a connection may have at most " + MAX_CHANNELS_PER_CONNECTION + " channels");
+        }
+        if (!isAccepting.getAsBoolean() && getChannelId() > 0) {
+            return refuseChannel("the server is shutting down");
+        }
+        return super.doInit(buffer);
+    }
+
+    /** MINA would wait for a pending write, although a client that has closed the channel never extends its window. */
+    @Override
+    public void handleClose() throws IOException {
+        super.handleClose();
+        if (asyncOut != null) {
+            asyncOut.close(true);
+            asyncErr.close(true);
+        }
+    }
+
+    private OpenFuture refuseChannel(String reason) {
+        OpenFuture refusal = new DefaultOpenFuture(this, this);
+        refusal.setException(
+                new SshChannelOpenException(getChannelId(), SshConstants.SSH_OPEN_RESOURCE_SHORTAGE, reason));
+        close(true);
+        return refusal;
+    }
+}
