@@ -23,6 +23,31 @@ public final class Deltas {
         return readSize(input);
     }
 
+    /** Returns the lowest offset of its base that {@code delta} copies, or the base's size if it copies nothing. */
+    public static int findLowestCopyOffset(ByteBuffer delta) {
+        int baseSize = readSize(delta.duplicate());
+        int[] lowestOffset = {baseSize};
+        forEachInstruction(
+                baseSize,
+                delta,
+                (_, isCopy, offset, _) -> lowestOffset[0] = Math.min(lowestOffset[0], isCopy ? offset : baseSize));
+        return lowestOffset[0];
+    }
+
+    /** Returns whether {@code delta} copies its whole base to one range of its result. */
+    public static boolean copiesWholeBase(ByteBuffer delta) {
+        int baseSize = readSize(delta.duplicate());
+        int[] copiedPrefixBytes = {0};
+        int[] shift = {0};
+        forEachInstruction(baseSize, delta, (resultOffset, isCopy, offset, length) -> {
+            if (isCopy && offset == copiedPrefixBytes[0] && (offset == 0 || resultOffset - offset == shift[0])) {
+                shift[0] = resultOffset - offset;
+                copiedPrefixBytes[0] += length;
+            }
+        });
+        return copiedPrefixBytes[0] == baseSize;
+    }
+
     public static ByteBuffer apply(ByteBuffer base, ByteBuffer delta, ScratchSpace scratch) {
         int resultSize = getResultSize(delta);
         return RequestContext.compute(resultSize, () -> {

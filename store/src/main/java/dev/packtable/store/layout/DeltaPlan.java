@@ -138,7 +138,11 @@ final class DeltaPlan {
         if (key >= 0 && content.storedEntries().get(key)) {
             return key;
         }
-        return pool.getDead().contains(number) ? NO_BASE : SpooledPack.toPoolKey(number);
+        // A compaction has chosen which dead bases it keeps.
+        return content.encoding().origin() == EntryEncoding.Origin.CLIENT
+                        && pool.getDead().contains(number)
+                ? NO_BASE
+                : SpooledPack.toPoolKey(number);
     }
 
     private void applyBaseHints() {

@@ -260,7 +260,7 @@ public final class DeltaSearch {
         if (key >= 0) {
             return depths[key];
         }
-        // A dead base is not listed. DeltaPlan stores its deltas whole.
+        // A dead base is not listed. DeltaRebaser replaces it.
         ObjectInfo info = externalBases.get(SpooledPack.toNumber(key));
         return info == null ? 0 : info.deltaDepth();
     }

@@ -1,5 +1,7 @@
 package dev.packtable.store.layout;
 
+import dev.packtable.store.format.Payload;
+
 /**
  * Bounds the bytes that a segment gains when deltas are stored whole. A delta of a few bytes can describe a gigabyte. Not
  * thread-safe.
@@ -30,5 +32,17 @@ public final class ExpansionBudget {
 
     void charge(long objectBytes) {
         remainingBytes -= objectBytes;
+    }
+
+    /** Deducts {@code objectBytes}, except what an ordinary edit of the whole object {@code original} takes. */
+    void chargeReplacement(Payload original, long objectBytes) {
+        long allowedBytes = Math.min(
+                2L * original.inflatedSize(),
+                (long) MAX_STORED_BYTES_PER_INPUT_BYTE * original.deflated().remaining());
+        charge(Math.max(0, objectBytes - allowedBytes));
+    }
+
+    boolean isExceeded() {
+        return remainingBytes < 0;
     }
 }

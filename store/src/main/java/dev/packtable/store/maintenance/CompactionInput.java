@@ -1,11 +1,9 @@
 package dev.packtable.store.maintenance;
 
-import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
-
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.layout.EntryEncoding;
-import dev.packtable.store.layout.ExpansionBudget;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.layout.Upstream;
@@ -46,12 +44,12 @@ final class CompactionInput {
         groups = pool.getScratch().allocateInts(maxEntryCount);
     }
 
-    /** Adds {@code objects} to the empty {@code pack}, and those of {@code droppable} that must stay as delta bases. */
-    static CompactionInput read(Pool pool, RoaringBitmap objects, RoaringBitmap droppable, SpooledPack pack) {
-        CompactionInput input = new CompactionInput(pool, objects.getCardinality() + droppable.getCardinality(), pack);
+    /** Adds {@code objects} to the empty {@code pack}, and those of {@code deadBases} that their deltas need. */
+    static CompactionInput read(Pool pool, RoaringBitmap objects, RoaringBitmap deadBases, SpooledPack pack) {
+        CompactionInput input = new CompactionInput(pool, objects.getCardinality() + deadBases.getCardinality(), pack);
         input.spoolObjects(objects);
-        if (!droppable.isEmpty() && input.needsDeadBases(droppable)) {
-            input.spoolDeadBases(droppable);
+        if (!deadBases.isEmpty()) {
+            input.spoolDeadBases(deadBases);
         }
         pack.getSpool().seal();
         input.linkBases();
@@ -105,41 +103,32 @@ final class CompactionInput {
         return entries;
     }
 
-    /** Returns whether the blobs that are deltas against {@code droppable} are far larger whole than with their bases. */
-    private boolean needsDeadBases(RoaringBitmap droppable) {
-        long blobBytes =
-                findDependentBlobs(0, droppable).mapToLong(pack::getObjectSize).sum();
-        if (new ExpansionBudget(pack).tryCharge(blobBytes)) {
-            return false;
-        }
-        // An ordinary edit has the size of its base. That base is dropped, since it may hold a secret that the edit
-        // removed.
-        return blobBytes
-                > 2
-                        * pack.readExternalBases(pool, findBases(0, droppable)).values().stream()
-                                .mapToLong(ObjectInfo::size)
-                                .sum();
+    /** Returns those of {@code bases} whose whole content is a range of a live object. */
+    RoaringBitmap findContainedBases(RoaringBitmap bases) {
+        return Codecs.collectBitmap(findDependentEntries(0, bases)
+                .filter(entry -> !pool.getDead().contains(numbers.get(entry))
+                        && Deltas.copiesWholeBase(pack.getEntry(entry).payload().inflate(pool.getScratch())))
+                .map(this::getBaseNumber));
     }
 
-    private void spoolDeadBases(RoaringBitmap droppable) {
-        RoaringBitmap unspooled = droppable.clone();
+    private void spoolDeadBases(RoaringBitmap deadBases) {
+        RoaringBitmap unspooled = deadBases.clone();
         for (int start = 0; start < pack.getEntryCount(); ) {
-            RoaringBitmap bases = findBases(start, unspooled);
+            RoaringBitmap bases =
+                    Codecs.collectBitmap(findDependentEntries(start, unspooled).map(this::getBaseNumber));
             start = pack.getEntryCount();
             unspooled.andNot(bases);
             spoolObjects(bases);
         }
     }
 
-    private RoaringBitmap findBases(int firstEntry, RoaringBitmap candidates) {
-        return Codecs.collectBitmap(
-                findDependentBlobs(firstEntry, candidates).map(entry -> SpooledPack.toNumber(pack.getBaseKey(entry))));
+    private IntStream findDependentEntries(int firstEntry, RoaringBitmap bases) {
+        return IntStream.range(firstEntry, pack.getEntryCount()).filter(entry -> bases.contains(getBaseNumber(entry)));
     }
 
-    private IntStream findDependentBlobs(int firstEntry, RoaringBitmap bases) {
-        return IntStream.range(firstEntry, pack.getEntryCount())
-                .filter(entry -> pack.getType(entry) == OBJ_BLOB
-                        && bases.contains(SpooledPack.toNumber(pack.getBaseKey(entry))));
+    /** Returns a negative value unless the base of {@code entry} has a pool key. */
+    private int getBaseNumber(int entry) {
+        return SpooledPack.toNumber(pack.getBaseKey(entry));
     }
 
     private void spoolObjects(RoaringBitmap objects) {

@@ -1,5 +1,7 @@
 package dev.packtable.store.maintenance;
 
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.chunk.WriteId;
@@ -7,6 +9,7 @@ import dev.packtable.store.graph.Graph;
 import dev.packtable.store.graph.GraphNodeList;
 import dev.packtable.store.graph.TreeWalker;
 import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.layout.DeltaRebaser;
 import dev.packtable.store.layout.DeltaSearch;
 import dev.packtable.store.layout.SegmentBuilder;
 import dev.packtable.store.layout.SegmentContent;
@@ -41,38 +44,52 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
     private static final long SEARCHED_NODE_OVERHEAD_BYTES = 700;
 
+    enum Mode {
+        DEFAULT,
+        /** Even a large compaction keeps the stored deltas. */
+        NO_DELTA_SEARCH,
+        /** No dead content stays as a delta base, however large that makes the output. */
+        ERASE
+    }
+
+    /** {@code kept} and {@code droppable} divide the objects that {@code inputs} serve. */
+    private record Job(
+            Pool pool,
+            List<SegmentEntry> inputs,
+            WriteId writeId,
+            RoaringBitmap kept,
+            RoaringBitmap droppable,
+            Mode mode,
+            ProgressListener progress) {
+        /** Returns the dead bases in other segments that no compaction can drop, since an input lists them. */
+        RoaringBitmap listExternalDeadBases() {
+            RoaringBitmap bases = new RoaringBitmap();
+            inputs.forEach(input -> bases.or(pool.getSegment(input).getExternalBases()));
+            bases.and(pool.getDead());
+            bases.andNot(pool.listNumbers(inputs));
+            return bases;
+        }
+    }
+
     /**
      * Returns false, and changes nothing, if another writer replaced one of {@code inputs} meanwhile. Dropping dead objects
      * needs a read of every member, so only a large compaction or the rewrite of one segment drops them.
      */
     boolean compact(Pool pool, List<SegmentEntry> inputs, ProgressListener progress) {
-        return compact(pool, inputs, /* maySearchDeltas= */ true, progress);
+        return compact(pool, inputs, Mode.DEFAULT, progress);
     }
 
-    /** Unless {@code maySearchDeltas} is set, even a large compaction keeps the stored deltas. */
-    boolean compact(Pool pool, List<SegmentEntry> inputs, boolean maySearchDeltas, ProgressListener progress) {
+    boolean compact(Pool pool, List<SegmentEntry> inputs, Mode mode, ProgressListener progress) {
         pool.loadSegments(inputs);
         WriteId writeId = pool.createWriteId();
         RoaringBitmap served = findServedObjects(pool, inputs);
         RoaringBitmap droppable = findDroppableObjects(pool, inputs, served);
-        RoaringBitmap kept = RoaringBitmap.andNot(served, droppable);
-        SegmentBuilder.Result output;
-        try (SpooledPack pack = new SpooledPack(pool, memory, served.getCardinality())) {
-            CompactionInput input = CompactionInput.read(pool, kept, droppable, pack);
-            if (isLarge(pool, inputs)) {
-                input.verifyIds(progress);
-            }
-            SegmentContent content = planContent(pool, inputs, kept, input, maySearchDeltas, progress);
-            CompactionInput.dropUnusedBases(content, kept.getCardinality());
-            ChunkWriter chunks = holdsDeadObjects(pool, inputs)
-                    ? pool.getChunks().createReservedSpaceWriter(writeId)
-                    : pool.getChunks().createWriter(writeId);
-            output = SegmentBuilder.writeSegment(pool, chunks, content, progress);
-        }
+        Job job = new Job(pool, inputs, writeId, RoaringBitmap.andNot(served, droppable), droppable, mode, progress);
+        SegmentBuilder.Result output = writeOutput(job, /* retainedBases= */ new RoaringBitmap());
         MeterRegistry metrics = pool.getRuntime().getMetrics();
         metrics.counter("packtable.maintenance.compaction.written.bytes")
                 .increment((double) output.record().getStoredBytes());
-        if (!publish(pool, inputs, writeId, output)) {
+        if (!publish(job, output)) {
             metrics.counter("packtable.maintenance.compaction.wasted.bytes")
                     .increment((double) output.record().getStoredBytes());
             return false;
@@ -84,6 +101,49 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
                         .flatMap(input -> pool.getSegment(input).listAllKeys().stream())
                         .toList());
         return true;
+    }
+
+    /**
+     * Writes a segment whose deltas need no dead object outside of it, except {@code retainedBases}. If that is empty and
+     * the segment would be far larger than its inputs, it starts again with the bases that the mode allows.
+     */
+    private SegmentBuilder.Result writeOutput(Job job, RoaringBitmap retainedBases) {
+        Pool pool = job.pool();
+        RoaringBitmap spooledBases = RoaringBitmap.and(retainedBases, job.droppable());
+        RoaringBitmap retainableBases;
+        try (SpooledPack pack =
+                new SpooledPack(pool, memory, job.kept().getLongCardinality() + spooledBases.getCardinality())) {
+            CompactionInput input = CompactionInput.read(pool, job.kept(), spooledBases, pack);
+            if (isLarge(pool, job.inputs())) {
+                input.verifyIds(job.progress());
+            }
+            SegmentContent content = planContent(
+                    pool, job.inputs(), job.kept(), input, job.mode() != Mode.NO_DELTA_SEARCH, job.progress());
+            CompactionInput.dropUnusedBases(content, job.kept().getCardinality());
+            DeltaRebaser rebaser = new DeltaRebaser(pool, content, RoaringBitmap.andNot(pool.getDead(), retainedBases));
+            retainableBases = retainedBases.isEmpty() && rebaser.exceedsBudget()
+                    ? findRetainableBases(job, input)
+                    : new RoaringBitmap();
+            if (retainableBases.isEmpty()) {
+                return writeSegment(job, rebaser.getContent());
+            }
+        }
+        return writeOutput(job, retainableBases);
+    }
+
+    /** Only a blob can be stored without graph data and without the objects that it refers to. */
+    private static RoaringBitmap findRetainableBases(Job job, CompactionInput input) {
+        RoaringBitmap deadBlobs = job.pool()
+                .filterByType(RoaringBitmap.or(job.droppable(), job.listExternalDeadBases()), type -> type == OBJ_BLOB);
+        return job.mode() == Mode.ERASE ? input.findContainedBases(deadBlobs) : deadBlobs;
+    }
+
+    private static SegmentBuilder.Result writeSegment(Job job, SegmentContent content) {
+        Pool pool = job.pool();
+        ChunkWriter chunks = holdsDeadObjects(pool, job.inputs())
+                ? pool.getChunks().createReservedSpaceWriter(job.writeId())
+                : pool.getChunks().createWriter(job.writeId());
+        return SegmentBuilder.writeSegment(pool, chunks, content, job.progress());
     }
 
     /** Returns false if this process's heap is too small for the graph nodes that a delta search holds. */
@@ -220,8 +280,11 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
                         .orElseGet(RoaringBitmap::new));
     }
 
-    private static boolean publish(
-            Pool pool, List<SegmentEntry> inputs, WriteId writeId, SegmentBuilder.Result output) {
+    private static boolean publish(Job job, SegmentBuilder.Result output) {
+        Pool pool = job.pool();
+        List<SegmentEntry> inputs = job.inputs();
+        WriteId writeId = job.writeId();
+        RoaringBitmap liveBases = RoaringBitmap.andNot(output.externalBases(), job.listExternalDeadBases());
         SegmentRecord record = output.record().toBuilder()
                 .setMinRank(inputs.getFirst().getMinRank())
                 .setMaxRank(inputs.getLast().getMaxRank())
@@ -238,7 +301,7 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
             current = current.refresh();
             if (!Set.copyOf(current.getManifest().getSegments()).containsAll(inputs)
                     || writeId.startVersion() < current.getManifest().getEpoch().getWriteFloor()
-                    || RoaringBitmap.intersects(current.getDead(), output.externalBases())) {
+                    || RoaringBitmap.intersects(current.getDead(), liveBases)) {
                 return false;
             }
         }

@@ -3,6 +3,7 @@ package dev.packtable.store.maintenance;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.maintenance.Compactor.Mode;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolRead;
@@ -55,7 +56,7 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                     isMajor = CompactionPolicy.isMajor(
                             runtime, inputs, pool.getManifest().getSegments());
                 } while ((isMajor && tryStartMajor(majorExecutor))
-                        || compactReadable(pool, inputs, /* maySearchDeltas= */ !isMajor));
+                        || compactReadable(pool, inputs, isMajor ? Mode.NO_DELTA_SEARCH : Mode.DEFAULT));
             }
         });
     }
@@ -83,7 +84,7 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                 .map(lease -> {
                     try (lease) {
                         collectGarbage();
-                        return finishCollection(lease, AUTOMATIC_GARBAGE_FRACTION, ProgressListener.NONE);
+                        return finishCollection(lease, Mode.DEFAULT, ProgressListener.NONE);
                     }
                 })
                 .orElse(false);
@@ -104,7 +105,7 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
             }
             if (shouldCollect) {
                 Backoff backoff = new Backoff(runtime, "GC");
-                while (!finishCollection(lease, 0, progress)) {
+                while (!finishCollection(lease, Mode.ERASE, progress)) {
                     backoff.awaitRetry();
                 }
             }
@@ -140,19 +141,19 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                         pool,
                         CompactionPolicy.selectDue(
                                 runtime, lease.listClaimedSegments(pool), /* claimedRank= */ 0, getMaxObjectCount()),
-                        /* maySearchDeltas= */ true);
+                        Mode.DEFAULT);
             }
         }));
         return majorLease.isPresent();
     }
 
     /** Returns whether all {@code inputs} were compacted. If one has lost or invalid data, the newer ones are merged. */
-    private boolean compactReadable(Pool pool, List<SegmentEntry> inputs, boolean maySearchDeltas) {
+    private boolean compactReadable(Pool pool, List<SegmentEntry> inputs, Mode mode) {
         try {
-            return inputs.size() > 1 && compactor.compact(pool, inputs, maySearchDeltas, ProgressListener.NONE);
+            return inputs.size() > 1 && compactor.compact(pool, inputs, mode, ProgressListener.NONE);
         } catch (DataLossException | IllegalStateException | InvalidRequestException e) {
             LOG.error("cannot compact {} segments of pool {}; run verify: {}", inputs.size(), poolId, e.getMessage());
-            compactReadable(pool, inputs.subList(inputs.size() / 2, inputs.size()), maySearchDeltas);
+            compactReadable(pool, inputs.subList(inputs.size() / 2, inputs.size()), mode);
             return false;
         }
     }
@@ -165,10 +166,11 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
     }
 
     /**
-     * Rewrites each segment with more garbage than {@code minFraction}, the newest first, which frees older delta bases.
+     * Rewrites each segment with enough garbage for {@code mode}, the newest first, which frees older delta bases.
      * Returns false if another compaction replaced one of them first. GC stays due until this has succeeded.
      */
-    private boolean finishCollection(Lease lease, double minFraction, ProgressListener progress) {
+    private boolean finishCollection(Lease lease, Mode mode, ProgressListener progress) {
+        double minFraction = mode == Mode.ERASE ? 0 : AUTOMATIC_GARBAGE_FRACTION;
         for (SegmentEntry entry : lease.listClaimedSegments(readPool()).reversed()) {
             Pool pool = readPool();
             Segment segment = pool.getSegment(entry);
@@ -176,7 +178,7 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                     pool.getDead(), RoaringBitmap.or(segment.getNumbers(), segment.getExternalBases()));
             if (deadCount > minFraction * entry.record().getObjectCount()
                     && !(pool.getManifest().getSegments().contains(entry)
-                            && compactor.compact(pool, List.of(entry), progress))) {
+                            && compactor.compact(pool, List.of(entry), mode, progress))) {
                 return false;
             }
         }

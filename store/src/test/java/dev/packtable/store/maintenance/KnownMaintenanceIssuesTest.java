@@ -9,9 +9,7 @@ import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static dev.packtable.table.KnownIssue.assertFixed;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
@@ -27,7 +25,6 @@ import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.chunk.ChunkAddress;
-import dev.packtable.store.layout.TestPack;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.refs.RefDamage;
 import dev.packtable.store.refs.RepositoryState;
@@ -35,25 +32,20 @@ import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.store.runtime.Tasks;
-import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.KnownIssue;
 import dev.packtable.table.memory.InMemoryMetadataTable;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.eclipse.jgit.internal.storage.pack.DeltaEncoder;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -140,36 +132,6 @@ class KnownMaintenanceIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
-    void gcErasesDeadDeltaBase() throws IOException {
-        String secret = TestHistory.createRandomBytes(new Random(2), 32);
-        String tag = pushBaseAndDeltas(TestHistory.createRandomBytes(new Random(1), 100_000), secret, 30);
-        runWithoutDeltaSearch(COMPACT);
-        collectWithoutDeltaSearch(tag);
-        sweepTwice();
-
-        boolean isStored = fixture.chunks.getValues().values().stream()
-                .anyMatch(chunk -> new String(chunk, ISO_8859_1).contains(secret));
-
-        assertFixed(
-                "[secret is stored]",
-                () -> assertThat(isStored).as("secret is stored").isFalse());
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
-    void gcOfDeltaBaseDoesNotExpandStorage() throws IOException {
-        int baseBytes = 100_000;
-        collectWithoutDeltaSearch(pushBaseAndDeltas(TestHistory.createRandomBytes(new Random(1), baseBytes), "", 60));
-
-        long storedBytes = fixture.store.open(UPSTREAM).getPoolStatistics().storedBytes();
-
-        assertFixed(
-                "[stored bytes]",
-                () -> assertThat(storedBytes).as("stored bytes").isLessThan(10L * baseBytes + (1 << 20)));
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
     void readSurvivesSweepOfCompactedSegments() throws IOException {
         fixture.push(UPSTREAM, MAIN, history.createCommit(Map.of("b", "b"), base));
         try (RepositoryStore store = fixture.createColdStore()) {
@@ -215,41 +177,6 @@ class KnownMaintenanceIssuesTest {
                 new TableRepositoryStore(fixture.tables, StoreFixture.createOptions(directory, false), runtime)) {
             return store.runMaintenance(UPSTREAM, Set.of(task), ProgressListener.NONE);
         }
-    }
-
-    /** Pushes and tags a blob, and then {@code deltaCount} deltas that copy its {@code prefix}. Returns the blob's tag. */
-    private String pushBaseAndDeltas(String prefix, String suffix, int deltaCount) throws IOException {
-        byte[] content = (prefix + suffix).getBytes(ISO_8859_1);
-        ObjectId baseId = TestPack.computeBlobId(content);
-        new TestPack().addObject(OBJ_BLOB, content).pushTag(fixture.store.open(UPSTREAM), baseId);
-        TestPack pack = new TestPack();
-        List<RefCommand> commands = new ArrayList<>();
-        for (int index = 0; index < deltaCount; index++) {
-            byte[] version = (prefix + index).getBytes(ISO_8859_1);
-            ByteArrayOutputStream delta = new ByteArrayOutputStream();
-            DeltaEncoder encoder = new DeltaEncoder(delta, content.length, version.length);
-            encoder.copy(0, prefix.length());
-            encoder.insert(Integer.toString(index));
-            pack.addDelta(baseId, delta.toByteArray());
-            commands.add(new RefCommand("refs/tags/" + index, ObjectId.zeroId(), TestPack.computeBlobId(version)));
-        }
-        assertThat(StoreFixture.pushCommands(fixture.store.open(UPSTREAM), commands, pack.toBytes()))
-                .containsOnly(UPDATED);
-        return "refs/tags/" + baseId.name();
-    }
-
-    private void collectWithoutDeltaSearch(String tag) throws IOException {
-        fixture.push(UPSTREAM, tag, ObjectId.zeroId());
-        assertThat(runWithoutDeltaSearch(GC).removedObjectCount()).isOne();
-    }
-
-    /** Runs {@code task} as in a pool that is too large for a delta search. */
-    private MaintenanceReport runWithoutDeltaSearch(MaintenanceTask task) {
-        StoreRuntime runtime = createRuntime(
-                "exceeds",
-                arguments -> arguments[0] == Threshold.DELTA_SEARCH_OBJECT_COUNT
-                        || StoreFixture.RUNTIME.exceeds((Threshold) arguments[0], (long) arguments[1]));
-        return runWithRuntime(task, runtime);
     }
 
     private void pushTags(int count) throws IOException {
