@@ -7,9 +7,11 @@
 **Cause:** The new repository inherits the refs of a live member. Only what the restore pushed on top was read back.
 
 **Fix:** In a pool that the command did not create, it reads back the whole history, less what it read for the previous
-member. A failure names the pool to verify. The read can come from a front end's cache, so it does not replace `packtable
-verify`.
+member. A failure names the pool to verify. That read can come from a front end's cache, so the command also runs `verify` on
+the pool, and fails a repository that it reports as affected.
 
-**Cost:** One clone per existing pool and run, and one small fetch per further member. Not timed.
+**Cost:** One clone and one `verify` per existing pool that gains a member in a run, and one small fetch per further member. A damaged
+pool is verified for each new member. Not timed.
 
-**Test:** `ImportPoolTest.restorePublishesNoRepositoryWhoseInheritedHistoryIsUnreadable`
+**Tests:** `restorePublishesNoRepositoryWhoseInheritedHistoryIsUnreadable` and `restoreFindsLostChunkThatTheFrontendStillCaches` in
+`ImportPoolTest`

@@ -3,6 +3,8 @@ package dev.packtable.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.RepositoryName;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,23 @@ class ImportPoolTest extends TransferTestBase {
 
         restore.expectFailure();
         assertThat(restore.output()).contains("packtable verify b/app");
+        assertThat(cluster.listNames()).containsExactly("b/app");
+    }
+
+    @Test
+    void restoreFindsLostChunkThatTheFrontendStillCaches() throws Exception {
+        GitClient upstream = createSource("a/app", Map.of(MAIN, history.get(1)));
+        createFork("b/app", upstream, Map.of(MAIN, history.get(1)));
+        cluster.run("import", sourceDirectory);
+        cluster.run("backup", "create", outputDirectory);
+        cluster.deleteRepository("a/app");
+        var chunks = cluster.getChunks().getValues().values();
+        chunks.remove(Collections.max(chunks, Comparator.comparingInt(chunk -> chunk.length)));
+
+        Execution restore = cluster.execute("backup", "restore", outputDirectory, "a/app");
+
+        restore.expectFailure();
+        assertThat(restore.output()).contains("has lost objects of its history");
         assertThat(cluster.listNames()).containsExactly("b/app");
     }
 

@@ -51,6 +51,7 @@ final class InMemoryCluster implements AutoCloseable {
 
     private final Map<String, ThrowingConsumer<Object[]>> hookByMethodName = new ConcurrentHashMap<>();
     private final InMemoryMetadataTable metadata = new InMemoryMetadataTable();
+    private final InMemoryContentTable chunks = new InMemoryContentTable();
     private final RepositoryStore store;
     private final FrontendServer server;
     private final Frontend frontend;
@@ -63,7 +64,7 @@ final class InMemoryCluster implements AutoCloseable {
     InMemoryCluster(Path parentDirectory, long maxPackBytes) throws IOException {
         Path directory = Files.createTempDirectory(parentDirectory, "cluster-");
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        Tables tables = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), metadata);
+        Tables tables = new Tables(chunks, new InMemoryContentTable(), metadata);
         StoreOptions defaults = StoreOptions.createDefault(directory);
         store = new TableRepositoryStore(
                 tables,
@@ -160,6 +161,10 @@ final class InMemoryCluster implements AutoCloseable {
 
     Frontend connectAsAdminOf(String pattern) throws IOException {
         return new Frontend(new Endpoint(frontend.getEndpoint().url(), createToken(Permission.ADMIN, pattern), null));
+    }
+
+    InMemoryContentTable getChunks() {
+        return chunks;
     }
 
     Frontend getFrontend() {

@@ -2,10 +2,13 @@ package dev.packtable.cli.transfer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.cli.client.ApiClient;
+import dev.packtable.cli.client.GitTransport;
 import dev.packtable.cli.client.PoolClient;
 import dev.packtable.cli.client.RequestException;
 import dev.packtable.cli.support.CommandException;
 import dev.packtable.frontend.request.Problem;
+import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.util.List;
@@ -23,6 +26,7 @@ final class TargetPool {
 
     private volatile RepositoryName parentName;
     private volatile Set<String> verifiedTips = Set.of();
+    private boolean isStorageVerified;
 
     TargetPool(String id, RepositoryName parentName, boolean isNew) {
         this.id = id;
@@ -77,6 +81,25 @@ final class TargetPool {
                             + "; check the pool with 'packtable verify " + parentName + "'",
                     e.getStatus());
         }
+        verifyStorage(push.target());
         verifiedTips = tips;
+    }
+
+    /** A fetch can come from a front end's cache, whereas {@code verify} reads the replicas. */
+    private synchronized void verifyStorage(GitTransport member) throws IOException, InterruptedException {
+        if (isStorageVerified) {
+            return;
+        }
+        JsonNode report =
+                member.api().runMaintenance(member.name(), List.of(MaintenanceTask.VERIFY), ProgressListener.NONE);
+        JsonNode affectedNames = report.required("affected_repositories");
+        if (affectedNames
+                .valueStream()
+                .anyMatch(name -> name.asText().equals(member.name().value()))) {
+            throw new CommandException("the pool of " + parentName
+                    + " has lost objects of its history; check the pool with 'packtable verify " + parentName + "'");
+        }
+        isStorageVerified =
+                affectedNames.isEmpty() && report.path("lost_object_count").asLong() == 0;
     }
 }
