@@ -8,6 +8,7 @@ import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.access.SshAuthorizer;
 import dev.packtable.frontend.access.TokenSigner;
+import dev.packtable.frontend.access.TransferFence;
 import dev.packtable.frontend.admission.AdmissionController;
 import dev.packtable.frontend.api.ApiRoutes;
 import dev.packtable.frontend.http.HttpServer;
@@ -66,7 +67,8 @@ public final class FrontendServer implements AutoCloseable {
         AdmissionController admission = new AdmissionController(limits.admission(), memory, services.registry());
         TokenSigner signer = new TokenSigner(config.tokenSigningKey());
         NameHistory names = new NameHistory(services.metadata());
-        Authenticator authenticator = new Authenticator(config.adminToken(), signer, names);
+        Authenticator authenticator =
+                new Authenticator(config.adminToken(), signer, names, new TransferFence(services.metadata()));
         RepositoryAccess access = new RepositoryAccess(services.store());
         ForgeClient forge = new ForgeClient(signer, ForgeClient.DEFAULT_TIMEOUT);
         PushAuthorizer pushAuthorizer = new PushAuthorizer(config.forge().preReceiveUrl(), forge);

@@ -20,8 +20,13 @@ import java.util.zip.GZIPInputStream;
 
 /** An HTTP proxy that sends each request to the next front end in turn. */
 final class LoadBalancer implements AutoCloseable {
-    private static final List<String> FORWARDED_HEADERS =
-            List.of("Content-Type", "Content-Encoding", "Git-Protocol", "Accept", "Packtable-Repository-Id");
+    private static final List<String> FORWARDED_HEADERS = List.of(
+            "Content-Type",
+            "Content-Encoding",
+            "Git-Protocol",
+            "Accept",
+            "Packtable-Repository-Id",
+            "Packtable-Transfer-Record");
 
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final List<String> requestBodies = new CopyOnWriteArrayList<>();

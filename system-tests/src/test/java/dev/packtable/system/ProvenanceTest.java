@@ -3,8 +3,12 @@ package dev.packtable.system;
 import static dev.packtable.system.GitObjects.createBlob;
 import static dev.packtable.system.GitObjects.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.packtable.cli.Main;
+import dev.packtable.store.PendingPush;
+import dev.packtable.store.PushPolicy;
+import dev.packtable.store.PushRequest;
 import dev.packtable.store.RepositoryName;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code import --update} changes only what an import from the same source wrote. */
 class ProvenanceTest extends TransferTestBase {
@@ -293,7 +296,6 @@ class ProvenanceTest extends TransferTestBase {
     }
 
     @Test
-    @ExpectedToFail("A push is not conditional on the provenance record")
     void latePushOfSlowUpdateChangesNoRef() throws Exception {
         source.setRef("refs/heads/temporary", history.get(0));
 
@@ -314,7 +316,50 @@ class ProvenanceTest extends TransferTestBase {
     }
 
     @Test
-    void slowUpdateKeepsUsersPushOfTheSameCommitAndNamesTheRef() throws Exception {
+    void pushThatIsPausedBeforeItsCommitChangesNoRef() throws Exception {
+        source.setRef("refs/heads/temporary", history.get(0));
+        AtomicBoolean isCutOver = new AtomicBoolean();
+        cluster.changeArguments("push", arguments -> {
+            PushRequest request = (PushRequest) arguments[0];
+            PushPolicy pausingPolicy = new PushPolicy() {
+                @Override
+                public Map<String, String> findRejections(PendingPush push) {
+                    return Map.of();
+                }
+
+                @Override
+                public void checkAccess() {
+                    request.policy().checkAccess();
+                    assertDoesNotThrow(() -> source.run("update-ref", "-d", "refs/heads/temporary"));
+                    isCutOver.set(runConcurrentUpdate());
+                }
+            };
+            arguments[0] = new PushRequest(
+                    request.commands(), true, true, pausingPolicy, request.subject(), request.forcedRefNames(), true);
+        });
+
+        cluster.run("import", sourceDirectory, "--update");
+
+        assertThat(isCutOver).isTrue();
+        source.assertMirroredBy(cluster.getGitUrl("a/app"));
+    }
+
+    @Test
+    void lateSettingsOfSlowUpdateAreNotApplied() throws Exception {
+        source.run("symbolic-ref", "HEAD", "refs/heads/next");
+        cluster.runBefore("updateSettings", () -> {
+            source.run("symbolic-ref", "HEAD", MAIN);
+            assertThat(runConcurrentUpdate()).isTrue();
+        });
+
+        cluster.run("import", sourceDirectory, "--update");
+
+        assertThat(cluster.getRepository("a/app").get("default_branch").asText())
+                .isEqualTo("main");
+    }
+
+    @Test
+    void slowUpdateKeepsUsersPushOfTheSameCommit() throws Exception {
         source.setRef(MAIN, history.get(2));
         cluster.runBefore("planPack", () -> {
             source.setRef(MAIN, history.get(1));
@@ -322,7 +367,7 @@ class ProvenanceTest extends TransferTestBase {
             source.run("push", cluster.getGitUrl("a/app"), "next:main");
         });
 
-        assertUpdateFails(cluster, "may have changed [refs/heads/main]");
+        assertUpdateFails(cluster, "it has taken pushes other than imports");
 
         assertThat(cluster.listRefs("a/app")).containsEntry(MAIN, history.get(2).getId());
     }

@@ -43,21 +43,27 @@ public final class ApiClient {
 
     private final Endpoint endpoint;
     private final HttpClient client;
-    private final @Nullable String repositoryId;
+    private final Map<String, String> extraHeaders;
 
     public ApiClient(Endpoint endpoint) throws IOException {
-        this(endpoint, HttpClients.create(endpoint.caFile()), null);
+        this(endpoint, HttpClients.create(endpoint.caFile()), Map.of());
     }
 
-    private ApiClient(Endpoint endpoint, HttpClient client, @Nullable String repositoryId) {
+    private ApiClient(Endpoint endpoint, HttpClient client, Map<String, String> extraHeaders) {
         this.endpoint = endpoint;
         this.client = client;
-        this.repositoryId = repositoryId;
+        this.extraHeaders = extraHeaders;
     }
 
     /** Returns a client that can change only the repository with {@code id}, even if another one takes its name. */
     public ApiClient restrictToRepository(String id) {
-        return new ApiClient(endpoint, client, id);
+        return withHeader(Grant.REPOSITORY_ID_HEADER, id);
+    }
+
+    ApiClient withHeader(String name, String value) {
+        Map<String, String> headers = new HashMap<>(extraHeaders);
+        headers.put(name, value);
+        return new ApiClient(endpoint, client, headers);
     }
 
     /** Creates an empty repository, or a fork if {@code parent} is not null. */
@@ -253,7 +259,8 @@ public final class ApiClient {
         HttpRequest.Builder request = HttpRequest.newBuilder(endpoint.resolvePath(path))
                 .header("Authorization", "Bearer " + endpoint.token())
                 .header("Content-Type", contentType);
-        return repositoryId == null ? request : request.header(Grant.REPOSITORY_ID_HEADER, repositoryId);
+        extraHeaders.forEach(request::header);
+        return request;
     }
 
     private HttpResponse<InputStream> send(HttpRequest.Builder request) throws InterruptedException {

@@ -2,6 +2,7 @@ package dev.packtable.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.cli.support.Json;
+import dev.packtable.frontend.access.TransferFence;
 import dev.packtable.frontend.request.Problem;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -83,6 +84,11 @@ public final class TransferRecord<T> {
             throw new RequestException(
                     "another command has changed the transfer record since version " + version, Problem.CONFLICT);
         }
+    }
+
+    /** Returns a client whose requests fail with 409 after the next write of this record. See {@link TransferFence}. */
+    public ApiClient addFence(ApiClient client) {
+        return client.withHeader(TransferFence.HEADER, path.substring(PATH.length() + 1) + ":" + version);
     }
 
     /** Returns whether the cluster stores records. It sends a write with a version that no record has. */

@@ -1,5 +1,6 @@
 package dev.packtable.cli.transfer;
 
+import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.Git;
 import dev.packtable.cli.client.GitTransport;
 import dev.packtable.cli.client.PackVerifier;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -22,16 +24,22 @@ import org.eclipse.jgit.lib.ObjectId;
  * each ref, which takes it 10 s for 4,000 refs. Here it only builds the pack.
  *
  * @param partRefPrefix starts the names of the temporary refs of a split push
+ * @param pushApi returns the client for each atomic change, after {@code beforePush}
  * @param beforePush gets each atomic change before it is sent
  */
-record MirrorPush(Git source, GitTransport target, String partRefPrefix, Jobs.Action<RefChange> beforePush) {
+record MirrorPush(
+        Git source,
+        GitTransport target,
+        String partRefPrefix,
+        Supplier<ApiClient> pushApi,
+        Jobs.Action<RefChange> beforePush) {
     private static final String ZERO_ID = ObjectId.zeroId().name();
 
     /** A front end holds all commands of a push in memory. */
     private static final int MAX_COMMAND_COUNT = 100_000;
 
     MirrorPush(Git source, GitTransport target, Jobs.Action<RefChange> beforePush) {
-        this(source, target, Constants.R_REFS, beforePush);
+        this(source, target, Constants.R_REFS, target::api, beforePush);
     }
 
     /**
@@ -67,9 +75,10 @@ record MirrorPush(Git source, GitTransport target, String partRefPrefix, Jobs.Ac
     }
 
     private List<String> sendPush(List<String> commands, RefChange change) throws IOException, InterruptedException {
+        GitTransport pushTarget = new GitTransport(pushApi.get(), target.name());
         Set<String> wants = change.listWants();
         if (wants.isEmpty()) {
-            return target.pushImport(commands, InputStream.nullInputStream());
+            return pushTarget.pushImport(commands, InputStream.nullInputStream());
         }
         Set<String> haves = change.findHaves();
         try (InputStream pack = source.openPack(wants, haves)) {
@@ -80,7 +89,7 @@ record MirrorPush(Git source, GitTransport target, String partRefPrefix, Jobs.Ac
                 throw new CommandException("git pack-objects cannot read the history in " + source.gitDirectory());
             }
             List<String> warnings =
-                    target.pushImport(commands, new SequenceInputStream(new ByteArrayInputStream(header), pack));
+                    pushTarget.pushImport(commands, new SequenceInputStream(new ByteArrayInputStream(header), pack));
             // With haves, git may send more objects than are needed, and the server returns only those.
             verifyReadable(wants, haves, haves.isEmpty() ? PackVerifier.parseObjectCount(header) : 0);
             return warnings;

@@ -17,7 +17,7 @@ import org.apache.commons.codec.digest.DigestUtils;
  *
  * @param origin as in {@link SourceRepository}
  * @param published whether the repository is known to have received its name
- * @param refDigests the digest of its refs; while a push is in flight, those before and after it
+ * @param refDigests the digest of its refs; while a push or a change of settings is in flight, those before and after it
  * @param settings the source's settings
  * @param updateCount grows with each update, so that even one without changes fails a slower one's compare-and-swap
  */
@@ -47,6 +47,10 @@ public record Provenance(
 
     boolean hasRefs(Map<String, String> refs) {
         return refDigests.contains(computeDigest(refs));
+    }
+
+    boolean hasWriteInFlight() {
+        return refDigests.size() > 1;
     }
 
     boolean linksSourceTo(SourceRepository source, String liveId) {

@@ -8,14 +8,12 @@ import dev.packtable.cli.client.RequestException;
 import dev.packtable.cli.client.TransferRecord;
 import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.support.Json;
-import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.frontend.request.Problem;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -39,7 +37,7 @@ final class RepositoryUpdater {
     String updateRepository(SourceRepository source, String liveId) throws IOException, InterruptedException {
         for (int attempt = 1; ; attempt++) {
             try {
-                return attemptUpdate(source, liveId);
+                return attemptUpdate(source, liveId, /* isRetry= */ attempt > 1);
             } catch (RequestException e) {
                 // A second attempt to overwrite would discard pushes that followed the other update.
                 if (!e.isProblem(Problem.CONFLICT)
@@ -52,11 +50,13 @@ final class RepositoryUpdater {
     }
 
     /** Fails with 409 if another update has written the record meanwhile, since that may have read a later source. */
-    private String attemptUpdate(SourceRepository source, String liveId) throws IOException, InterruptedException {
+    private String attemptUpdate(SourceRepository source, String liveId, boolean isRetry)
+            throws IOException, InterruptedException {
         ApiClient restrictedApi = api.restrictToRepository(liveId);
         GitTransport target = new GitTransport(restrictedApi, source.name());
         // In this order, the source is at least as new as whatever the record and the live state came from.
         TransferRecord<Provenance> record = Provenance.read(api, source.name());
+        cancelWriteInFlight(record, source, liveId, isRetry);
         Map<String, String> liveRefs = target.listRefs();
         JsonNode live = restrictedApi.getRepository(source.name());
         SourceRepository.Content content = source.reader().run();
@@ -105,8 +105,10 @@ final class RepositoryUpdater {
         }
         long updateCount = previous == null ? 0 : previous.updateCount() + 1;
         if (!changes.isEmpty()) {
-            record.requireUnchanged();
-            restrictedApi.updateRepository(source.name(), changes);
+            if (previous != null) {
+                record.writeValue(previous.withRefs(List.of(liveRefs, liveRefs)).withUpdateCount(updateCount));
+            }
+            record.addFence(restrictedApi).updateRepository(source.name(), changes);
         }
         Provenance next =
                 source.createProvenance(liveId, content).markPublished().withUpdateCount(updateCount);
@@ -131,6 +133,28 @@ final class RepositoryUpdater {
         return changes.isEmpty() ? "already imported" : "updated " + String.join(", ", changes.keySet());
     }
 
+    /**
+     * Stops the write of an earlier update, which can be delayed for any time. Afterwards it has either taken effect or never will.
+     * A push compares only the refs that it changes, so it could otherwise succeed after this update has ended.
+     */
+    private void cancelWriteInFlight(
+            TransferRecord<Provenance> record, SourceRepository source, String liveId, boolean isRetry)
+            throws IOException, InterruptedException {
+        Provenance earlier = record.findValue()
+                .filter(found -> found.hasWriteInFlight()
+                        && (policy == ConflictPolicy.ADOPT || found.linksSourceTo(source, liveId)))
+                .orElse(null);
+        if (earlier == null || policy == ConflictPolicy.FAIL) {
+            return;
+        }
+        if (isRetry) {
+            // Otherwise two updates would cancel each other in turn.
+            throw new CommandException("another update is changing it");
+        }
+        record.writeValue(earlier.withUpdateCount(earlier.updateCount() + 1));
+        api.restrictToRepository(liveId).updateRepository(source.name(), Map.of());
+    }
+
     /** Temporary refs can reach hidden history, so they get a hidden prefix: if possible, one that accepts blobs. */
     private static String selectPartRefPrefix(Map<String, Object> changes, JsonNode live) {
         JsonNode prefixes = Json.MAPPER.valueToTree(
@@ -150,42 +174,21 @@ final class RepositoryUpdater {
             String partRefPrefix)
             throws IOException, InterruptedException {
         if (!change.oldRefs().equals(change.newRefs())) {
-            source.printWarnings(new MirrorPush(
-                            change.source(),
-                            target,
-                            partRefPrefix,
-                            push -> record.writeValue(next.withRefs(List.of(push.oldRefs(), push.newRefs()))))
-                    .pushRefs(change.oldRefs(), change.newRefs()));
-        }
-        try {
-            record.writeValue(next);
-        } catch (RequestException e) {
-            if (e.isProblem(Problem.CONFLICT)) {
-                throwIfPushMayBeLate(target, change);
+            try {
+                source.printWarnings(new MirrorPush(
+                                change.source(),
+                                target,
+                                partRefPrefix,
+                                () -> record.addFence(target.api()),
+                                push -> record.writeValue(next.withRefs(List.of(push.oldRefs(), push.newRefs()))))
+                        .pushRefs(change.oldRefs(), change.newRefs()));
+            } catch (CommandException e) {
+                // Git's protocol has no status that distinguishes a cancelled push.
+                record.requireUnchanged();
+                throw e;
             }
-            throw e;
         }
-    }
-
-    /**
-     * A push compares only the refs that it changes. It can therefore succeed after a later update, if the source has undone
-     * {@code change} in between. A user's push can leave the same refs, so nothing may be reverted.
-     */
-    private void throwIfPushMayBeLate(GitTransport target, RefChange change) throws IOException, InterruptedException {
-        Map<String, String> liveRefs = target.listRefs();
-        List<String> suspectNames = change.listChangedNames().stream()
-                .filter(name ->
-                        Objects.equals(liveRefs.get(name), change.newRefs().get(name)))
-                .map(Latin1Strings::toText)
-                .toList();
-        if (!suspectNames.isEmpty()
-                && !Provenance.read(api, target.name())
-                        .findValue()
-                        .orElseThrow()
-                        .hasRefs(liveRefs)) {
-            throw new CommandException("its push may have changed " + suspectNames
-                    + " after a later update; check these refs in the ref log");
-        }
+        record.writeValue(next);
     }
 
     private Optional<Provenance> findProvenance(

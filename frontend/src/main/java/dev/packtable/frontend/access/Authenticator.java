@@ -2,24 +2,39 @@ package dev.packtable.frontend.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.packtable.frontend.http.Exchange;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Turns an HTTP {@code Authorization} header into a {@link Grant}, without reading storage. Thread-safe. */
+/** Turns the headers of an HTTP request into a {@link Grant}. Thread-safe. */
 public final class Authenticator {
     private final byte[] adminToken;
     private final TokenSigner signer;
     private final NameHistory names;
+    private final TransferFence fence;
 
-    public Authenticator(String adminToken, TokenSigner signer, NameHistory names) {
+    public Authenticator(String adminToken, TokenSigner signer, NameHistory names, TransferFence fence) {
+        this.fence = fence;
         this.names = names;
         this.adminToken = adminToken.getBytes(UTF_8);
         this.signer = signer;
+    }
+
+    /** A write calls this again before each attempt to commit. It reads storage only for {@link TransferFence#HEADER}. */
+    public Grant authenticateRequest(Exchange exchange) {
+        Grant grant = authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
+        String expectedRecord = exchange.getHeader(TransferFence.HEADER);
+        if (expectedRecord != null) {
+            grant.requireClusterAdmin();
+            fence.checkVersion(expectedRecord);
+        }
+        return grant.restrictToRepository(exchange.getHeader(Grant.REPOSITORY_ID_HEADER));
     }
 
     /** Returns {@link Grant#ANONYMOUS} if there is no header, and throws if there is a wrong one. */

@@ -11,7 +11,6 @@ import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RequestContext;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.Consumer;
@@ -82,9 +81,9 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
         return body;
     }
 
-    /** Throws if the token has expired since the request began. */
+    /** Throws if the token has expired or the transfer record has changed since the request began. */
     Grant readCurrentGrant() {
-        return authenticator.authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
+        return authenticator.authenticateRequest(exchange);
     }
 
     void sendJson(Object value) throws IOException {

@@ -142,9 +142,7 @@ public final class ApiRoutes {
         String path = parts.getFirst();
         List<String> parameterNames = parts.subList(1, parts.size());
         return new Route(method, "/api/v1" + path, kind, exchange -> {
-            Grant grant = authenticator
-                    .authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION))
-                    .restrictToRepository(exchange.getHeader(Grant.REPOSITORY_ID_HEADER));
+            Grant grant = authenticator.authenticateRequest(exchange);
             if (!method.equals(GET)) {
                 grant.requireAuthenticated();
                 refuseBrowserCredentials(exchange);

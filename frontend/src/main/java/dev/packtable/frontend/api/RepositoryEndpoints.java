@@ -94,7 +94,8 @@ final class RepositoryEndpoints {
             call.grant().requirePermission(Permission.ADMIN, newName);
             permissionCheck = permissionCheck.andThen(names::recordRelease);
         }
-        Repository repository = store.updateSettings(name, permissionCheck, change::applyTo);
+        Repository repository =
+                store.updateSettings(name, permissionCheck.andThen(_ -> call.readCurrentGrant()), change::applyTo);
         if (!repository.getSettings().name().equals(name)) {
             names.confirmRelease(name);
             recordCreator(repository, call.grant());

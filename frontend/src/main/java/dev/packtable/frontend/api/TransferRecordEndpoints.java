@@ -1,8 +1,11 @@
 package dev.packtable.frontend.api;
 
+import static dev.packtable.frontend.access.TransferFence.PARTITION;
+
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import dev.packtable.frontend.access.TransferFence;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
@@ -27,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 record TransferRecordEndpoints(MetadataTable table) {
     private static final int MIN_CLUSTER_VERSION = 3;
     private static final int MAX_VALUE_BYTES = 128 << 10;
-    private static final ByteString PARTITION = ByteString.copyFromUtf8("transfer_record");
 
     record RecordJson(
             String key, long version, @JsonRawValue String value) {
@@ -75,15 +77,14 @@ record TransferRecordEndpoints(MetadataTable table) {
         WriteResult result = table.write(
                 PARTITION, List.of(new Condition.VersionEquals(key, version)), List.of(new Mutation.Put(key, value)));
         if (!(result instanceof WriteResult.Applied applied)) {
-            throw new ProblemException(
-                    Problem.CONFLICT, "another command has changed the transfer record since version " + version);
+            throw TransferFence.createConflict(version);
         }
         call.sendJson(new RecordJson(key.toStringUtf8(), applied.version(), value.toStringUtf8()));
     }
 
     private static ByteString parseKey(ApiCall call) {
         String key = call.exchange().getPathParameter("key");
-        if (!key.matches("[a-z0-9-]{1,100}")) {
+        if (!key.matches(TransferFence.KEY_SYNTAX)) {
             throw new InvalidRequestException("key must have 1 to 100 lower-case letters, digits or '-'");
         }
         return ByteString.copyFromUtf8(key);

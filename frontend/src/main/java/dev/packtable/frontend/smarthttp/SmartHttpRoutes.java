@@ -114,9 +114,7 @@ public final class SmartHttpRoutes {
     }
 
     private GitCall createCall(Exchange exchange, GitService service) {
-        Supplier<Grant> grantReader = () -> authenticator
-                .authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION))
-                .restrictToRepository(exchange.getHeader(Grant.REPOSITORY_ID_HEADER));
+        Supplier<Grant> grantReader = () -> authenticator.authenticateRequest(exchange);
         RepositoryName name = new RepositoryName(
                 NAME_SUFFIX.matcher(exchange.getPathParameter("repository")).replaceFirst(""));
         return new GitCall(service, name, grantReader, exchange.getHeader("git-protocol"), true);

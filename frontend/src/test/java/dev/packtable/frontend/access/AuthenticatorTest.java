@@ -26,8 +26,11 @@ final class AuthenticatorTest {
     private static final String SIGNING_KEY = "k".repeat(32);
     private static final Grant GRANT = new Grant("user-1", Permission.READ, List.of("acme/*"));
 
-    private final Authenticator authenticator =
-            new Authenticator(ADMIN_TOKEN, new TokenSigner(SIGNING_KEY), new NameHistory(new InMemoryMetadataTable()));
+    private final Authenticator authenticator = new Authenticator(
+            ADMIN_TOKEN,
+            new TokenSigner(SIGNING_KEY),
+            new NameHistory(new InMemoryMetadataTable()),
+            new TransferFence(new InMemoryMetadataTable()));
 
     @ParameterizedTest
     @ValueSource(strings = {"aud", "sub", "exp", "nbf", "iat", "permission", "repositories"})
