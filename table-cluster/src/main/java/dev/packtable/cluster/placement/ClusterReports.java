@@ -150,8 +150,8 @@ public final class ClusterReports {
     }
 
     /**
-     * Returns whether a Raft group has four voters and has lost only the two of one zone. No entry commits in that zone
-     * alone, so the best replica holds every acknowledged write.
+     * Returns whether a Raft group has four voters and has lost only the two of one zone, and no entry can have
+     * committed in that zone alone. The best replica then holds every acknowledged write.
      */
     public boolean hasLostOneZoneDuringMove(Tablet group, TabletMap map) {
         List<String> voterIds = listEffectiveVoterIds(group);
@@ -166,8 +166,15 @@ public final class ClusterReports {
                 && intactZones.size() == 2
                 && lostZones.size() == 2
                 && lostZones.getFirst().equals(lostZones.getLast())
-                && !intactZones.contains(lostZones.getFirst());
-    }
+                && !intactZones.contains(lostZones.getFirst())
+&& voterIds.stream().filter(nodeId -> isIntact(getReplicaReport(group, nodeId))).allMatch(nodeId -> isVoterThroughoutMove(group, nodeId));
+}
+
+/** If a survivor joins or leaves in the move, the lost voters are a quorum before its promotion or after its removal. */
+private boolean isVoterThroughoutMove(Tablet group, String nodeId) {
+ReplicaReport best = getReplicaReport(group, findBestReplicaId(group).orElseThrow());
+return best.getVoterIdsList().contains(nodeId) && group.getReplicas().contains(nodeId) && group.getTargetReplicas().contains(nodeId);
+}
 
     int countVoting(Tablet tablet) {
         return (int)
