@@ -8,6 +8,6 @@
 | It gave no tablet to an added node. | The planner balanced only tablets whose replicas had all caught up. | A complete replica on a full node counts as caught up for that purpose. |
 | With all replicas below `min_free_disk`, GC could not write 1 KB. | Nodes refused all content writes alike. | GC's bitmaps, and compactions of segments with dead objects, may use half of `min_free_disk`. |
 
-**Cost.** `WriteCells.use_reserved_space` and `PullHints.after_sequence` are sent from cluster version 3. Before that, GC is still refused, and a delete behind a full page of 4,096 deferred hints still waits. A compaction whose output exceeds the reserved space fails, and its chunks occupy that space until a sweep.
+**Cost.** `WriteCells.use_reserved_space` is sent from cluster version 3. Before that, GC is still refused. Skipping deferred hints [needs an upgraded peer](hint-paging.md). A compaction whose output exceeds the reserved space fails, and its chunks occupy that space until a sweep.
 
 **Tests.** `FullNodeTest` for the table, and `ReservedSpaceTest` for the store.

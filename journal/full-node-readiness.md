@@ -1,15 +1,15 @@
-# A restarted full node was never ready
+# A restarted full node was never ready, and then ready too early
 
-**Found by** a failure of `RecoveryTest`, after which the test and the runbook were changed instead of the product.
+**Found by** a failure of `RecoveryTest`. A model's review found that the first fix broke a released promise.
 
 **Symptom.** A node below `min_free_disk` that had missed a chunk stayed unready after a restart, although the same node was ready before it.
 
 **Cause.** Readiness waited for the missed writes, which the full disk refused.
 
-**Fix.** While its disk is full, a node is ready once it has applied or deferred every hint. Its replicas are not reported as caught up until they have the writes, so `cluster status` shows their tablets as degraded. Quorums are unaffected, since they never depended on missed writes. A node that has lost data still has to catch up first.
+**The failed fix.** A full node reported ready once it had applied or deferred every hint. `/readyz` then no longer meant that the node had caught up, and a rolling restart that trusts it could stop a second replica of the missed cells.
 
-**Rejected:** letting the missed writes use the reserved space. They can exceed any reserve.
+**Fix.** Readiness waits for the missed writes again. Until the node has them, they may use a quarter of `min_free_disk`. Later writes may not, or anti-entropy would fill that space with everything that the node refuses. If the missed writes need more, the node stays unready until it has space. It still votes, applies deletes and gives up tablets, so [each remedy](full-disk-remedies.md) ends the wait.
 
-**Cost.** On a full node, `/readyz` does not imply that the node has every write.
+**Cost.** After such a restart, GC may have a quarter of `min_free_disk` on that node instead of half.
 
-**Tests.** `FullNodeTest.restartedNodeIsReadyButDegradedUntilItHasSpaceForMissedWrites`. `ContentScenarioTest.restartedNodeIsNotCaughtUpUntilItHasEveryMissedWrite` used a full disk to delay the repair. It now delays the repair's reads, and has the same assertions.
+**Tests.** `FullNodeTest.restartedNodeIsNotReadyUntilItHasSpaceForMissedWrites` and `restartedNodeUsesReservedSpaceOnlyUntilItIsReady`, one byte apart.

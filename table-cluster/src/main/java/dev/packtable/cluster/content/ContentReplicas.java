@@ -98,10 +98,6 @@ public final class ContentReplicas {
         return hints;
     }
 
-    public boolean isDiskFull() {
-        return diskFull.getAsBoolean();
-    }
-
     /** Starts to take part in quorums. No other method that writes may be called before this. */
     public synchronized void activate() {
         publishMap(view.map(), view.completeTabletIds(), new Batch());

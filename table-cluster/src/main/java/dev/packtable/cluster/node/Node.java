@@ -1,5 +1,6 @@
 package dev.packtable.cluster.node;
 
+import java.util.function.BooleanSupplier;
 import dev.packtable.cluster.content.CellStore;
 import dev.packtable.cluster.content.ContentReplicas;
 import dev.packtable.cluster.content.ReplicaView;
@@ -44,7 +45,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It starts out serving only reads of single cells, which callers verify. Once peers have <em>admitted</em> it, it
  * starts its Raft replicas. Once the tablet map has <em>registered</em> its content store, it accepts content writes.
- * It is <em>ready</em> when all its replicas have caught up, apart from missed writes that a full disk refuses.
+ * It is <em>ready</em> when all its replicas have caught up.
  */
 public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
@@ -108,17 +109,23 @@ public final class Node {
         raft = new RaftHost(new RaftContext(
                 nodeId, disk.raftStore(), context.scheduler(), peers, context.random(), context.failureListener()));
         controller = new PlacementController(context, raft, content::getMap, this::installMap);
-        CellCopier copier = new CellCopier(
-                content, context.scheduler(), context.workers(), peers, peers::isAbandoned, context.meters());
+        CellCopier copier = createCopier(context::isDiskFull);
         catchUp = new CatchUp(copier, peers::isReachable);
-        antiEntropy = new AntiEntropy(copier, peers::isReachable);
+        antiEntropy = new AntiEntropy(createCopier(this::isOutOfSpaceForMissedWrites), peers::isReachable, peers::supportsHintPaging);
         lostValues = new LostValueRepair(copier);
         handoff = new Handoff(copier);
         scrubber = new Scrubber(copier, context.random(), context.meters());
     }
 
-    /** May be called on any thread. */
-    public void start() {
+    private CellCopier createCopier(BooleanSupplier outOfSpace) {
+return new CellCopier(content, context.scheduler(), context.workers(), peers, peers::isAbandoned, outOfSpace, context.meters()); }
+
+/** Only the writes that readiness waits for may use reserved space. Otherwise every refused write would. */
+private boolean isOutOfSpaceForMissedWrites() {
+return antiEntropy.hasAppliedBacklog() ? context.isDiskFull() : context.isBacklogSpaceFull(); }
+
+/** May be called on any thread. */
+public void start() {
         context.scheduler().execute(this::reconcile);
     }
 
@@ -288,7 +295,7 @@ public final class Node {
         TabletMap map = content.getMap();
         Pong.Builder pong = Pong.newBuilder()
                 .setInitialMembersChecksum(peers.getInitialMembersChecksum())
-                .setReady(lastReport.getReady());
+                .setSupportsHintPaging(true).setReady(lastReport.getReady());
         if (ping.getMapEpoch() < map.getEpoch()) {
             pong.setMap(map.getRecord());
         }
@@ -335,7 +342,7 @@ public final class Node {
         boolean ready = view.registered()
                 && lostValues.isFinished()
                 && view.map().getClusterId() != 0
-                && (antiEntropy.hasAppliedBacklog() || antiEntropy.isWaitingForSpace());
+                && antiEntropy.hasAppliedBacklog();
         for (Tablet tablet : view.map().getHostedTablets(nodeId)) {
             ReplicaReport.Builder replica =
                     report.addReplicasBuilder().setTabletId(tablet.getId()).setTabletEpoch(tablet.getEpoch());
@@ -351,7 +358,7 @@ public final class Node {
             // A replica that is moving in or out serves no request that the others could not.
             boolean retained = tablet.getReplicas().contains(nodeId)
                     && tablet.getTargetReplicas().contains(nodeId);
-            ready &= (tablet.isContent() ? replica.getVoting() : replica.getCaughtUp()) || !retained;
+            ready &= replica.getCaughtUp() || !retained;
         }
         return report.setReady(ready).build();
     }

@@ -59,7 +59,10 @@ public record NodeContext(
         return disk.freeBytes().getAsLong() < settings.minFreeDiskBytes() / 2;
     }
 
-    boolean isDiskFull() {
+    /** The missed writes of a restarted node may use half of that reserved space, which leaves the rest for GC. */
+boolean isBacklogSpaceFull() { return getUsableDiskBytes() < -settings.minFreeDiskBytes() / 4; }
+
+boolean isDiskFull() {
         return getUsableDiskBytes() < 0;
     }
 }

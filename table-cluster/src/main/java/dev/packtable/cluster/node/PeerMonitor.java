@@ -52,7 +52,7 @@ final class PeerMonitor implements RaftNetwork {
         boolean attempted;
         boolean reachable;
         boolean verified;
-        boolean ready;
+        boolean ready; boolean supportsHintPaging;
     }
 
     private final NodeContext context;
@@ -89,7 +89,9 @@ final class PeerMonitor implements RaftNetwork {
         addresses.recordAdvertisedAddress(node);
     }
 
-    boolean isReachable(String nodeId) {
+    boolean supportsHintPaging(String nodeId) { return getPeer(nodeId).supportsHintPaging; }
+
+boolean isReachable(String nodeId) {
         return getPeer(nodeId).reachable;
     }
 
@@ -232,7 +234,7 @@ final class PeerMonitor implements RaftNetwork {
         peer.pinging = false;
         peer.reachable = reply.isOk();
         Pong pong = reply.response().getPong();
-        peer.ready = pong.getReady();
+        peer.ready = pong.getReady(); peer.supportsHintPaging = pong.getSupportsHintPaging();
         if (pong.hasLostSequences()) {
             context.disk()
                     .raftStore()

@@ -34,7 +34,6 @@ import org.slf4j.LoggerFactory;
 public final class AntiEntropy {
     private static final Logger LOG = LoggerFactory.getLogger(AntiEntropy.class);
 
-    private static final int MIN_CLUSTER_VERSION_FOR_AFTER_SEQUENCE = 3;
 
     /** This node's position in the hints of one peer. */
     private static final class HintCursor {
@@ -54,27 +53,22 @@ public final class AntiEntropy {
     }
 
     private final CellCopier copier;
-    private final Predicate<String> reachability;
+    private final Predicate<String> reachability; private final Predicate<String> pagingSupport;
     /** The first is being pulled from. Peers take turns, since two at once would both supply each missed cell. */
     private final SequencedSet<String> pendingPeerIds = new LinkedHashSet<>();
 
     private final Map<String, HintCursor> cursors = new HashMap<>();
-    private boolean backlogDrained;
-    private boolean backlogApplied;
+    
+    private volatile boolean backlogApplied;
 
-    public AntiEntropy(CellCopier copier, Predicate<String> reachability) {
+    public AntiEntropy(CellCopier copier, Predicate<String> reachability, Predicate<String> pagingSupport) {
         this.copier = copier;
-        this.reachability = reachability;
+        this.reachability = reachability; this.pagingSupport = pagingSupport;
     }
 
     /** Returns whether this node has the writes that it missed before it started, as far as reachable peers know them. */
     public boolean hasAppliedBacklog() {
         return backlogApplied;
-    }
-
-    /** Returns whether nothing but a full disk keeps this node from applying the rest of its backlog. */
-    public boolean isWaitingForSpace() {
-        return !backlogApplied && backlogDrained && copier.replicas.isDiskFull();
     }
 
     private HintCursor getCursor(String peerId) {
@@ -93,7 +87,6 @@ public final class AntiEntropy {
                         && (!getCursor(peerId).drained || getCursor(peerId).deferredByFullDisk))
                 .toList();
         remainingIds.forEach(this::pullFrom);
-        backlogDrained = remainingIds.stream().allMatch(peerId -> getCursor(peerId).drained);
         backlogApplied = remainingIds.isEmpty();
     }
 
@@ -110,7 +103,7 @@ public final class AntiEntropy {
         PullHints.Builder pull = PullHints.newBuilder()
                 .addAllAppliedSequences(cursor.appliedSequences)
                 .setIncludeRecent(!cursor.drained);
-        if (copier.replicas.getMap().getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_AFTER_SEQUENCE) {
+        if (pagingSupport.test(peerId)) {
             pull.setAfterSequence(cursor.deferredSequence);
         }
         cursor.appliedSequences = List.of();
@@ -126,7 +119,7 @@ public final class AntiEntropy {
     private void rewindIfDue(HintCursor cursor) {
         if (cursor.deferredSequence != 0
                 && cursor.atEnd
-                && !copier.replicas.isDiskFull()
+                && !copier.isOutOfSpace()
                 && (cursor.deferredByFullDisk
                         || copier.scheduler.hasElapsed(cursor.firstDeferralNanos, CellCopier.RETRY_DELAY))) {
             cursor.deferredSequence = 0;
@@ -141,7 +134,7 @@ public final class AntiEntropy {
         List<Hint> listed = page.getHintsList().stream()
                 .filter(hint -> hint.getSequence() > cursor.deferredSequence)
                 .toList();
-        boolean wasDiskFull = copier.replicas.isDiskFull();
+        boolean wasDiskFull = copier.isOutOfSpace();
         return applyMissed(peerId, listed)
                 .thenApplyAsync(
                         deferredBatchIds -> {
@@ -160,7 +153,7 @@ public final class AntiEntropy {
                                     cursor.firstDeferralNanos = copier.scheduler.getNanoTime();
                                 }
                                 cursor.deferredSequence = Collections.max(deferredSequences);
-                                cursor.deferredByFullDisk |= wasDiskFull || copier.replicas.isDiskFull();
+                                cursor.deferredByFullDisk |= wasDiskFull || copier.isOutOfSpace();
                             }
                             return !listed.isEmpty();
                         },
@@ -218,7 +211,7 @@ public final class AntiEntropy {
                         .anyMatch(range ->
                                 new KeyRange(range.getStartKey(), range.getEndKey()).contains(tablet.getStartKey())))
                 .toList();
-        if (copier.replicas.isDiskFull()) {
+        if (copier.isOutOfSpace()) {
             return CompletableFuture.completedFuture(!tablets.isEmpty());
         }
         List<TabletCopier> tabletCopiers =

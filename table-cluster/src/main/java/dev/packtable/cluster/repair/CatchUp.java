@@ -77,7 +77,7 @@ public final class CatchUp {
         if (!tabletCopier.hasDeferredKeys()) {
             return copier.replicas.markComplete(tablet, tabletCopier.createHint());
         }
-        String reason = copier.replicas.isDiskFull()
+        String reason = copier.isOutOfSpace()
                 ? "the disk is full"
                 : "only a replica that does not answer can have a good copy of some cells";
         if (deferralNanos.put(tablet.getId(), copier.scheduler.getNanoTime()) == null) {

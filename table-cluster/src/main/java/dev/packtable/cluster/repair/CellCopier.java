@@ -1,5 +1,6 @@
 package dev.packtable.cluster.repair;
 
+import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.content.ContentReplicas;
 import dev.packtable.cluster.placement.ContentKeys;
@@ -63,7 +64,8 @@ public final class CellCopier {
     final Executor workers;
     private final NodeCaller caller;
     private final Predicate<String> abandonedPeers;
-    private final Counter copiedCells;
+    private final BooleanSupplier outOfSpace;
+private final Counter copiedCells;
 
     /** {@code abandonedPeers} accepts the peers whose copies an operator has given up. It runs on {@code scheduler}. */
     public CellCopier(
@@ -71,8 +73,7 @@ public final class CellCopier {
             Scheduler scheduler,
             Executor workers,
             NodeCaller caller,
-            Predicate<String> abandonedPeers,
-            MeterRegistry meters) {
+            Predicate<String> abandonedPeers, BooleanSupplier outOfSpace, MeterRegistry meters) { this.outOfSpace = outOfSpace;
         this.abandonedPeers = abandonedPeers;
         this.nodeId = replicas.getView().nodeId();
         this.replicas = replicas;
@@ -82,7 +83,10 @@ public final class CellCopier {
         this.copiedCells = meters.counter("packtable.node.repaired.cells");
     }
 
-    CompletableFuture<Reply> callPeer(String peerId, Request.Builder request) {
+    /** Returns whether the free space is below this copier's limit, which may lie within the reserved space. */
+boolean isOutOfSpace() { return outOfSpace.getAsBoolean(); }
+
+CompletableFuture<Reply> callPeer(String peerId, Request.Builder request) {
         return caller.call(peerId, request.setBackground(true).build(), CALL_TIMEOUT);
     }
 
@@ -144,7 +148,7 @@ public final class CellCopier {
 
     private CompletableFuture<Done> copyCells(
             Tablet tablet, List<NeededCell> cells, @Nullable String sourceId, Set<ByteString> deferredKeys) {
-        if (replicas.isDiskFull()) {
+        if (isOutOfSpace()) {
             cells.forEach(cell -> deferredKeys.add(cell.key()));
             return Done.asFuture();
         }
@@ -228,7 +232,7 @@ public final class CellCopier {
                 groupByHostedTablet(replicas.getMap(), copies, ContentCell::getKey)
                         .entrySet(),
                 workers,
-                entry -> write(entry.getKey(), WriteCells.newBuilder().addAllCells(entry.getValue())));
+                entry -> write(entry.getKey(), WriteCells.newBuilder().addAllCells(entry.getValue()).setUseReservedSpace(!isOutOfSpace())));
     }
 
     private CompletableFuture<Done> write(Tablet tablet, WriteCells.Builder write) {

@@ -1,5 +1,7 @@
 package dev.packtable.cluster.simulation;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,20 +14,21 @@ import org.junit.jupiter.api.Test;
 
 /** Nodes whose free space is below the minimum. */
 class FullNodeTest {
+private static final long MIN_FREE_BYTES_FOR_BACKLOG = SimulatedNode.MIN_FREE_DISK_BYTES * 3 / 4;
+
     private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
     private final Simulation simulation = cluster.simulation;
     private final SimulatedClient client = cluster.client;
     private final SimulatedNode node = cluster.nodes.getFirst();
 
     @Test
-    void restartedNodeIsReadyButDegradedUntilItHasSpaceForMissedWrites() {
+    void restartedNodeIsNotReadyUntilItHasSpaceForMissedWrites() {
         node.kill();
-        List<Cell> missed = client.writeNewCells(10);
-        node.freeDiskBytes = 0;
+        List<Cell> missed = client.writeNewCells(10); node.freeDiskBytes = MIN_FREE_BYTES_FOR_BACKLOG - 1;
         node.start();
         simulation.runFor(Duration.ofSeconds(10));
 
-        assertThat(node.getReport().getReady()).isTrue();
+        assertThat(node.getReport().getReady()).isFalse();
         assertThat(node.getReport().getReplicasList().getLast().getCaughtUp()).isFalse();
 
         List<Cell> recent = client.writeNewCells(10);
@@ -36,7 +39,20 @@ class FullNodeTest {
     }
 
     @Test
-    void halfOfTheMinimumIsReservedForWritesThatFreeSpace() {
+void restartedNodeUsesReservedSpaceOnlyUntilItIsReady() {
+node.kill();
+List<Cell> missed = client.writeNewCells(10);
+node.freeDiskBytes = MIN_FREE_BYTES_FOR_BACKLOG;
+node.start();
+simulation.runUntil("the node is ready", () -> node.getReport().getReady());
+assertThat(missed).allMatch(node::hasCell);
+
+List<Cell> recent = client.writeNewCells(10);
+simulation.runFor(Duration.ofSeconds(10));
+assertThat(recent).noneMatch(node::hasCell);
+}
+
+@Test void halfOfTheMinimumIsReservedForWritesThatFreeSpace() {
         List<Cell> cells = TestCells.createCells(simulation.random, 1, 8);
         cluster.nodes.forEach(each -> each.freeDiskBytes = SimulatedNode.MIN_FREE_DISK_BYTES / 2);
 
@@ -98,7 +114,28 @@ class FullNodeTest {
     }
 
     @Test
-    void missedDeleteIsAppliedBehindMoreThanOnePageOfRefusedWrites() {
+void deferredWriteRestoresNoDeletedCell() {
+node.freeDiskBytes = 0;
+List<Cell> cells = client.writeNewCells(20);
+simulation.runFor(Duration.ofSeconds(5));
+List<Cell> deleted = cells.subList(0, 10);
+client.await(client.content.delete(client.process, TestCells.getKeys(deleted)));
+simulation.runFor(Duration.ofSeconds(5));
+node.freeDiskBytes = SimulatedNode.DISK_BYTES;
+
+cluster.assertFullyReplicated(cells.subList(10, 20));
+assertThat(deleted).noneMatch(node::hasCell);
+}
+
+@ParameterizedTest
+@ValueSource(ints = {2, 3})
+void missedDeleteIsAppliedBehindMoreThanOnePageOfRefusedWrites(int clusterVersion) {
+assertDeleteIsAppliedBehindRefusedWrites(SimulatedCluster.createAtVersion(clusterVersion));
+}
+
+private static void assertDeleteIsAppliedBehindRefusedWrites(SimulatedCluster cluster) {
+SimulatedClient client = cluster.client;
+SimulatedNode node = cluster.nodes.getFirst();
         List<Cell> deleted = client.writeNewCells(10);
         cluster.assertFullyReplicated(deleted);
         node.kill();

@@ -1,5 +1,7 @@
 package dev.packtable.cluster.simulation;
 
+import dev.packtable.cluster.placement.ClusterVersions;
+import dev.packtable.cluster.proto.Software;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -41,17 +43,28 @@ final class SimulatedCluster {
     }
 
     SimulatedCluster(Simulation simulation, int nodeCount, int tabletsPerTable) {
+this(simulation, nodeCount, tabletsPerTable, ClusterVersions.THIS_BUILD); }
+
+private SimulatedCluster(Simulation simulation, int nodeCount, int tabletsPerTable, Software software) {
         this.simulation = simulation;
         network = new SimulatedNetwork(simulation);
         IntStream.range(0, nodeCount).forEach(index -> nodes.add(new SimulatedNode(this, index)));
         initialMap = InitialMap.create(nodes.stream().map(node -> node.record).toList(), 1, tabletsPerTable);
         client = new SimulatedClient(this, "client");
-        nodes.forEach(SimulatedNode::start);
+        nodes.forEach(node -> node.software = software); nodes.forEach(SimulatedNode::start);
         runUntilCaughtUp();
         simulation.runFor(Duration.ofSeconds(3));
     }
 
-    SimulatedNode addNode() {
+    /** Returns 3 nodes that have been upgraded to this build from {@code clusterVersion}, without a finalization. */
+static SimulatedCluster createAtVersion(int clusterVersion) {
+Software former = ClusterVersions.THIS_BUILD.toBuilder().setMaxClusterVersion(clusterVersion).build();
+SimulatedCluster cluster = new SimulatedCluster(new Simulation(1), 3, 2, former);
+for (SimulatedNode node : cluster.nodes) { node.kill(); node.software = ClusterVersions.THIS_BUILD; node.start(); }
+assertThat(cluster.runUntilConverged(3).getClusterVersion()).isEqualTo(clusterVersion);
+return cluster; }
+
+SimulatedNode addNode() {
         return addNode(new SimulatedNode(this, nodes.size()));
     }
 
