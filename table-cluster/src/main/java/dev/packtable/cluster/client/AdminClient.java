@@ -79,7 +79,7 @@ public final class AdminClient {
     /** With {@code acceptsDataLoss}, a move does not wait for a dead node that may have the last good copy of a cell. */
     public CompletableFuture<Done> removeNode(Scheduler scheduler, String nodeId, boolean acceptsDataLoss) {
         return cluster.awaitMap(cluster.startDeadline(scheduler))
-                .thenCompose(map -> requestRemoval(scheduler, nodeId, acceptsDataLoss && map.canRecordAbandonedNodes()))
+                .thenCompose(_ -> requestRemoval(scheduler, nodeId, acceptsDataLoss))
                 .thenCompose(isRemoved -> isRemoved
                         ? Done.asFuture()
                         : scheduler
@@ -88,10 +88,11 @@ public final class AdminClient {
     }
 
     /** Returns whether the removal has completed. The request is idempotent. */
-    private CompletableFuture<Boolean> requestRemoval(Scheduler scheduler, String nodeId, boolean shouldAbandon) {
+    private CompletableFuture<Boolean> requestRemoval(Scheduler scheduler, String nodeId, boolean acceptsDataLoss) { boolean recordsConsent = acceptsDataLoss && cluster.getMap().canRecordAbandonedNodes();
         Request.Builder request = Request.newBuilder();
-        return updateMap(scheduler, shouldAbandon ? request.setAbandonNode(nodeId) : request.setRemoveNode(nodeId))
-                .thenApply(map -> requireNonNull(map.findNode(nodeId)).getState() == NodeState.REMOVED)
+        return updateMap(scheduler, recordsConsent ? request.setAbandonNode(nodeId) : request.setRemoveNode(nodeId))
+                .thenApply(map -> { if (acceptsDataLoss && !recordsConsent) { cluster.broadcastAbandonment(nodeId); }
+return requireNonNull(map.findNode(nodeId)).getState() == NodeState.REMOVED; })
                 .exceptionallyCompose(failure -> {
                     if (Futures.unwrap(failure) instanceof UnavailableException e) {
                         LOG.warn("retrying the removal of node {}: {}", nodeId, e.getMessage());

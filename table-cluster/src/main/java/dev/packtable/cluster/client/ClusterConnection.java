@@ -184,7 +184,11 @@ public final class ClusterConnection implements NodeCaller {
         return sendPing(node, Ping.newBuilder().setIncludeReport(includeReport));
     }
 
-    /** A seed's address may have passed to another node. */
+    /** Tells every reachable node that an operator has accepted the loss of {@code nodeId}. */
+void broadcastAbandonment(String nodeId) {
+getMap().getNodes().forEach(node -> Futures.onSuccess(sendPing(node, Ping.newBuilder().setAbandonedNodeId(nodeId)), _ -> {})); }
+
+/** A seed's address may have passed to another node. */
     private CompletableFuture<Reply> fetchMap(NodeRecord node) {
         return sendPing(node, Ping.newBuilder().setAnyNode(!isInMap(node)));
     }

@@ -300,6 +300,7 @@ public void start() {
             pong.setMap(map.getRecord());
         }
         clients.recordPing(ping.getClient());
+if (!ping.getAbandonedNodeId().isEmpty()) { peers.abandonPeer(ping.getAbandonedNodeId()); }
         if (ping.getIncludeReport()) {
             pong.setReport(createReport());
         }

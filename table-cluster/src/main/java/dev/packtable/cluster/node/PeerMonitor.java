@@ -1,5 +1,6 @@
 package dev.packtable.cluster.node;
 
+import static java.util.Objects.requireNonNull;
 import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.Heartbeat;
@@ -53,6 +54,9 @@ final class PeerMonitor implements RaftNetwork {
         boolean reachable;
         boolean verified;
         boolean ready; boolean supportsHintPaging;
+
+/** The consent of an operator that the tablet map cannot record. It ends when the peer answers. */
+boolean abandoned;
     }
 
     private final NodeContext context;
@@ -95,10 +99,13 @@ boolean isReachable(String nodeId) {
         return getPeer(nodeId).reachable;
     }
 
-    /** Returns whether an operator has abandoned the node, and it has been unreachable for the dead-node timeout. */
+    void abandonPeer(String nodeId) { getPeer(nodeId).abandoned = true; }
+
+/** Returns whether an operator has abandoned the node, and it has been unreachable for the dead-node timeout. */
     boolean isAbandoned(String nodeId) {
         Peer peer = getPeer(nodeId);
-        return mapSupplier.get().isAbandoned(nodeId)
+        TabletMap map = mapSupplier.get();
+return map.isRemovalRequested(nodeId) && (peer.abandoned || requireNonNull(map.findNode(nodeId)).getAbandoned())
                 && peer.attempted
                 && !peer.reachable
                 && context.scheduler()
@@ -232,7 +239,7 @@ boolean isReachable(String nodeId) {
             addresses.selectNextAddress(nodeId);
         }
         peer.pinging = false;
-        peer.reachable = reply.isOk();
+        peer.reachable = reply.isOk(); peer.abandoned &= !reply.isOk();
         Pong pong = reply.response().getPong();
         peer.ready = pong.getReady(); peer.supportsHintPaging = pong.getSupportsHintPaging();
         if (pong.hasLostSequences()) {

@@ -125,16 +125,6 @@ public final class TabletMap {
         return getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_ABANDONED_NODES;
     }
 
-    /**
-     * Returns whether moves may give up cells that only this node can have. While the map cannot record that consent, any
-     * removal implies it, since an upgrade cannot be finalized before a dead node has been removed.
-     */
-    public boolean isAbandoned(String nodeId) {
-        return isRemovalRequested(nodeId)
-                && (!canRecordAbandonedNodes()
-                        || requireNonNull(findNode(nodeId)).getAbandoned());
-    }
-
     public Collection<Tablet> getTablets() {
         return tablets.values();
     }

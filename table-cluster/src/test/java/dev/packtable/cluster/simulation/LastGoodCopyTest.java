@@ -1,5 +1,6 @@
 package dev.packtable.cluster.simulation;
 
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,16 +16,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One replica has missed a write, one has a corrupt copy of it, and the third is down with the only good copy. */
+@ParameterizedClass
+@ValueSource(ints = {2, 3})
 class LastGoodCopyTest {
-    private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
-    private final SimulatedClient client = cluster.client;
-    private final SimulatedNode corrupt = cluster.nodes.get(0);
-    private final SimulatedNode stale = cluster.nodes.get(1);
-    private final SimulatedNode holder = cluster.nodes.get(2);
+    private final SimulatedCluster cluster;
+    private final SimulatedClient client;
+    private final SimulatedNode corrupt;
+    private final SimulatedNode stale;
+    private final SimulatedNode holder;
     private final List<Cell> cells;
     private final Cell damagedCell;
 
-    LastGoodCopyTest() {
+    LastGoodCopyTest(int clusterVersion) {
+cluster = SimulatedCluster.createAtVersion(clusterVersion); client = cluster.client; corrupt = cluster.nodes.get(0); stale = cluster.nodes.get(1); holder = cluster.nodes.get(2);
         stale.kill();
         cells = client.writeNewCells(20);
         damagedCell = cells.getFirst();
@@ -84,7 +88,17 @@ class LastGoodCopyTest {
     }
 
     @Test
-    void acceptedLossEndsTheWait() {
+void corruptCopyBlocksNoMoveIfAnotherSurvivorHasAGoodOne() {
+holder.start();
+cluster.assertFullyReplicated(cells);
+holder.kill();
+corrupt.corruptCell(damagedCell);
+addReplacement();
+assertThat(cluster.runUntilConverged(3).getHostedTablets(holder.id)).isEmpty();
+cluster.assertFullyReplicated(cells);
+}
+
+@Test void acceptedLossEndsTheWait() {
         assertRemovalLosesOnlyDamagedCell(/* acceptsDataLoss= */ true);
     }
 
