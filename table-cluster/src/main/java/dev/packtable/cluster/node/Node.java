@@ -241,7 +241,8 @@ public void start() {
                 .setContentStoreId(content.getStoreId())
                 .build();
         if (known == null || !self.equals(known.toBuilder().clearState().build())) {
-            Tablet placement = content.getMap().getTablet(TabletMap.PLACEMENT_GROUP_ID);
+            peers.fetchMapFromSeed(this::receiveMap);
+Tablet placement = content.getMap().getTablet(TabletMap.PLACEMENT_GROUP_ID);
             Request request = placement.newRequest().setRegisterNode(self).build();
             for (String hostId : placement.getHosts()) {
                 context.scheduler()
@@ -304,11 +305,11 @@ if (!ping.getAbandonedNodeId().isEmpty()) { peers.abandonPeer(ping.getAbandonedN
         if (ping.getIncludeReport()) {
             pong.setReport(createReport());
         }
-        if (ping.hasHeartbeat()) {
+        if (ping.hasSender()) { pong.addAllUnregisteredAddresses(peers.exchangeAddresses(ping.getSender())); }
+if (ping.hasHeartbeat()) {
             String peerId = ping.getHeartbeat().getNodeId();
             boolean peerRestarted = peerWatermarks.isNewBoot(ping.getHeartbeat());
             peerWatermarks.checkAndRecord(ping.getHeartbeat()).ifPresent(pong::setLostSequences);
-            peers.recordAdvertisedAddress(ping.getSender());
             pong.setHasHints(content.getHints().hasHints(peerId));
             if (ping.getMapEpoch() > getNewestMap().getEpoch()) {
                 peers.pingAt(ping.getSender());

@@ -19,6 +19,7 @@ final class PeerAddresses {
     private final Supplier<TabletMap> mapSupplier;
     private final TabletMap initialMap;
     private final Map<String, NodeRecord> advertisedAddresses = new HashMap<>();
+private final Map<String, NodeRecord> relayedAddresses = new HashMap<>();
 
     /** Has no entry for a peer that is dialed at its address in the tablet map. */
     private final Map<String, NodeRecord> selectedAddresses = new ConcurrentHashMap<>();
@@ -39,7 +40,16 @@ final class PeerAddresses {
         advertisedAddresses.put(node.getId(), node);
     }
 
-    /** Cycles through the peer's address in the tablet map, in its last ping, and in the configured initial members. */
+    void recordRelayedAddress(NodeRecord node) { relayedAddresses.put(node.getId(), node); }
+
+/** Returns the advertised addresses that differ from the tablet map, and drops the others before they can become stale. */
+List<NodeRecord> listUnregisteredAddresses() {
+advertisedAddresses.values().removeIf(advertised -> {
+NodeRecord registered = mapSupplier.get().findNode(advertised.getId());
+return registered != null && toAddress(registered).equals(toAddress(advertised)); });
+return List.copyOf(advertisedAddresses.values()); }
+
+/** Cycles through the peer's address in the tablet map, its last ping, another node's reply and the initial members. */
     void selectNextAddress(String nodeId) {
         NodeRecord current = findAddress(nodeId);
         if (current == null) {
@@ -47,7 +57,7 @@ final class PeerAddresses {
         }
         List<NodeRecord> candidates = Stream.of(
                         mapSupplier.get().findNode(nodeId),
-                        advertisedAddresses.get(nodeId),
+                        advertisedAddresses.get(nodeId), relayedAddresses.get(nodeId),
                         initialMap.findNode(nodeId))
                 .filter(Objects::nonNull)
                 .map(PeerAddresses::toAddress)

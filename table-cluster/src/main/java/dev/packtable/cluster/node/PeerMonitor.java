@@ -89,8 +89,8 @@ boolean abandoned;
         return peers.computeIfAbsent(nodeId, _ -> new Peer());
     }
 
-    void recordAdvertisedAddress(NodeRecord node) {
-        addresses.recordAdvertisedAddress(node);
+    /** Records the address of {@code sender}, and returns those that it cannot find in the tablet map. */
+List<NodeRecord> exchangeAddresses(NodeRecord sender) { addresses.recordAdvertisedAddress(sender); return addresses.listUnregisteredAddresses();
     }
 
     boolean supportsHintPaging(String nodeId) { return getPeer(nodeId).supportsHintPaging; }
@@ -174,20 +174,19 @@ return map.isRemovalRequested(nodeId) && (peer.abandoned || requireNonNull(map.f
         ping(nodeId, includeReport, request -> call(nodeId, request, PING_TIMEOUT));
     }
 
-    /** Asks for the map at the address of the next initial member, which may have passed to another node. */
+    /** Fetches the map and exchanges addresses at the next initial member's address, which another node may have now. */
     void fetchMapFromSeed(Consumer<MapRecord> mapConsumer) {
         List<NodeRecord> seeds = context.settings().initialMap().getNodes();
         NodeRecord seed = seeds.get(Math.floorMod(seedFetchCount++, seeds.size()));
         if (!seed.getId().equals(context.getNodeId()) && !isReachable(seed.getId())) {
             TabletMap map = mapSupplier.get();
             Request request = Request.newBuilder()
-                    .setPing(Ping.newBuilder().setMapEpoch(map.getEpoch()).setAnyNode(true))
+                    .setPing(Ping.newBuilder().setMapEpoch(map.getEpoch()).setAnyNode(true).setSender(context.settings().self()))
                     .build();
             context.scheduler()
                     .onSuccess(
                             context.transport().call(seed, map.addClusterId(request), PING_TIMEOUT),
-                            reply -> mapConsumer.accept(
-                                    reply.response().getPong().getMap()));
+                            reply -> { Pong pong = reply.response().getPong(); pong.getUnregisteredAddressesList().forEach(addresses::recordRelayedAddress); mapConsumer.accept(pong.getMap()); });
         }
     }
 
@@ -241,7 +240,7 @@ return map.isRemovalRequested(nodeId) && (peer.abandoned || requireNonNull(map.f
         peer.pinging = false;
         peer.reachable = reply.isOk(); peer.abandoned &= !reply.isOk();
         Pong pong = reply.response().getPong();
-        peer.ready = pong.getReady(); peer.supportsHintPaging = pong.getSupportsHintPaging();
+        pong.getUnregisteredAddressesList().forEach(addresses::recordRelayedAddress); peer.ready = pong.getReady(); peer.supportsHintPaging = pong.getSupportsHintPaging();
         if (pong.hasLostSequences()) {
             context.disk()
                     .raftStore()

@@ -91,7 +91,7 @@ final class SimulatedNetwork {
 
     /** As with TCP, a request reaches only the process that was listening when it was sent. */
     private void deliver(String sourceId, NodeRecord target, Request request, Consumer<Reply> replyConsumer) {
-        String targetId = target.getId();
+        String targetId = request.getPing().getAnyNode() ? target.getHost() : target.getId();
         Listener listener = listeners.get(targetId);
         if (listener == null
                 || listener.port() != target.getPort()
