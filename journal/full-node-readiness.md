@@ -10,6 +10,8 @@
 
 **Fix.** Readiness waits for the missed writes again. Until the node has them, they may use a quarter of `min_free_disk`. Later writes may not, or anti-entropy would fill that space with everything that the node refuses. If the missed writes need more, the node stays unready until it has space. It still votes, applies deletes and gives up tablets, so [each remedy](full-disk-remedies.md) ends the wait.
 
+Anti-entropy also sampled the free space only before and after a page of hints. If the disk was full only in between, the deferred writes did not delay readiness. It now counts the deferrals.
+
 **Cost.** After such a restart, GC may have a quarter of `min_free_disk` on that node instead of half.
 
-**Tests.** `FullNodeTest.restartedNodeIsNotReadyUntilItHasSpaceForMissedWrites` and `restartedNodeUsesReservedSpaceOnlyUntilItIsReady`, one byte apart.
+**Tests.** `FullNodeTest.restartedNodeIsNotReadyUntilItHasSpaceForMissedWrites` and `restartedNodeUsesReservedSpaceOnlyUntilItIsReady`, one byte apart, and `restartedNodeWaitsForWritesThatABriefLackOfSpaceDeferred`.

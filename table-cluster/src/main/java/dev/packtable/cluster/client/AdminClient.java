@@ -88,11 +88,16 @@ public final class AdminClient {
     }
 
     /** Returns whether the removal has completed. The request is idempotent. */
-    private CompletableFuture<Boolean> requestRemoval(Scheduler scheduler, String nodeId, boolean acceptsDataLoss) { boolean recordsConsent = acceptsDataLoss && cluster.getMap().canRecordAbandonedNodes();
+    private CompletableFuture<Boolean> requestRemoval(Scheduler scheduler, String nodeId, boolean acceptsDataLoss) {
+        boolean recordsConsent = acceptsDataLoss && cluster.getMap().canRecordAbandonedNodes();
         Request.Builder request = Request.newBuilder();
         return updateMap(scheduler, recordsConsent ? request.setAbandonNode(nodeId) : request.setRemoveNode(nodeId))
-                .thenApply(map -> { if (acceptsDataLoss && !recordsConsent) { cluster.broadcastAbandonment(nodeId); }
-return requireNonNull(map.findNode(nodeId)).getState() == NodeState.REMOVED; })
+                .thenApply(map -> {
+                    if (acceptsDataLoss && !recordsConsent) {
+                        cluster.broadcastAbandonment(nodeId);
+                    }
+                    return requireNonNull(map.findNode(nodeId)).getState() == NodeState.REMOVED;
+                })
                 .exceptionallyCompose(failure -> {
                     if (Futures.unwrap(failure) instanceof UnavailableException e) {
                         LOG.warn("retrying the removal of node {}: {}", nodeId, e.getMessage());

@@ -185,10 +185,13 @@ public final class ClusterConnection implements NodeCaller {
     }
 
     /** Tells every reachable node that an operator has accepted the loss of {@code nodeId}. */
-void broadcastAbandonment(String nodeId) {
-getMap().getNodes().forEach(node -> Futures.onSuccess(sendPing(node, Ping.newBuilder().setAbandonedNodeId(nodeId)), _ -> {})); }
+    void broadcastAbandonment(String nodeId) {
+        getMap().getNodes()
+                .forEach(node ->
+                        Futures.onSuccess(sendPing(node, Ping.newBuilder().setAbandonedNodeId(nodeId)), _ -> {}));
+    }
 
-/** A seed's address may have passed to another node. */
+    /** A seed's address may have passed to another node. */
     private CompletableFuture<Reply> fetchMap(NodeRecord node) {
         return sendPing(node, Ping.newBuilder().setAnyNode(!isInMap(node)));
     }

@@ -1,6 +1,5 @@
 package dev.packtable.cluster.node;
 
-import java.util.function.BooleanSupplier;
 import dev.packtable.cluster.content.CellStore;
 import dev.packtable.cluster.content.ContentReplicas;
 import dev.packtable.cluster.content.ReplicaView;
@@ -36,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,21 +111,31 @@ public final class Node {
         controller = new PlacementController(context, raft, content::getMap, this::installMap);
         CellCopier copier = createCopier(context::isDiskFull);
         catchUp = new CatchUp(copier, peers::isReachable);
-        antiEntropy = new AntiEntropy(createCopier(this::isOutOfSpaceForMissedWrites), peers::isReachable, peers::supportsHintPaging);
+        antiEntropy = new AntiEntropy(
+                createCopier(this::isOutOfSpaceForMissedWrites), peers::isReachable, peers::supportsHintPaging);
         lostValues = new LostValueRepair(copier);
         handoff = new Handoff(copier);
         scrubber = new Scrubber(copier, context.random(), context.meters());
     }
 
     private CellCopier createCopier(BooleanSupplier outOfSpace) {
-return new CellCopier(content, context.scheduler(), context.workers(), peers, peers::isAbandoned, outOfSpace, context.meters()); }
+        return new CellCopier(
+                content,
+                context.scheduler(),
+                context.workers(),
+                peers,
+                peers::isAbandoned,
+                outOfSpace,
+                context.meters());
+    }
 
-/** Only the writes that readiness waits for may use reserved space. Otherwise every refused write would. */
-private boolean isOutOfSpaceForMissedWrites() {
-return antiEntropy.hasAppliedBacklog() ? context.isDiskFull() : context.isBacklogSpaceFull(); }
+    /** Only the writes that readiness waits for may use reserved space. Otherwise every refused write would. */
+    private boolean isOutOfSpaceForMissedWrites() {
+        return antiEntropy.hasAppliedBacklog() ? context.isDiskFull() : context.isBacklogSpaceFull();
+    }
 
-/** May be called on any thread. */
-public void start() {
+    /** May be called on any thread. */
+    public void start() {
         context.scheduler().execute(this::reconcile);
     }
 
@@ -242,7 +252,7 @@ public void start() {
                 .build();
         if (known == null || !self.equals(known.toBuilder().clearState().build())) {
             peers.fetchMapFromSeed(this::receiveMap);
-Tablet placement = content.getMap().getTablet(TabletMap.PLACEMENT_GROUP_ID);
+            Tablet placement = content.getMap().getTablet(TabletMap.PLACEMENT_GROUP_ID);
             Request request = placement.newRequest().setRegisterNode(self).build();
             for (String hostId : placement.getHosts()) {
                 context.scheduler()
@@ -296,17 +306,22 @@ Tablet placement = content.getMap().getTablet(TabletMap.PLACEMENT_GROUP_ID);
         TabletMap map = content.getMap();
         Pong.Builder pong = Pong.newBuilder()
                 .setInitialMembersChecksum(peers.getInitialMembersChecksum())
-                .setSupportsHintPaging(true).setReady(lastReport.getReady());
+                .setSupportsHintPaging(true)
+                .setReady(lastReport.getReady());
         if (ping.getMapEpoch() < map.getEpoch()) {
             pong.setMap(map.getRecord());
         }
         clients.recordPing(ping.getClient());
-if (!ping.getAbandonedNodeId().isEmpty()) { peers.abandonPeer(ping.getAbandonedNodeId()); }
+        if (!ping.getAbandonedNodeId().isEmpty()) {
+            peers.abandonPeer(ping.getAbandonedNodeId());
+        }
         if (ping.getIncludeReport()) {
             pong.setReport(createReport());
         }
-        if (ping.hasSender()) { pong.addAllUnregisteredAddresses(peers.exchangeAddresses(ping.getSender())); }
-if (ping.hasHeartbeat()) {
+        if (ping.hasSender()) {
+            pong.addAllUnregisteredAddresses(peers.exchangeAddresses(ping.getSender()));
+        }
+        if (ping.hasHeartbeat()) {
             String peerId = ping.getHeartbeat().getNodeId();
             boolean peerRestarted = peerWatermarks.isNewBoot(ping.getHeartbeat());
             peerWatermarks.checkAndRecord(ping.getHeartbeat()).ifPresent(pong::setLostSequences);

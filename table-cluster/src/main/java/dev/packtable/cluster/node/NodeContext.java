@@ -60,9 +60,11 @@ public record NodeContext(
     }
 
     /** The missed writes of a restarted node may use half of that reserved space, which leaves the rest for GC. */
-boolean isBacklogSpaceFull() { return getUsableDiskBytes() < -settings.minFreeDiskBytes() / 4; }
+    boolean isBacklogSpaceFull() {
+        return getUsableDiskBytes() < -settings.minFreeDiskBytes() / 4;
+    }
 
-boolean isDiskFull() {
+    boolean isDiskFull() {
         return getUsableDiskBytes() < 0;
     }
 }

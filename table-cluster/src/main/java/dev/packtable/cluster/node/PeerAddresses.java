@@ -19,7 +19,7 @@ final class PeerAddresses {
     private final Supplier<TabletMap> mapSupplier;
     private final TabletMap initialMap;
     private final Map<String, NodeRecord> advertisedAddresses = new HashMap<>();
-private final Map<String, NodeRecord> relayedAddresses = new HashMap<>();
+    private final Map<String, NodeRecord> relayedAddresses = new HashMap<>();
 
     /** Has no entry for a peer that is dialed at its address in the tablet map. */
     private final Map<String, NodeRecord> selectedAddresses = new ConcurrentHashMap<>();
@@ -40,16 +40,20 @@ private final Map<String, NodeRecord> relayedAddresses = new HashMap<>();
         advertisedAddresses.put(node.getId(), node);
     }
 
-    void recordRelayedAddress(NodeRecord node) { relayedAddresses.put(node.getId(), node); }
+    void recordRelayedAddress(NodeRecord node) {
+        relayedAddresses.put(node.getId(), node);
+    }
 
-/** Returns the advertised addresses that differ from the tablet map, and drops the others before they can become stale. */
-List<NodeRecord> listUnregisteredAddresses() {
-advertisedAddresses.values().removeIf(advertised -> {
-NodeRecord registered = mapSupplier.get().findNode(advertised.getId());
-return registered != null && toAddress(registered).equals(toAddress(advertised)); });
-return List.copyOf(advertisedAddresses.values()); }
+    /** Returns the advertised addresses that differ from the tablet map, and drops the others before they can become stale. */
+    List<NodeRecord> listUnregisteredAddresses() {
+        advertisedAddresses.values().removeIf(advertised -> {
+            NodeRecord registered = mapSupplier.get().findNode(advertised.getId());
+            return registered != null && toAddress(registered).equals(toAddress(advertised));
+        });
+        return List.copyOf(advertisedAddresses.values());
+    }
 
-/** Cycles through the peer's address in the tablet map, its last ping, another node's reply and the initial members. */
+    /** Cycles through the peer's address in the tablet map, its last ping, another node's reply and the initial members. */
     void selectNextAddress(String nodeId) {
         NodeRecord current = findAddress(nodeId);
         if (current == null) {
@@ -57,7 +61,8 @@ return List.copyOf(advertisedAddresses.values()); }
         }
         List<NodeRecord> candidates = Stream.of(
                         mapSupplier.get().findNode(nodeId),
-                        advertisedAddresses.get(nodeId), relayedAddresses.get(nodeId),
+                        advertisedAddresses.get(nodeId),
+                        relayedAddresses.get(nodeId),
                         initialMap.findNode(nodeId))
                 .filter(Objects::nonNull)
                 .map(PeerAddresses::toAddress)

@@ -1,6 +1,7 @@
 package dev.packtable.cluster.node;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.Heartbeat;
@@ -53,10 +54,11 @@ final class PeerMonitor implements RaftNetwork {
         boolean attempted;
         boolean reachable;
         boolean verified;
-        boolean ready; boolean supportsHintPaging;
+        boolean ready;
+        boolean supportsHintPaging;
 
-/** The consent of an operator that the tablet map cannot record. It ends when the peer answers. */
-boolean abandoned;
+        /** The consent of an operator that the tablet map cannot record. It ends when the peer answers. */
+        boolean abandoned;
     }
 
     private final NodeContext context;
@@ -90,22 +92,29 @@ boolean abandoned;
     }
 
     /** Records the address of {@code sender}, and returns those that it cannot find in the tablet map. */
-List<NodeRecord> exchangeAddresses(NodeRecord sender) { addresses.recordAdvertisedAddress(sender); return addresses.listUnregisteredAddresses();
+    List<NodeRecord> exchangeAddresses(NodeRecord sender) {
+        addresses.recordAdvertisedAddress(sender);
+        return addresses.listUnregisteredAddresses();
     }
 
-    boolean supportsHintPaging(String nodeId) { return getPeer(nodeId).supportsHintPaging; }
+    boolean supportsHintPaging(String nodeId) {
+        return getPeer(nodeId).supportsHintPaging;
+    }
 
-boolean isReachable(String nodeId) {
+    boolean isReachable(String nodeId) {
         return getPeer(nodeId).reachable;
     }
 
-    void abandonPeer(String nodeId) { getPeer(nodeId).abandoned = true; }
+    void abandonPeer(String nodeId) {
+        getPeer(nodeId).abandoned = true;
+    }
 
-/** Returns whether an operator has abandoned the node, and it has been unreachable for the dead-node timeout. */
+    /** Returns whether an operator has abandoned the node, and it has been unreachable for the dead-node timeout. */
     boolean isAbandoned(String nodeId) {
         Peer peer = getPeer(nodeId);
         TabletMap map = mapSupplier.get();
-return map.isRemovalRequested(nodeId) && (peer.abandoned || requireNonNull(map.findNode(nodeId)).getAbandoned())
+        return map.isRemovalRequested(nodeId)
+                && (peer.abandoned || requireNonNull(map.findNode(nodeId)).getAbandoned())
                 && peer.attempted
                 && !peer.reachable
                 && context.scheduler()
@@ -181,12 +190,17 @@ return map.isRemovalRequested(nodeId) && (peer.abandoned || requireNonNull(map.f
         if (!seed.getId().equals(context.getNodeId()) && !isReachable(seed.getId())) {
             TabletMap map = mapSupplier.get();
             Request request = Request.newBuilder()
-                    .setPing(Ping.newBuilder().setMapEpoch(map.getEpoch()).setAnyNode(true).setSender(context.settings().self()))
+                    .setPing(Ping.newBuilder()
+                            .setMapEpoch(map.getEpoch())
+                            .setAnyNode(true)
+                            .setSender(context.settings().self()))
                     .build();
             context.scheduler()
-                    .onSuccess(
-                            context.transport().call(seed, map.addClusterId(request), PING_TIMEOUT),
-                            reply -> { Pong pong = reply.response().getPong(); pong.getUnregisteredAddressesList().forEach(addresses::recordRelayedAddress); mapConsumer.accept(pong.getMap()); });
+                    .onSuccess(context.transport().call(seed, map.addClusterId(request), PING_TIMEOUT), reply -> {
+                        Pong pong = reply.response().getPong();
+                        pong.getUnregisteredAddressesList().forEach(addresses::recordRelayedAddress);
+                        mapConsumer.accept(pong.getMap());
+                    });
         }
     }
 
@@ -238,9 +252,12 @@ return map.isRemovalRequested(nodeId) && (peer.abandoned || requireNonNull(map.f
             addresses.selectNextAddress(nodeId);
         }
         peer.pinging = false;
-        peer.reachable = reply.isOk(); peer.abandoned &= !reply.isOk();
+        peer.reachable = reply.isOk();
+        peer.abandoned &= !reply.isOk();
         Pong pong = reply.response().getPong();
-        pong.getUnregisteredAddressesList().forEach(addresses::recordRelayedAddress); peer.ready = pong.getReady(); peer.supportsHintPaging = pong.getSupportsHintPaging();
+        pong.getUnregisteredAddressesList().forEach(addresses::recordRelayedAddress);
+        peer.ready = pong.getReady();
+        peer.supportsHintPaging = pong.getSupportsHintPaging();
         if (pong.hasLostSequences()) {
             context.disk()
                     .raftStore()

@@ -167,14 +167,18 @@ public final class ClusterReports {
                 && lostZones.size() == 2
                 && lostZones.getFirst().equals(lostZones.getLast())
                 && !intactZones.contains(lostZones.getFirst())
-&& voterIds.stream().filter(nodeId -> isIntact(getReplicaReport(group, nodeId))).allMatch(nodeId -> isVoterThroughoutMove(group, nodeId));
-}
+                && voterIds.stream()
+                        .filter(nodeId -> isIntact(getReplicaReport(group, nodeId)))
+                        .allMatch(nodeId -> isVoterThroughoutMove(group, nodeId));
+    }
 
-/** If a survivor joins or leaves in the move, the lost voters are a quorum before its promotion or after its removal. */
-private boolean isVoterThroughoutMove(Tablet group, String nodeId) {
-ReplicaReport best = getReplicaReport(group, findBestReplicaId(group).orElseThrow());
-return best.getVoterIdsList().contains(nodeId) && group.getReplicas().contains(nodeId) && group.getTargetReplicas().contains(nodeId);
-}
+    /** If a survivor joins or leaves in the move, the lost voters are a quorum before its promotion or after its removal. */
+    private boolean isVoterThroughoutMove(Tablet group, String nodeId) {
+        ReplicaReport best = getReplicaReport(group, findBestReplicaId(group).orElseThrow());
+        return best.getVoterIdsList().contains(nodeId)
+                && group.getReplicas().contains(nodeId)
+                && group.getTargetReplicas().contains(nodeId);
+    }
 
     int countVoting(Tablet tablet) {
         return (int)

@@ -34,7 +34,6 @@ import org.slf4j.LoggerFactory;
 public final class AntiEntropy {
     private static final Logger LOG = LoggerFactory.getLogger(AntiEntropy.class);
 
-
     /** This node's position in the hints of one peer. */
     private static final class HintCursor {
         List<Long> appliedSequences = List.of();
@@ -53,17 +52,19 @@ public final class AntiEntropy {
     }
 
     private final CellCopier copier;
-    private final Predicate<String> reachability; private final Predicate<String> pagingSupport;
+    private final Predicate<String> reachability;
+    private final Predicate<String> pagingSupport;
     /** The first is being pulled from. Peers take turns, since two at once would both supply each missed cell. */
     private final SequencedSet<String> pendingPeerIds = new LinkedHashSet<>();
 
     private final Map<String, HintCursor> cursors = new HashMap<>();
-    
+
     private volatile boolean backlogApplied;
 
     public AntiEntropy(CellCopier copier, Predicate<String> reachability, Predicate<String> pagingSupport) {
         this.copier = copier;
-        this.reachability = reachability; this.pagingSupport = pagingSupport;
+        this.reachability = reachability;
+        this.pagingSupport = pagingSupport;
     }
 
     /** Returns whether this node has the writes that it missed before it started, as far as reachable peers know them. */
@@ -134,7 +135,7 @@ public final class AntiEntropy {
         List<Hint> listed = page.getHintsList().stream()
                 .filter(hint -> hint.getSequence() > cursor.deferredSequence)
                 .toList();
-        boolean wasDiskFull = copier.isOutOfSpace();
+        long priorDeferralCount = copier.getSpaceDeferralCount();
         return applyMissed(peerId, listed)
                 .thenApplyAsync(
                         deferredBatchIds -> {
@@ -153,7 +154,7 @@ public final class AntiEntropy {
                                     cursor.firstDeferralNanos = copier.scheduler.getNanoTime();
                                 }
                                 cursor.deferredSequence = Collections.max(deferredSequences);
-                                cursor.deferredByFullDisk |= wasDiskFull || copier.isOutOfSpace();
+                                cursor.deferredByFullDisk |= copier.getSpaceDeferralCount() > priorDeferralCount;
                             }
                             return !listed.isEmpty();
                         },
@@ -211,7 +212,7 @@ public final class AntiEntropy {
                         .anyMatch(range ->
                                 new KeyRange(range.getStartKey(), range.getEndKey()).contains(tablet.getStartKey())))
                 .toList();
-        if (copier.isOutOfSpace()) {
+        if (copier.deferIfOutOfSpace()) {
             return CompletableFuture.completedFuture(!tablets.isEmpty());
         }
         List<TabletCopier> tabletCopiers =

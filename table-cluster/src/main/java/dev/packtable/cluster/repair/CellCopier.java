@@ -1,6 +1,5 @@
 package dev.packtable.cluster.repair;
 
-import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.content.ContentReplicas;
 import dev.packtable.cluster.placement.ContentKeys;
@@ -31,6 +30,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -65,7 +66,8 @@ public final class CellCopier {
     private final NodeCaller caller;
     private final Predicate<String> abandonedPeers;
     private final BooleanSupplier outOfSpace;
-private final Counter copiedCells;
+    private final Counter copiedCells;
+    private final AtomicLong spaceDeferralCount = new AtomicLong();
 
     /** {@code abandonedPeers} accepts the peers whose copies an operator has given up. It runs on {@code scheduler}. */
     public CellCopier(
@@ -73,7 +75,10 @@ private final Counter copiedCells;
             Scheduler scheduler,
             Executor workers,
             NodeCaller caller,
-            Predicate<String> abandonedPeers, BooleanSupplier outOfSpace, MeterRegistry meters) { this.outOfSpace = outOfSpace;
+            Predicate<String> abandonedPeers,
+            BooleanSupplier outOfSpace,
+            MeterRegistry meters) {
+        this.outOfSpace = outOfSpace;
         this.abandonedPeers = abandonedPeers;
         this.nodeId = replicas.getView().nodeId();
         this.replicas = replicas;
@@ -84,9 +89,22 @@ private final Counter copiedCells;
     }
 
     /** Returns whether the free space is below this copier's limit, which may lie within the reserved space. */
-boolean isOutOfSpace() { return outOfSpace.getAsBoolean(); }
+    boolean isOutOfSpace() {
+        return outOfSpace.getAsBoolean();
+    }
 
-CompletableFuture<Reply> callPeer(String peerId, Request.Builder request) {
+    /** Returns whether the caller must defer its copy, and counts that. */
+    boolean deferIfOutOfSpace() {
+        boolean isDeferred = isOutOfSpace();
+        spaceDeferralCount.addAndGet(isDeferred ? 1 : 0);
+        return isDeferred;
+    }
+
+    long getSpaceDeferralCount() {
+        return spaceDeferralCount.get();
+    }
+
+    CompletableFuture<Reply> callPeer(String peerId, Request.Builder request) {
         return caller.call(peerId, request.setBackground(true).build(), CALL_TIMEOUT);
     }
 
@@ -148,7 +166,7 @@ CompletableFuture<Reply> callPeer(String peerId, Request.Builder request) {
 
     private CompletableFuture<Done> copyCells(
             Tablet tablet, List<NeededCell> cells, @Nullable String sourceId, Set<ByteString> deferredKeys) {
-        if (isOutOfSpace()) {
+        if (deferIfOutOfSpace()) {
             cells.forEach(cell -> deferredKeys.add(cell.key()));
             return Done.asFuture();
         }
@@ -232,7 +250,9 @@ CompletableFuture<Reply> callPeer(String peerId, Request.Builder request) {
                 groupByHostedTablet(replicas.getMap(), copies, ContentCell::getKey)
                         .entrySet(),
                 workers,
-                entry -> write(entry.getKey(), WriteCells.newBuilder().addAllCells(entry.getValue()).setUseReservedSpace(!isOutOfSpace())));
+                entry -> write(
+                        entry.getKey(),
+                        WriteCells.newBuilder().addAllCells(entry.getValue()).setUseReservedSpace(!isOutOfSpace())));
     }
 
     private CompletableFuture<Done> write(Tablet tablet, WriteCells.Builder write) {

@@ -1,7 +1,5 @@
 package dev.packtable.cluster.simulation;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,10 +9,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes whose free space is below the minimum. */
 class FullNodeTest {
-private static final long MIN_FREE_BYTES_FOR_BACKLOG = SimulatedNode.MIN_FREE_DISK_BYTES * 3 / 4;
+    private static final long MIN_FREE_BYTES_FOR_BACKLOG = SimulatedNode.MIN_FREE_DISK_BYTES * 3 / 4;
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
     private final Simulation simulation = cluster.simulation;
@@ -24,7 +24,8 @@ private static final long MIN_FREE_BYTES_FOR_BACKLOG = SimulatedNode.MIN_FREE_DI
     @Test
     void restartedNodeIsNotReadyUntilItHasSpaceForMissedWrites() {
         node.kill();
-        List<Cell> missed = client.writeNewCells(10); node.freeDiskBytes = MIN_FREE_BYTES_FOR_BACKLOG - 1;
+        List<Cell> missed = client.writeNewCells(10);
+        node.freeDiskBytes = MIN_FREE_BYTES_FOR_BACKLOG - 1;
         node.start();
         simulation.runFor(Duration.ofSeconds(10));
 
@@ -39,20 +40,44 @@ private static final long MIN_FREE_BYTES_FOR_BACKLOG = SimulatedNode.MIN_FREE_DI
     }
 
     @Test
-void restartedNodeUsesReservedSpaceOnlyUntilItIsReady() {
-node.kill();
-List<Cell> missed = client.writeNewCells(10);
-node.freeDiskBytes = MIN_FREE_BYTES_FOR_BACKLOG;
-node.start();
-simulation.runUntil("the node is ready", () -> node.getReport().getReady());
-assertThat(missed).allMatch(node::hasCell);
+    void restartedNodeUsesReservedSpaceOnlyUntilItIsReady() {
+        node.kill();
+        List<Cell> missed = client.writeNewCells(10);
+        node.freeDiskBytes = MIN_FREE_BYTES_FOR_BACKLOG;
+        node.start();
+        simulation.runUntil("the node is ready", () -> node.getReport().getReady());
+        assertThat(missed).allMatch(node::hasCell);
 
-List<Cell> recent = client.writeNewCells(10);
-simulation.runFor(Duration.ofSeconds(10));
-assertThat(recent).noneMatch(node::hasCell);
-}
+        List<Cell> recent = client.writeNewCells(10);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(recent).noneMatch(node::hasCell);
+    }
 
-@Test void halfOfTheMinimumIsReservedForWritesThatFreeSpace() {
+    @Test
+    void restartedNodeWaitsForWritesThatABriefLackOfSpaceDeferred() {
+        List<Cell> deleted = client.writeNewCells(20);
+        cluster.assertFullyReplicated(deleted);
+        node.kill();
+        List<Cell> missed = client.writeNewCells(10);
+        client.deleteCells(TestCells.getKeys(deleted));
+        cluster.nodes.getLast().kill();
+        cluster.network.interceptor = (_, request) -> {
+            if (request.getPullHints().getRequestedSequencesCount() > 0
+                    && deleted.stream().allMatch(node::hasCell)) {
+                node.freeDiskBytes = 0;
+            }
+            return Duration.ZERO;
+        };
+        node.start();
+        simulation.runUntil("a delete is applied", () -> !deleted.stream().allMatch(node::hasCell));
+        node.freeDiskBytes = SimulatedNode.DISK_BYTES;
+
+        simulation.runUntil("the node is ready", () -> node.getReport().getReady());
+        assertThat(missed).allMatch(node::hasCell);
+    }
+
+    @Test
+    void halfOfTheMinimumIsReservedForWritesThatFreeSpace() {
         List<Cell> cells = TestCells.createCells(simulation.random, 1, 8);
         cluster.nodes.forEach(each -> each.freeDiskBytes = SimulatedNode.MIN_FREE_DISK_BYTES / 2);
 
@@ -114,28 +139,28 @@ assertThat(recent).noneMatch(node::hasCell);
     }
 
     @Test
-void deferredWriteRestoresNoDeletedCell() {
-node.freeDiskBytes = 0;
-List<Cell> cells = client.writeNewCells(20);
-simulation.runFor(Duration.ofSeconds(5));
-List<Cell> deleted = cells.subList(0, 10);
-client.await(client.content.delete(client.process, TestCells.getKeys(deleted)));
-simulation.runFor(Duration.ofSeconds(5));
-node.freeDiskBytes = SimulatedNode.DISK_BYTES;
+    void deferredWriteRestoresNoDeletedCell() {
+        node.freeDiskBytes = 0;
+        List<Cell> cells = client.writeNewCells(20);
+        simulation.runFor(Duration.ofSeconds(5));
+        List<Cell> deleted = cells.subList(0, 10);
+        client.deleteCells(TestCells.getKeys(deleted));
+        simulation.runFor(Duration.ofSeconds(5));
+        node.freeDiskBytes = SimulatedNode.DISK_BYTES;
 
-cluster.assertFullyReplicated(cells.subList(10, 20));
-assertThat(deleted).noneMatch(node::hasCell);
-}
+        cluster.assertFullyReplicated(cells.subList(10, 20));
+        assertThat(deleted).noneMatch(node::hasCell);
+    }
 
-@ParameterizedTest
-@ValueSource(ints = {2, 3})
-void missedDeleteIsAppliedBehindMoreThanOnePageOfRefusedWrites(int clusterVersion) {
-assertDeleteIsAppliedBehindRefusedWrites(SimulatedCluster.createAtVersion(clusterVersion));
-}
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void missedDeleteIsAppliedBehindMoreThanOnePageOfRefusedWrites(int clusterVersion) {
+        assertDeleteIsAppliedBehindRefusedWrites(SimulatedCluster.createAtVersion(clusterVersion));
+    }
 
-private static void assertDeleteIsAppliedBehindRefusedWrites(SimulatedCluster cluster) {
-SimulatedClient client = cluster.client;
-SimulatedNode node = cluster.nodes.getFirst();
+    private static void assertDeleteIsAppliedBehindRefusedWrites(SimulatedCluster cluster) {
+        SimulatedClient client = cluster.client;
+        SimulatedNode node = cluster.nodes.getFirst();
         List<Cell> deleted = client.writeNewCells(10);
         cluster.assertFullyReplicated(deleted);
         node.kill();

@@ -1,15 +1,11 @@
 package dev.packtable.cluster.simulation;
 
 import static dev.packtable.table.KnownIssue.assertFixed;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.cluster.placement.TabletMap;
-import dev.packtable.table.Cell;
 import dev.packtable.table.KnownIssue;
 import java.time.Duration;
-import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

@@ -1,6 +1,5 @@
 package dev.packtable.cluster.simulation;
 
-import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,7 +28,11 @@ class LastGoodCopyTest {
     private final Cell damagedCell;
 
     LastGoodCopyTest(int clusterVersion) {
-cluster = SimulatedCluster.createAtVersion(clusterVersion); client = cluster.client; corrupt = cluster.nodes.get(0); stale = cluster.nodes.get(1); holder = cluster.nodes.get(2);
+        cluster = SimulatedCluster.createAtVersion(clusterVersion);
+        client = cluster.client;
+        corrupt = cluster.nodes.get(0);
+        stale = cluster.nodes.get(1);
+        holder = cluster.nodes.get(2);
         stale.kill();
         cells = client.writeNewCells(20);
         damagedCell = cells.getFirst();
@@ -88,17 +92,18 @@ cluster = SimulatedCluster.createAtVersion(clusterVersion); client = cluster.cli
     }
 
     @Test
-void corruptCopyBlocksNoMoveIfAnotherSurvivorHasAGoodOne() {
-holder.start();
-cluster.assertFullyReplicated(cells);
-holder.kill();
-corrupt.corruptCell(damagedCell);
-addReplacement();
-assertThat(cluster.runUntilConverged(3).getHostedTablets(holder.id)).isEmpty();
-cluster.assertFullyReplicated(cells);
-}
+    void corruptCopyBlocksNoMoveIfAnotherSurvivorHasAGoodOne() {
+        holder.start();
+        cluster.assertFullyReplicated(cells);
+        holder.kill();
+        corrupt.corruptCell(damagedCell);
+        addReplacement();
+        assertThat(cluster.runUntilConverged(3).getHostedTablets(holder.id)).isEmpty();
+        cluster.assertFullyReplicated(cells);
+    }
 
-@Test void acceptedLossEndsTheWait() {
+    @Test
+    void acceptedLossEndsTheWait() {
         assertRemovalLosesOnlyDamagedCell(/* acceptsDataLoss= */ true);
     }
 

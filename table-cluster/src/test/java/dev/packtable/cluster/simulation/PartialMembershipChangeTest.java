@@ -1,8 +1,5 @@
 package dev.packtable.cluster.simulation;
 
-import java.util.concurrent.CompletableFuture;
-import dev.packtable.table.WriteResult;
-import dev.packtable.table.UnavailableException;
 import static dev.packtable.cluster.simulation.ZoneLossDuringMoveTest.hasMembershipChange;
 import static io.microraft.MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
 import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
@@ -12,11 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.packtable.cluster.client.AdminClient;
 import dev.packtable.cluster.proto.RaftEnvelope;
 import dev.packtable.cluster.proto.Request;
-import dev.packtable.table.UnknownOutcomeException;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.WriteResult;
 import io.microraft.MembershipChangeMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 
@@ -26,12 +25,13 @@ class PartialMembershipChangeTest {
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
     private final SimulatedClient client = cluster.client;
-    private final List<String> replicaIds = cluster.initialMap.getTablet(GROUP_ID).getReplicas();
+    private final List<String> replicaIds =
+            cluster.initialMap.getTablet(GROUP_ID).getReplicas();
     private final SimulatedNode neighbor = cluster.getNode(replicaIds.get(0));
     private final SimulatedNode retained = cluster.getNode(replicaIds.get(1));
     private final SimulatedNode source = cluster.getNode(replicaIds.get(2));
     private final SimulatedNode destination = cluster.addNodeInZoneOf(neighbor);
-private BiPredicate<String, Request> dropFilter = (_, _) -> false;
+    private BiPredicate<String, Request> dropFilter = (_, _) -> false;
 
     PartialMembershipChangeTest() {
         client.putValue("before");
@@ -43,10 +43,16 @@ private BiPredicate<String, Request> dropFilter = (_, _) -> false;
     private SimulatedNode deliverChange(MembershipChangeMode mode, String... recipientIds) {
         List<String> senderIds = new ArrayList<>();
         cluster.network.interceptor = (targetId, request) -> {
-boolean isDropped = request.getTabletId() == GROUP_ID && dropFilter.test(targetId, request);
-boolean hasUncommittedChange = request.getRaft().getEntriesList().stream().anyMatch(entry -> entry.hasMembershipChange() && entry.getIndex() > request.getRaft().getCommitIndex());
-if (hasUncommittedChange && hasMembershipChange(request, mode)) { senderIds.add(request.getRaft().getSender().getNodeId()); isDropped |= !List.of(recipientIds).contains(targetId); }
-return isDropped ? Duration.ofDays(1) : Duration.ZERO; };
+            boolean isDropped = request.getTabletId() == GROUP_ID && dropFilter.test(targetId, request);
+            if (hasMembershipChange(request, mode)) {
+                isDropped |= !List.of(recipientIds).contains(targetId);
+                // A learner that catches up also receives the promotions of earlier moves.
+                if (isDropped || mode == REMOVE_MEMBER) {
+                    senderIds.add(request.getRaft().getSender().getNodeId());
+                }
+            }
+            return isDropped ? Duration.ofDays(1) : Duration.ZERO;
+        };
         cluster.simulation.runUntil(mode + " is sent", () -> !senderIds.isEmpty());
         cluster.simulation.runFor(Duration.ofMillis(20));
         return cluster.getNode(senderIds.getFirst());
@@ -67,7 +73,8 @@ return isDropped ? Duration.ofDays(1) : Duration.ZERO; };
                 .filteredOn(recovery -> recovery.tablet().getId() == GROUP_ID)
                 .singleElement()
                 .satisfies(recovery -> {
-                    assertThat(recovery.survivorReport().getEffectiveVoterIdsList()).hasSize(4);
+                    assertThat(recovery.survivorReport().getEffectiveVoterIdsList())
+                            .hasSize(4);
                     assertThat(recovery.lossless()).as("lossless").isFalse();
                 });
     }
@@ -76,8 +83,9 @@ return isDropped ? Duration.ofDays(1) : Duration.ZERO; };
     void recoveryReportsLossIfOneZoneCommittedWithoutThePromotion() {
         cluster.runUntilConverged(3);
         SimulatedNode learner = cluster.addNodeInZoneOf(source);
-        assertThat(deliverChange(ADD_OR_PROMOTE_TO_FOLLOWER, learner.id)).isEqualTo(retained); retained.kill();
-dropFilter = (targetId, request) -> targetId.equals(learner.id) || request.hasJoinGroup();
+        assertThat(deliverChange(ADD_OR_PROMOTE_TO_FOLLOWER, learner.id)).isEqualTo(retained);
+        retained.kill();
+        dropFilter = (targetId, request) -> targetId.equals(learner.id) || request.hasJoinGroup();
 
         assertRecoveryReportsLostWrite();
     }
@@ -86,8 +94,9 @@ dropFilter = (targetId, request) -> targetId.equals(learner.id) || request.hasJo
     void recoveryReportsLossIfOneZoneCommittedTheRemoval() {
         assertThat(deliverChange(REMOVE_MEMBER)).isEqualTo(retained);
         retained.kill();
-        dropFilter = (_, request) -> request.getRaft().getKind() == RaftEnvelope.Kind.PRE_VOTE && !request.getRaft().getSender().getNodeId().equals(neighbor.id);
-assertThat(deliverChange(REMOVE_MEMBER, destination.id)).isEqualTo(neighbor);
+        dropFilter = (_, request) -> request.getRaft().getKind() == RaftEnvelope.Kind.PRE_VOTE
+                && !request.getRaft().getSender().getNodeId().equals(neighbor.id);
+        assertThat(deliverChange(REMOVE_MEMBER, destination.id)).isEqualTo(neighbor);
 
         assertRecoveryReportsLostWrite();
     }
@@ -97,11 +106,12 @@ assertThat(deliverChange(REMOVE_MEMBER, destination.id)).isEqualTo(neighbor);
         SimulatedNode leader = deliverChange(ADD_OR_PROMOTE_TO_FOLLOWER, destination.id);
 
         CompletableFuture<WriteResult> write = client.startPut("after");
-cluster.simulation.runFor(Duration.ofSeconds(1));
-assertThat(write).isNotDone();
-client.process.kill();
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(write).isNotDone();
+        client.process.kill();
         leader.kill();
-        destination.kill(); assertThat(new SimulatedClient(cluster, "reader").getValue()).isEqualTo("before");
+        destination.kill();
+        assertThat(new SimulatedClient(cluster, "reader").getValue()).isEqualTo("before");
     }
 
     @Test

@@ -1,15 +1,15 @@
 package dev.packtable.cluster.simulation;
 
-import dev.packtable.cluster.placement.ClusterVersions;
-import dev.packtable.cluster.proto.Software;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.client.AdminClient;
+import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.placement.InitialMap;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.Software;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.rpc.Transport;
 import dev.packtable.table.Cell;
@@ -43,28 +43,37 @@ final class SimulatedCluster {
     }
 
     SimulatedCluster(Simulation simulation, int nodeCount, int tabletsPerTable) {
-this(simulation, nodeCount, tabletsPerTable, ClusterVersions.THIS_BUILD); }
+        this(simulation, nodeCount, tabletsPerTable, ClusterVersions.THIS_BUILD);
+    }
 
-private SimulatedCluster(Simulation simulation, int nodeCount, int tabletsPerTable, Software software) {
+    private SimulatedCluster(Simulation simulation, int nodeCount, int tabletsPerTable, Software software) {
         this.simulation = simulation;
         network = new SimulatedNetwork(simulation);
         IntStream.range(0, nodeCount).forEach(index -> nodes.add(new SimulatedNode(this, index)));
         initialMap = InitialMap.create(nodes.stream().map(node -> node.record).toList(), 1, tabletsPerTable);
         client = new SimulatedClient(this, "client");
-        nodes.forEach(node -> node.software = software); nodes.forEach(SimulatedNode::start);
+        nodes.forEach(node -> node.software = software);
+        nodes.forEach(SimulatedNode::start);
         runUntilCaughtUp();
         simulation.runFor(Duration.ofSeconds(3));
     }
 
     /** Returns 3 nodes that have been upgraded to this build from {@code clusterVersion}, without a finalization. */
-static SimulatedCluster createAtVersion(int clusterVersion) {
-Software former = ClusterVersions.THIS_BUILD.toBuilder().setMaxClusterVersion(clusterVersion).build();
-SimulatedCluster cluster = new SimulatedCluster(new Simulation(1), 3, 2, former);
-for (SimulatedNode node : cluster.nodes) { node.kill(); node.software = ClusterVersions.THIS_BUILD; node.start(); }
-assertThat(cluster.runUntilConverged(3).getClusterVersion()).isEqualTo(clusterVersion);
-return cluster; }
+    static SimulatedCluster createAtVersion(int clusterVersion) {
+        Software former = ClusterVersions.THIS_BUILD.toBuilder()
+                .setMaxClusterVersion(clusterVersion)
+                .build();
+        SimulatedCluster cluster = new SimulatedCluster(new Simulation(1), 3, 2, former);
+        for (SimulatedNode node : cluster.nodes) {
+            node.kill();
+            node.software = ClusterVersions.THIS_BUILD;
+            node.start();
+        }
+        assertThat(cluster.runUntilConverged(3).getClusterVersion()).isEqualTo(clusterVersion);
+        return cluster;
+    }
 
-SimulatedNode addNode() {
+    SimulatedNode addNode() {
         return addNode(new SimulatedNode(this, nodes.size()));
     }
 
