@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -217,6 +218,17 @@ final class OverloadTest extends FrontendTestBase {
                         0));
 
         assertThat(readResponse(startClone())).contains("retry later: no replica");
+    }
+
+    @Test
+    void sendsKeepAlivesWhilePackIsEncoded() throws Exception {
+        Socket socket = startClone();
+        Scanner response = new Scanner(socket.getInputStream(), ISO_8859_1);
+
+        assertThat(response.findWithinHorizon("done\\.", 0)).isNotNull();
+        assertThat(response.findWithinHorizon("0005\1", 0)).isNotNull();
+        packStart.complete(null);
+        assertThat(response.findWithinHorizon("TRAILER", 0)).isNotNull();
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.packtable.store.Repository;
 import dev.packtable.store.RequestContext;
 import dev.packtable.store.ShallowUpdate;
 import java.io.IOException;
+import java.io.OutputStream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -82,11 +83,12 @@ final class PackSender {
             pack = admittedPack == null ? planAfterQueueing() : admittedPack;
         }
         writeProgress("Counting objects: " + pack.getObjectCount() + ", done.\n");
-        if (pack.getEstimatedBytes() > MAX_SMALL_PACK_BYTES) {
-            permit.runWithCpuPermit(
-                    () -> pack.writeTo(permit.trackProgress(writer.getDataStream(), pack.getEstimatedBytes())));
-        } else {
-            pack.writeTo(writer.getDataStream());
+        try (OutputStream output = new KeepAliveStream(session)) {
+            if (pack.getEstimatedBytes() > MAX_SMALL_PACK_BYTES) {
+                permit.runWithCpuPermit(() -> pack.writeTo(permit.trackProgress(output, pack.getEstimatedBytes())));
+            } else {
+                pack.writeTo(output);
+            }
         }
         writer.endSideBand();
     }

@@ -1,10 +1,12 @@
 package dev.packtable.frontend.request;
 
+import dev.packtable.store.RequestContext;
 import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes progress to clients while their requests' own threads are busy. Thread-safe. A request that ends within a
@@ -15,7 +17,7 @@ public final class Heartbeats {
 
     private final Set<Heartbeat> active = ConcurrentHashMap.newKeySet();
 
-    /** Runs {@code sender} about once a second. The caller must not use the response until it has closed the result. */
+    /** Runs {@code sender} about once a second. Until it closes the result, the caller may use the response only in {@link Heartbeat#runExclusively}. */
     public Heartbeat start(IoTask sender) {
         Heartbeat heartbeat = new Heartbeat(sender);
         active.add(heartbeat);
@@ -38,9 +40,29 @@ public final class Heartbeats {
         private final IoTask sender;
         private final Semaphore responsePermit = new Semaphore(1);
         private long lastSendNanos = System.nanoTime();
+        private @Nullable IOException sendFailure;
 
         private Heartbeat(IoTask sender) {
             this.sender = sender;
+        }
+
+        /** Runs {@code task} while the sender is not running. Throws if a send has failed, which can lose buffered bytes. */
+        public void runExclusively(IoTask task) throws IOException {
+            if (!responsePermit.tryAcquire()) {
+                // The sender can be waiting for a slow client.
+                RequestContext.callWithoutCpuPermit(() -> {
+                    responsePermit.acquireUninterruptibly();
+                    return true;
+                });
+            }
+            try {
+                if (sendFailure != null) {
+                    throw sendFailure;
+                }
+                task.run();
+            } finally {
+                responsePermit.release();
+            }
         }
 
         /** Returns once the sender is not running and will not run again. */
@@ -55,6 +77,7 @@ public final class Heartbeats {
                 sender.run();
             } catch (IOException e) {
                 // The connection is closed, which the request's thread finds out on its next write.
+                sendFailure = e;
                 active.remove(this);
             } finally {
                 responsePermit.release();
