@@ -1,5 +1,6 @@
 package dev.packtable.frontend;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,7 @@ import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.ssh.HostKeys;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -146,9 +149,7 @@ final class SshTransportTest extends TransportTestBase {
 
     @Test
     void deletedKeyGetsNoAnswerInARunningCommand() throws Exception {
-        String commandLine = environment.get("GIT_SSH_COMMAND") + " -o SetEnv=GIT_PROTOCOL=version=2 -p "
-                + frontend.server.getSshPort().orElseThrow() + " git@127.0.0.1 git-upload-pack acme/app.git";
-        Process client = new ProcessBuilder(commandLine.split(" ")).start();
+        Process client = startService("upload-pack");
         try {
             PacketLineIn packets = new PacketLineIn(client.getInputStream());
             assertThat(packets.readString()).isEqualTo("version 2");
@@ -169,13 +170,40 @@ final class SshTransportTest extends TransportTestBase {
     }
 
     @Test
+    void repositoryThatBecomesPrivateSendsNoPackInARunningCommand() throws Exception {
+        runGit("init -q -b main work");
+        String commitId = commitFile("file", "content");
+        pushAll();
+        frontend.callApi("PATCH", "/ssh-keys/" + keyId, "{'repositories':['other/*']}")
+                .assertStatus(200);
+        frontend.callApi("PATCH", APP, "{'public':true}").assertStatus(200);
+        Process client = startService("upload-pack");
+        try {
+            try (OutputStream input = client.getOutputStream()) {
+                input.write(TestFrontend.encodeLines("command=ls-refs", "0000").getBytes(UTF_8));
+                input.flush();
+                assertThat(new Scanner(client.getInputStream(), UTF_8).findWithinHorizon(commitId, 0))
+                        .isNotNull();
+                frontend.callApi("PATCH", APP, "{'public':false}").assertStatus(200);
+                input.write(TestFrontend.encodeLines("command=fetch", "0001", "want " + commitId, "done", "0000")
+                        .getBytes(UTF_8));
+            }
+
+            assertThat(client.getInputStream())
+                    .asString(UTF_8)
+                    .contains("not found")
+                    .doesNotContain("PACK");
+        } finally {
+            client.destroyForcibly();
+        }
+    }
+
+    @Test
     void keyThatIsDeletedDuringUploadPushesNothing() throws Exception {
         runGit("init -q -b main work");
         String commitId = commitFile("file", "content");
         runScript("echo main | git pack-objects -q --revs --stdout > ../pack");
-        String commandLine = environment.get("GIT_SSH_COMMAND") + " -p "
-                + frontend.server.getSshPort().orElseThrow() + " git@127.0.0.1 git-receive-pack acme/app.git";
-        Process client = new ProcessBuilder(commandLine.split(" ")).start();
+        Process client = startService("receive-pack");
         try {
             try (OutputStream input = client.getOutputStream()) {
                 input.write(
@@ -191,6 +219,23 @@ final class SshTransportTest extends TransportTestBase {
             client.destroyForcibly();
         }
         assertThat(read("refs").getText()).doesNotContain(commitId);
+    }
+
+    @Test
+    void refusesCorruptPackOnAnOpenStream() throws Exception {
+        // 10,000 empty blobs, enough for the store to read ahead, and a wrong trailer.
+        String pack = "PACK\0\0\0\2\0\0\47\20" + "0x\234\3\0\0\0\0\1".repeat(10_000) + "0".repeat(20);
+        String commands =
+                TestFrontend.encodeLines(ZERO_ID + " " + UNKNOWN_ID + " refs/tags/blob\0report-status", "0000");
+        Process client = startService("receive-pack");
+        try {
+            client.getOutputStream().write((commands + pack).getBytes(ISO_8859_1));
+            client.getOutputStream().flush();
+
+            assertThat(client.getInputStream()).asString(UTF_8).contains("trailer does not match its checksum");
+        } finally {
+            client.destroyForcibly();
+        }
     }
 
     @Test
@@ -229,6 +274,12 @@ final class SshTransportTest extends TransportTestBase {
         writeKeyRecord(record.formatted(patterns));
         frontend.callApi("GET", "/ssh-keys", "").assertStatus(200);
         frontend.callApi("DELETE", "/ssh-keys/" + keyId, "").assertStatus(204);
+    }
+
+    private Process startService(String service) throws IOException {
+        String commandLine = environment.get("GIT_SSH_COMMAND") + " -o SetEnv=GIT_PROTOCOL=version=2 -p "
+                + frontend.server.getSshPort().orElseThrow() + " git@127.0.0.1 git-" + service + " acme/app.git";
+        return new ProcessBuilder(commandLine.split(" ")).start();
     }
 
     private void writeKeyRecord(String record) {

@@ -70,7 +70,8 @@ public interface Repository {
     /**
      * Stores a pack and updates refs. The push is durable on return.
      *
-     * @param pack the pack, or null if none follows the commands; it is closed once its trailer has been read
+     * @param pack the pack, or null if none follows the commands; it is closed once its trailer has been read, and
+     *     scanned in parallel only as far as {@link InputStream#available} reports bytes
      * @return one result per command, in order
      * @throws InvalidRequestException if the pack is malformed, dangerous, colliding or over a limit; nothing changed
      */

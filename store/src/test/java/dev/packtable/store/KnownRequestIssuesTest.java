@@ -26,10 +26,7 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
-import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -205,36 +202,6 @@ class KnownRequestIssuesTest {
         assertFixed(
                 "[stored bytes]",
                 () -> assertThat(getStoredBytes()).as("stored bytes").isLessThanOrEqualTo(maxBytes));
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
-    void corruptPackIsRefusedOnAnOpenStream() throws IOException {
-        TestPack pack = new TestPack();
-        for (int index = 0; index <= 10_000; index++) {
-            pack.addObject(OBJ_BLOB, Integer.toString(index).getBytes(ISO_8859_1));
-        }
-        byte[] bytes = pack.toBytes();
-        bytes[bytes.length - 1] ^= 1;
-        InputStream idleClient = new InputStream() {
-            @Override
-            public int read() throws IOException {
-                throw new SocketTimeoutException("the server waited for bytes after the pack");
-            }
-
-            @Override
-            public int read(byte[] buffer, int offset, int length) throws IOException {
-                return read();
-            }
-        };
-        var commands = List.of(new RefCommand("refs/tags/blob", ObjectId.zeroId(), history.createBlob("0")));
-        var request = new PushRequest(commands, false, /* isAdmin= */ true, PushPolicy.ALLOW_ALL, "test");
-        var input = new SequenceInputStream(new ByteArrayInputStream(bytes), idleClient);
-
-        assertFixed(
-                "waited for bytes after the pack",
-                () -> assertThatThrownBy(() -> fixture.store.open(UPSTREAM).push(request, input, ProgressListener.NONE))
-                        .isInstanceOf(InvalidRequestException.class));
     }
 
     private static String formatSettings(int pin) {

@@ -55,6 +55,17 @@ public final class RequestBody extends InputStream {
         return count;
     }
 
+    @Override
+    public synchronized int available() {
+        return currentPart.readableBytes()
+                + (parts.isEmpty() ? 0 : parts.element().readableBytes());
+    }
+
+    /** Waits until more of the body or its end has arrived, or for {@code timeout}. */
+    public void awaitData(Duration timeout) throws IOException {
+        request.waitForClient(() -> awaitPart(timeout));
+    }
+
     /** Returns whether the client has sent the whole body. Any thread may ask. */
     public synchronized boolean isComplete() {
         return isComplete;
@@ -122,22 +133,32 @@ public final class RequestBody extends InputStream {
             isContinueExpected = false;
             connection.sendContinue();
         }
-        long deadlineNanos = System.nanoTime() + connection.getClientTimeout().toNanos();
-        while (parts.isEmpty()) {
-            long remainingNanos = deadlineNanos - System.nanoTime();
+        if (!awaitPart(connection.getClientTimeout())) {
+            connection.disconnect();
+            throw new SocketTimeoutException("the client sent nothing for " + connection.getClientTimeout());
+        }
+        if (parts.isEmpty()) {
             if (isComplete) {
                 return Unpooled.EMPTY_BUFFER;
-            } else if (isAborted) {
-                throw new EOFException("the request body is truncated");
-            } else if (remainingNanos <= 0) {
-                connection.disconnect();
-                throw new SocketTimeoutException("the client sent nothing for " + connection.getClientTimeout());
             }
-            TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+            throw new EOFException("the request body is truncated");
         }
         ByteBuf part = parts.remove();
         addQueuedBytes(-Math.max(MIN_PART_BYTES, part.readableBytes()));
         return part;
+    }
+
+    /** Returns false if neither a part nor the end of the body arrives within {@code timeout}. */
+    private synchronized boolean awaitPart(Duration timeout) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (parts.isEmpty() && !isComplete && !isAborted) {
+            long remainingNanos = deadlineNanos - System.nanoTime();
+            if (remainingNanos <= 0) {
+                return false;
+            }
+            TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+        }
+        return true;
     }
 
     private void addQueuedBytes(int byteCount) {

@@ -132,6 +132,14 @@ public final class GitSession implements AutoCloseable {
     InputStream openPack() {
         return new FilterInputStream(streams.input()) {
             @Override
+            public int available() throws IOException {
+                if (in.available() == 0) {
+                    streams.inputWaiter().run();
+                }
+                return in.available();
+            }
+
+            @Override
             public void close() {
                 permit.restoreSlot(Workload.PUSH);
             }

@@ -3,6 +3,7 @@ package dev.packtable.frontend.smarthttp;
 import dev.packtable.frontend.access.Authenticator;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.http.Exchange;
+import dev.packtable.frontend.http.RequestBody;
 import dev.packtable.frontend.http.Route;
 import dev.packtable.frontend.protocol.GitCall;
 import dev.packtable.frontend.protocol.GitProtocol;
@@ -122,8 +123,11 @@ public final class SmartHttpRoutes {
 
     private GitSession openSession(Exchange exchange, GitCall call, InputStream input, String responseKind) {
         ResponseStream output = exchange.openResponse(formatContentType(call.service(), responseKind));
+        RequestBody body = exchange.getRequestBody();
         return protocol.openSession(
-                exchange.getRequest(), call, new GitStreams(input, output, exchange.getRequestBody()::isComplete));
+                exchange.getRequest(),
+                call,
+                new GitStreams(input, output, body::isComplete, () -> body.awaitData(GitStreams.MIN_INPUT_PAUSE)));
     }
 
     private static InputStream decodeBody(Exchange exchange) throws IOException {

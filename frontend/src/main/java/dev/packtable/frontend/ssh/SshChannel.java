@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.apache.sshd.common.io.IoInputStream;
 import org.apache.sshd.common.io.IoOutputStream;
 import org.apache.sshd.common.util.buffer.ByteArrayBuffer;
@@ -36,6 +38,7 @@ final class SshChannel implements Command, AsyncCommandStreamsAware, ClientConne
     private final GitCommand command;
     private final ActiveRequest request = new ActiveRequest(ActiveRequest.generateId(), this);
     private final InputStream input;
+    private final Semaphore inputArrivals = new Semaphore(0);
     private @Nullable IoOutputStream output;
     private @Nullable IoOutputStream errorOutput;
     private @Nullable ExitCallback exitCallback;
@@ -44,7 +47,14 @@ final class SshChannel implements Command, AsyncCommandStreamsAware, ClientConne
         this.channel = channel;
         this.clientTimeout = clientTimeout;
         this.command = command;
-        PipeDataReceiver receiver = new PipeDataReceiver(channel, channel.getLocalWindow());
+        PipeDataReceiver receiver = new PipeDataReceiver(channel, channel.getLocalWindow()) {
+            @Override
+            public int data(ChannelSession session, byte[] bytes, int offset, int length) throws IOException {
+                int consumedBytes = super.data(session, bytes, offset, length);
+                inputArrivals.release();
+                return consumedBytes;
+            }
+        };
         channel.setDataReceiver(receiver);
         input = receiver.getIn();
     }
@@ -70,7 +80,8 @@ final class SshChannel implements Command, AsyncCommandStreamsAware, ClientConne
                 writeBytes(requireNonNull(output), bytes);
             }
         };
-        return new GitStreams(new BufferedInputStream(timedInput), response, () -> true);
+        return new GitStreams(
+                new BufferedInputStream(timedInput), response, () -> true, () -> waitForClient(this::awaitInput));
     }
 
     void writeErrorOutput(String text) throws IOException {
@@ -122,6 +133,12 @@ final class SshChannel implements Command, AsyncCommandStreamsAware, ClientConne
     /** MINA has closed the streams, which ends the command at its next read or write. */
     @Override
     public void destroy(ChannelSession session) {}
+
+    private boolean awaitInput() throws IOException, InterruptedException {
+        inputArrivals.drainPermits();
+        return input.available() > 0
+                || inputArrivals.tryAcquire(GitStreams.MIN_INPUT_PAUSE.toNanos(), TimeUnit.NANOSECONDS);
+    }
 
     private void writeBytes(IoOutputStream stream, byte[] bytes) throws IOException {
         waitForClient(() -> stream.writeBuffer(new ByteArrayBuffer(bytes)).verify(clientTimeout));

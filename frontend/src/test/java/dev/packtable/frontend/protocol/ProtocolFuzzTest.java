@@ -76,7 +76,8 @@ public final class ProtocolFuzzTest {
         GitStreams streams = new GitStreams(
                 new ByteArrayInputStream((flags & TEXT_FLAG) != 0 ? encodeText(input) : input),
                 new CapturedResponse(),
-                () -> true);
+                () -> true,
+                () -> {});
         try (GitSession session =
                 PROTOCOL.openSession(new ActiveRequest("fuzz", new OpenConnection()), call, streams)) {
             try {

@@ -101,7 +101,9 @@ final class PackReader implements AutoCloseable {
 
     private Block readNextBlock() {
         try {
-            while (isReadingAhead && nextBlocks.size() <= runtime.getWorkerCount()) {
+            while (isReadingAhead
+                    && nextBlocks.size() <= runtime.getWorkerCount()
+                    && (nextBlocks.isEmpty() || receiver.hasAvailableInput())) {
                 ByteBuffer bytes = receiver.readBlock(READ_AHEAD_BLOCK_BYTES, READ_AHEAD_BLOCK_BYTES);
                 if (!bytes.hasRemaining()) {
                     break;

@@ -39,11 +39,11 @@ final class PackReceiver {
         digest.update(header.encode());
     }
 
-    /** Returns from {@code minBytes} to {@code maxBytes} of input, or fewer at its end. */
+    /** Returns from {@code minBytes} to {@code maxBytes} of input, or fewer if it pauses. Only its end gives none. */
     ByteBuffer readBlock(int minBytes, int maxBytes) throws IOException {
         byte[] block = new byte[hasValidTrailer ? 0 : maxBytes];
         int length = 0;
-        while (length < minBytes && !hasValidTrailer) {
+        while (length < minBytes && !hasValidTrailer && (length == 0 || hasAvailableInput())) {
             int readBytes = input.read(block, length, maxBytes - length);
             if (readBytes < 0) {
                 break;
@@ -58,6 +58,11 @@ final class PackReceiver {
         ByteBuffer bytes = ByteBuffer.wrap(block, 0, length);
         spool.accept(bytes);
         return bytes;
+    }
+
+    /** Returns false at a pause, which can be the end of a corrupt pack. */
+    boolean hasAvailableInput() throws IOException {
+        return !hasValidTrailer && input.available() > 0;
     }
 
     /** Returns whether the input so far ends with a valid trailer. */
