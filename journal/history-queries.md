@@ -50,14 +50,14 @@ git with a commit-graph and Bloom filters, medians were about 0.7x for compare a
 blame, and 1.4x for the path log. The goal of 0.5x is not shown, and nothing was timed on a large repository.
 
 A diff's cost is bounded by counting comparisons. With JGit's Myers that needed a constant hash, since JGit calls the
-comparator only for lines with equal hashes. The histogram algorithm of merges still has such uncounted steps.
+comparator only for lines with equal hashes. So did [the histogram algorithm of merges](histogram-cost.md).
 
 ## Merging
 
 JGit's `ResolveMerger` was not tried: it builds an index of the whole tree, and it detects no renames, so it would merge
 rename/delete and rename/rename cleanly where git reports a conflict. `TreeMerger` applies the merged side's changes to our
 tree, and lists our side's changes only if a file or directory has vanished. Content is merged by JGit's `MergeAlgorithm`.
-JGit's histogram diff throws on texts with a common prefix, while git's does not trim one, so both texts get sentinel lines.
+JGit's histogram diff throws on texts with a common prefix, while git's does not trim one, so both texts got sentinel lines.
 
 JGit's rename detector alone gave a wrong tree that the samples above had missed. When two equal files swapped directories,
 it paired them by directory where git pairs them by name, so the other side's edit went into the other file. `Renames` now

@@ -37,6 +37,10 @@ final class DiffSide {
         }
     }
 
+    int getLineCount() {
+        return lineIds.length;
+    }
+
     int getLineId(int line) {
         return lineIds[line];
     }

@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.eclipse.jgit.diff.DiffAlgorithm;
 import org.eclipse.jgit.diff.Edit;
 import org.eclipse.jgit.diff.EditList;
-import org.eclipse.jgit.diff.HistogramDiff;
 import org.eclipse.jgit.diff.RawText;
 import org.eclipse.jgit.diff.RawTextComparator;
 import org.eclipse.jgit.diff.Sequence;
@@ -108,15 +107,18 @@ final class LineDiffer {
         reader.reserveWorkingMemory((long) LINE_OVERHEAD_BYTES * (oldText.size() + newText.size()));
         DiffSide oldSide = new DiffSide(oldText, getLineId);
         DiffSide newSide = new DiffSide(newText, getLineId);
-        Edit whole = new Edit(0, oldText.size(), 0, newText.size());
         if (isForMerge) {
-            markHistogramChanges(oldSide, newSide, whole);
+            // Where all common lines are frequent, git falls back to the Myers algorithm.
+            new HistogramSearch(oldSide, newSide, lineIds.size(), this::recordComparisons)
+                    .findEdits()
+                    .forEach(edit -> markMyersChanges(oldSide, newSide, edit));
             // A run that has moved can face equal lines, so git compares it again.
             oldSide.alignRuns(
                     newSide, /* usesIndentation= */ false, moved -> markMyersChanges(oldSide, newSide, moved));
             newSide.alignRuns(
                     oldSide, /* usesIndentation= */ false, moved -> markMyersChanges(newSide, oldSide, moved));
         } else {
+            Edit whole = new Edit(0, oldText.size(), 0, newText.size());
             try {
                 markMyersChanges(oldSide, newSide, whole);
             } catch (CostLimitException _) {
@@ -130,22 +132,13 @@ final class LineDiffer {
         return oldSide.listEdits(newSide);
     }
 
-    private void markHistogramChanges(DiffSide oldSide, DiffSide newSide, Edit whole) {
-        HistogramDiff histogram = new HistogramDiff();
-        histogram.setFallbackAlgorithm(null);
-        for (Edit edit : histogram.diffNonCommon(
-                lineComparator,
-                Lines.createWithSentinels(oldSide, whole.getEndA(), -1),
-                Lines.createWithSentinels(newSide, whole.getEndB(), -2))) {
-            // The sides of an edit have common lines only where git falls back to the Myers algorithm.
-            markMyersChanges(
-                    oldSide,
-                    newSide,
-                    new Edit(
-                            Math.max(0, edit.getBeginA() - 1),
-                            Math.min(whole.getEndA(), edit.getEndA() - 1),
-                            Math.max(0, edit.getBeginB() - 1),
-                            Math.min(whole.getEndB(), edit.getEndB() - 1)));
+    private void recordComparisons(int count) {
+        comparisonCount += count;
+        if (comparisonCount > comparisonLimit) {
+            throw new CostLimitException();
+        }
+        if (comparisonCount % COMPARISONS_PER_CANCELLATION_CHECK < count) {
+            RequestContext.checkCancelled();
         }
     }
 
@@ -175,16 +168,8 @@ final class LineDiffer {
             return lines.length;
         }
 
-        /** JGit's histogram algorithm needs texts with different ends, and git's does not trim the common ones. */
-        static Lines createWithSentinels(DiffSide side, int lineCount, int negativeId) {
-            int[] lines = IntStream.rangeClosed(-1, lineCount).toArray();
-            lines[0] = negativeId;
-            lines[lineCount + 1] = negativeId;
-            return new Lines(side, lines);
-        }
-
         int getLineId(int index) {
-            return lines[index] < 0 ? lines[index] : side.getLineId(lines[index]);
+            return side.getLineId(lines[index]);
         }
 
         void markChanged(int start, int end) {
@@ -195,12 +180,7 @@ final class LineDiffer {
     private final class CountingComparator extends SequenceComparator<Lines> {
         @Override
         public boolean equals(Lines first, int firstIndex, Lines second, int secondIndex) {
-            if (++comparisonCount > comparisonLimit) {
-                throw new CostLimitException();
-            }
-            if (comparisonCount % COMPARISONS_PER_CANCELLATION_CHECK == 0) {
-                RequestContext.checkCancelled();
-            }
+            recordComparisons(1);
             return first.getLineId(firstIndex) == second.getLineId(secondIndex);
         }
 
