@@ -12,6 +12,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.ssh.HostKeys;
 import dev.packtable.store.MemoryUse;
+import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
@@ -21,6 +22,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Git LFS and SSH authorization, with a forge on loopback. */
 final class DelegationTest extends FrontendTestBase {
@@ -28,6 +31,7 @@ final class DelegationTest extends FrontendTestBase {
 
     private final List<ForgeRequest> requests = new CopyOnWriteArrayList<>();
     private HttpServer forge;
+    private volatile boolean isAnswerLost;
     private volatile String responseBody = "{}";
     private volatile CompletableFuture<Void> responseEnd = CompletableFuture.completedFuture(null);
 
@@ -38,6 +42,9 @@ final class DelegationTest extends FrontendTestBase {
                     exchange.getRequestURI().toString(),
                     exchange.getRequestHeaders().getFirst("Authorization"),
                     new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+            if (isAnswerLost) {
+                throw new IOException("closes the connection");
+            }
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write(responseBody.replace('\'', '"').getBytes(UTF_8));
             exchange.getResponseBody().flush();
@@ -75,6 +82,19 @@ final class DelegationTest extends FrontendTestBase {
                         "/lfs/acme/app.git/info/lfs/objects/batch", "/lfs/acme/app.git/info/lfs/locks?path=a%26%C3%A9");
         assertLfsToken(requests.getFirst().authorization(), "write");
         assertLfsToken(requests.getLast().authorization(), "read");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"locks,1,504", "locks/7/unlock,1,504", "locks/verify,2,503"})
+    void resendsOnlyIdempotentLfsCall(String path, int expectedRequestCount, int expectedStatus) throws Exception {
+        isAnswerLost = true;
+
+        TestFrontend.Response response = postLfsCall(ADMIN_TOKEN, path, "{}");
+
+        assertThat(requests).hasSize(expectedRequestCount);
+        response.assertStatus(expectedStatus);
+        isAnswerLost = false;
+        postLfsCall(ADMIN_TOKEN, path, "{}").assertStatus(200);
     }
 
     @Test
@@ -155,11 +175,15 @@ final class DelegationTest extends FrontendTestBase {
     }
 
     private TestFrontend.Response callBatchApi(String token, String operation) throws Exception {
+        return postLfsCall(token, "objects/batch", "{\"operation\":\"" + operation + "\",\"objects\":[]}");
+    }
+
+    private TestFrontend.Response postLfsCall(String token, String path, String body) throws Exception {
         return frontend.send(
                 token,
                 "POST",
-                "/acme/app.git/info/lfs/objects/batch",
-                ("{\"operation\":\"" + operation + "\",\"objects\":[]}").getBytes(UTF_8),
+                "/acme/app.git/info/lfs/" + path,
+                body.getBytes(UTF_8),
                 "Content-Type",
                 "application/vnd.git-lfs+json; charset=utf-8");
     }

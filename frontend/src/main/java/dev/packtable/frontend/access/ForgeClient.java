@@ -36,6 +36,13 @@ public final class ForgeClient {
     /** A complete HTTP response of the forge. */
     public record Answer(int status, @Nullable String retryAfter, ByteString body) {}
 
+    /** An idempotent call is sent once more if its connection closes before any answer. */
+    public enum Method {
+        GET,
+        IDEMPOTENT_POST,
+        NON_IDEMPOTENT_POST
+    }
+
     private final TokenSigner signer;
     private final Duration timeout;
 
@@ -59,7 +66,7 @@ public final class ForgeClient {
         String token = signer.createToken(new Grant(subject, Permission.READ, List.of()), Duration.ofMinutes(5));
         Answer answer = sendRequest(
                 url,
-                "POST",
+                Method.IDEMPOTENT_POST,
                 Map.of("Content-Type", "application/json", "Authorization", "Bearer " + token),
                 body.toByteArray(),
                 _ -> {});
@@ -74,11 +81,15 @@ public final class ForgeClient {
     }
 
     /** {@code memoryReserver} gets the size of the answer so far after each block, and throws to end the call. */
-    Answer sendRequest(URI url, String method, Map<String, String> headers, byte[] body, IntConsumer memoryReserver)
+    Answer sendRequest(URI url, Method method, Map<String, String> headers, byte[] body, IntConsumer memoryReserver)
             throws IOException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection();
-        connection.setRequestMethod(method);
+        connection.setRequestMethod(method == Method.GET ? "GET" : "POST");
+        if (method == Method.NON_IDEMPOTENT_POST) {
+            // The JDK resends only a request that it has buffered.
+            connection.setFixedLengthStreamingMode(body.length);
+        }
         connection.setInstanceFollowRedirects(false);
         headers.forEach(connection::setRequestProperty);
         try {

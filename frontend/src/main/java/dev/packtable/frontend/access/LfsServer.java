@@ -5,6 +5,7 @@ import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.table.UnavailableException;
+import dev.packtable.table.UnknownOutcomeException;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -46,7 +47,7 @@ public record LfsServer(@Nullable URI url, RepositoryAccess access, ForgeClient 
 
     /** Passes on one call of the batch or locking API. {@code target} is its URL-encoded path and query. */
     public ForgeClient.Answer forwardCall(
-            Endpoint endpoint, String method, String target, byte[] body, IntConsumer memoryReserver) {
+            Endpoint endpoint, ForgeClient.Method method, String target, byte[] body, IntConsumer memoryReserver) {
         Map<String, String> headers = new HashMap<>(endpoint.header());
         headers.put("Accept", MEDIA_TYPE);
         headers.put("Content-Type", MEDIA_TYPE);
@@ -54,6 +55,9 @@ public record LfsServer(@Nullable URI url, RepositoryAccess access, ForgeClient 
             return forge.sendRequest(URI.create(endpoint.href() + target), method, headers, body, memoryReserver);
         } catch (IOException e) {
             LOG.warn("the LFS server failed: {}", e.toString());
+            if (method == ForgeClient.Method.NON_IDEMPOTENT_POST) {
+                throw new UnknownOutcomeException("the LFS server did not answer", e);
+            }
             throw new UnavailableException("the LFS server did not answer", e);
         }
     }

@@ -1,7 +1,8 @@
 package dev.packtable.frontend.smarthttp;
 
-import static io.netty.handler.codec.http.HttpMethod.GET;
-import static io.netty.handler.codec.http.HttpMethod.POST;
+import static dev.packtable.frontend.access.ForgeClient.Method.GET;
+import static dev.packtable.frontend.access.ForgeClient.Method.IDEMPOTENT_POST;
+import static dev.packtable.frontend.access.ForgeClient.Method.NON_IDEMPOTENT_POST;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -39,21 +40,24 @@ public record LfsRoutes(Authenticator authenticator, AdmissionController admissi
 
     public List<Route> listRoutes() {
         return List.of(
-                createRoute(POST, BATCH_PATH),
+                createRoute(IDEMPOTENT_POST, BATCH_PATH),
                 createRoute(GET, "/locks"),
-                createRoute(POST, "/locks"),
-                createRoute(POST, "/locks/verify"),
-                createRoute(POST, "/locks/{id}/unlock"));
+                createRoute(NON_IDEMPOTENT_POST, "/locks"),
+                createRoute(IDEMPOTENT_POST, "/locks/verify"),
+                createRoute(NON_IDEMPOTENT_POST, "/locks/{id}/unlock"));
     }
 
-    private Route createRoute(HttpMethod method, String path) {
+    private Route createRoute(ForgeClient.Method method, String path) {
         return new Route(
-                method, "/{repository}.git/info/lfs" + path, "lfs", exchange -> serveCall(exchange, method, path));
+                method == GET ? HttpMethod.GET : HttpMethod.POST,
+                "/{repository}.git/info/lfs" + path,
+                "lfs",
+                exchange -> serveCall(exchange, method, path));
     }
 
-    private void serveCall(Exchange exchange, HttpMethod method, String path) throws IOException {
+    private void serveCall(Exchange exchange, ForgeClient.Method method, String path) throws IOException {
         RepositoryName name = new RepositoryName(exchange.getPathParameter("repository"));
-        boolean isPost = method.equals(POST);
+        boolean isPost = method != GET;
         // A cross-site form cannot send this type.
         if (isPost
                 && !String.valueOf(exchange.getHeader(HttpHeaderNames.CONTENT_TYPE))
@@ -81,7 +85,7 @@ public record LfsRoutes(Authenticator authenticator, AdmissionController admissi
             permit.releaseSlot();
             ForgeClient.Answer answer = server.forwardCall(
                     endpoint,
-                    method.name(),
+                    method,
                     formatTarget(exchange, path),
                     body.toByteArray(),
                     answerBytes -> memory.awaitSize(
