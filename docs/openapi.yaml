@@ -779,6 +779,7 @@ components:
       required: [name, id]
       properties:
         name: {type: string}
+        name_base64: {type: string, description: Only if name is not UTF-8.}
         id: {$ref: "#/components/schemas/ObjectId"}
         peeled_id: {$ref: "#/components/schemas/ObjectId"}
     RefUpdate:
@@ -787,6 +788,7 @@ components:
       required: [name, old_id, new_id]
       properties:
         name: {type: string}
+        name_base64: {type: string, readOnly: true, description: Only if name is not UTF-8.}
         old_id: {$ref: "#/components/schemas/ObjectId"}
         new_id: {$ref: "#/components/schemas/ObjectId"}
         force: {type: boolean, writeOnly: true, description: Allows a non-fast-forward. Needs admin permission.}

@@ -1,6 +1,7 @@
 package dev.packtable.frontend;
 
 import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import dev.packtable.frontend.access.ForgeClient;
+import dev.packtable.frontend.access.Permission;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushPolicy;
 import dev.packtable.store.PushRequest;
@@ -19,6 +21,7 @@ import dev.packtable.table.UnknownOutcomeException;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class PreReceiveTest extends FrontendTestBase {
@@ -104,6 +108,36 @@ final class PreReceiveTest extends FrontendTestBase {
                 .contains("pre-receive callback failed");
         createTopicBranch().assertStatus(409);
         assertThat(runGit("ls-remote " + frontend.getGitUrl())).doesNotContain("topic");
+    }
+
+    @Test
+    void refNameThatIsNotUtf8AlsoComesInBase64() throws Exception {
+        assertThat(requestBody).doesNotContain("name_base64");
+        String name = "refs/heads/caf\351";
+        String field = "\"name_base64\":\"" + Base64.getEncoder().encodeToString(name.getBytes(ISO_8859_1));
+
+        runScript("git push -q " + frontend.getGitUrl() + " main:$'refs/heads/caf\\351'");
+
+        assertThat(requestBody).contains(field);
+        assertThat(read("refs").getText()).contains(field).containsOnlyOnce("name_base64");
+        assertThat(read("ref-log").getText()).contains(field);
+        waitUntil(() -> frontend.callApi("GET", "/events", "")
+                .assertStatus(200)
+                .getText()
+                .contains(field));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"protected_ref_prefixes", "hidden_ref_prefixes"})
+    void refThatIsRestrictedDuringPushDoesNotChange(String setting) throws Exception {
+        runGit("-C work push -q " + frontend.getGitUrl() + " main:topic");
+        inspection = () -> frontend.callApi("PATCH", APP, "{'" + setting + "':['refs/heads/']}")
+                .assertStatus(200);
+        String url = frontend.getGitUrl(TestFrontend.createToken(Permission.WRITE, "acme/*"), "acme/app");
+
+        assertThat(runFailingGit("-C work push " + url + " :topic")).contains("needs admin permission");
+
+        assertThat(read("refs").getText()).contains("refs/heads/topic");
     }
 
     @Test

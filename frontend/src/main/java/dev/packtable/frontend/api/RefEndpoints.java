@@ -38,10 +38,15 @@ final class RefEndpoints {
     private static final int MAX_UPDATE_COUNT = 1_000;
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
-    record RefJson(String name, String id, @Nullable String peeledId) {
+    record RefJson(
+            String name,
+            @Nullable String nameBase64,
+            String id,
+            @Nullable String peeledId) {
         static RefJson from(Ref ref) {
             return new RefJson(
                     Latin1Strings.toText(ref.name()),
+                    Latin1Strings.toBase64UnlessUtf8(ref.name()),
                     ref.id().name(),
                     ref.peeledId() == null ? null : ref.peeledId().name());
         }

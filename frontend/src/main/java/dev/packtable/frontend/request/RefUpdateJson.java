@@ -1,5 +1,6 @@
 package dev.packtable.frontend.request;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RefCommand;
 import org.eclipse.jgit.lib.ObjectId;
@@ -8,11 +9,17 @@ import org.jspecify.annotations.Nullable;
 /** A {@link RefCommand} in JSON. The zero ID means "absent". */
 public record RefUpdateJson(
         @Nullable String name,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String nameBase64,
         @Nullable String oldId,
         @Nullable String newId) {
+    public RefUpdateJson(@Nullable String name, @Nullable String oldId, @Nullable String newId) {
+        this(name, null, oldId, newId);
+    }
+
     public static RefUpdateJson from(RefCommand command) {
         return new RefUpdateJson(
                 Latin1Strings.toText(command.name()),
+                Latin1Strings.toBase64UnlessUtf8(command.name()),
                 command.oldId().name(),
                 command.newId().name());
     }
