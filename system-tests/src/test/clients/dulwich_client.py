@@ -6,10 +6,18 @@ from dulwich import porcelain
 
 operation, url, token = sys.argv[1:]
 authenticated_url = url.replace("://", f"://git:{token}@")
+
+
+def push_main():
+    for name, message in porcelain.push(".", "origin", "refs/heads/main").ref_status.items():
+        if message is not None:
+            raise RuntimeError(f"{name} was rejected: {message}")
+
+
 operations = {
     "clone": lambda: porcelain.clone(authenticated_url, "."),
     "shallow-clone": lambda: porcelain.clone(authenticated_url, ".", depth=1),
     "fetch": lambda: porcelain.fetch(".", "origin"),
-    "push": lambda: porcelain.push(".", "origin", "refs/heads/main"),
+    "push": push_main,
 }
 operations[operation]()

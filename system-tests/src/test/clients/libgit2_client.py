@@ -5,7 +5,15 @@ import sys
 import pygit2
 
 operation, url, token = sys.argv[1:]
-callbacks = pygit2.RemoteCallbacks(credentials=pygit2.UserPass("git", token))
+
+
+class CheckingCallbacks(pygit2.RemoteCallbacks):
+    def push_update_reference(self, refname, message):
+        if message is not None:
+            raise RuntimeError(f"{refname} was rejected: {message}")
+
+
+callbacks = CheckingCallbacks(credentials=pygit2.UserPass("git", token))
 
 
 def open_remote():

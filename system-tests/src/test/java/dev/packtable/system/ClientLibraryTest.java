@@ -6,6 +6,7 @@ import static dev.packtable.system.GitObjects.createTree;
 import static dev.packtable.system.ProtocolTestBase.MAIN;
 import static dev.packtable.system.TestClients.resolvePath;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.RepositoryName;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.eclipse.jgit.api.CloneCommand;
 import org.eclipse.jgit.api.Git;
+import org.eclipse.jgit.transport.RemoteRefUpdate;
 import org.eclipse.jgit.transport.UsernamePasswordCredentialsProvider;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +72,11 @@ class ClientLibraryTest {
         runOperation(client, "push", clone);
         source.setRef(MAIN, tip);
         source.assertMirroredBy(frontend.getGitUrl(repository));
+
+        repository = frontend.createRepository();
+        source.run("push", frontend.getGitUrl(repository), MAIN + ":" + MAIN + "/child");
+        clone.run("remote", "set-url", "origin", frontend.getGitUrl(repository));
+        assertThatThrownBy(() -> runOperation(client, "push", clone)).hasMessageContaining("refname conflict");
     }
 
     private RawObject appendCommit() {
@@ -125,9 +132,17 @@ class ClientLibraryTest {
             (operation.equals("clone") ? clone : clone.setDepth(1)).call().close();
         } else {
             try (Git git = Git.open(directory.toFile())) {
-                (operation.equals("fetch") ? git.fetch() : git.push())
-                        .setCredentialsProvider(credentials)
-                        .call();
+                if (operation.equals("fetch")) {
+                    git.fetch().setCredentialsProvider(credentials).call();
+                } else {
+                    RemoteRefUpdate update = git.push()
+                            .setCredentialsProvider(credentials)
+                            .call()
+                            .iterator()
+                            .next()
+                            .getRemoteUpdate(MAIN);
+                    assertThat(update.getStatus()).as("%s", update.getMessage()).isEqualTo(RemoteRefUpdate.Status.OK);
+                }
             }
         }
     }
