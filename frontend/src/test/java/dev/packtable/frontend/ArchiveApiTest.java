@@ -5,13 +5,19 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.packtable.store.MemoryPool;
+import dev.packtable.store.MemoryUse;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.table.KnownIssue;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The parts of an archive that depend on tags or on invalid attributes, and archives that fail. */
 final class ArchiveApiTest extends FrontendTestBase {
@@ -92,6 +98,74 @@ final class ArchiveApiTest extends FrontendTestBase {
                 "GET " + ARCHIVE_PATH + " HTTP/1.0\r\nAuthorization: Bearer " + ADMIN_TOKEN + "\r\n\r\n")) {
             return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
         }
+    }
+
+    @Test
+    void keepsLongPathsAndLinkTargets() throws Exception {
+        // In some of these paths, the last byte that fits in a tar header is a slash.
+        runScript("""
+        for top in a bb; do
+          path=$top/$(printf 'd/%.0s' $(seq 80))
+          mkdir -p $path && echo text >${path}file && ln -s ${path}file link-$top
+        done
+        git add -A && git commit -qm deep
+        """);
+        pushAll();
+
+        assertEqualsGitArchive(read("archive?revision=main&format=tar"));
+    }
+
+    @Test
+    void stalledArchivesLeaveMemoryForQueries() throws Exception {
+        pushLargeTree();
+        MemoryPool memory = frontend.store.getMemory();
+        List<Socket> downloads = new ArrayList<>();
+        try (var reservation = memory.createReservation(MemoryUse.QUERIES)) {
+            // Leaves the query memory of a small heap.
+            reservation.growTo(reservation.getLimitBytes() - (2 << 20));
+            for (int index = 0; index < 3; index++) {
+                downloads.add(startZipDownload());
+                downloads.getLast().getInputStream().skipNBytes(1 << 20);
+                read("diff?revision=main");
+            }
+        } finally {
+            for (Socket download : downloads) {
+                download.close();
+            }
+        }
+        waitUntil(() -> memory.getReservedBytes(MemoryUse.DOWNLOADS) == 0);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void stalledArchiveLeavesMemoryForAnother() throws Exception {
+        pushLargeTree();
+        frontend.store.fork(new RepositoryName("acme/app"), new RepositoryName("user/app"));
+        try (var reservation = frontend.store.getMemory().createReservation(MemoryUse.DOWNLOADS);
+                Socket download = startZipDownload()) {
+            // Leaves the memory of one zip file.
+            reservation.growTo(reservation.getLimitBytes() - (1 << 20));
+            download.getInputStream().skipNBytes(1 << 20);
+
+            TestFrontend.Response response = frontend.callApi("GET", "/repositories/user/app/-/archive?format=tar", "");
+
+            KnownIssue.assertFixed("the memory for downloads is not free", () -> response.assertStatus(200));
+        }
+    }
+
+    private void pushLargeTree() throws Exception {
+        runScript("for index in $(seq 1200); do : >file$index; done");
+        commitFile("last", generateRandomContent(16 << 20));
+        commitFile("text", "line\n".repeat(12_000));
+        pushAll();
+    }
+
+    private Socket startZipDownload() throws IOException {
+        Socket socket =
+                frontend.sendRaw("GET /api/v1%s/-/archive?format=zip HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n"
+                        .formatted(APP, ADMIN_TOKEN));
+        socket.setReceiveBufferSize(128 << 10);
+        return socket;
     }
 
     private void pushOversizedLink() throws Exception {

@@ -70,7 +70,7 @@ public record MemoryLayout(long limitBytes, long heapBytes, long heapCacheBytes)
     /** Returns what {@code use} may reserve of the pool. */
     public long getLimitBytes(MemoryUse use) {
         long shareBytes = switch (use) {
-            case REQUESTS, QUERIES, BUFFERS -> heapBytes / 6;
+            case REQUESTS, QUERIES, DOWNLOADS, BUFFERS -> heapBytes / 6;
             case RESPONSES -> heapBytes / 3;
             case DELTA_BASES, VERIFICATION -> heapBytes / 8;
             case INGEST -> heapBytes / 2;

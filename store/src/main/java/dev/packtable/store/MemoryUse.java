@@ -8,6 +8,8 @@ public enum MemoryUse {
     REQUESTS,
     /** The parsed objects and the results of API calls. */
     QUERIES,
+    /** The same for archives and large files, which last as long as their clients read. */
+    DOWNLOADS,
     /** The plans, offsets and prefetched chunks of large packs, and the buffers of requests that wait for a client. */
     RESPONSES,
     /** The content of objects. */

@@ -189,9 +189,23 @@ public final class RequestContext {
         }
     }
 
+    /** Releases {@code byteCount} bytes of {@link #reserveMemory}. */
+    public static void releaseMemory(long byteCount) {
+        if (CURRENT.isBound()) {
+            CURRENT.get().context.query.removeBytes(byteCount);
+        }
+    }
+
+    /** Counts the bytes of {@link #reserveMemory}, past and future, against {@code use}. No task may be running. */
+    public static void transferMemory(MemoryUse use) {
+        if (CURRENT.isBound()) {
+            CURRENT.get().context.query.transferTo(use);
+        }
+    }
+
     /** Returns a reader, for any thread, of what {@link #reserveMemory} has reserved. */
     public static LongSupplier getQueryBytesReader() {
-        return CURRENT.isBound() ? CURRENT.get().context.query.reservation::getSizeBytes : () -> 0;
+        return CURRENT.isBound() ? CURRENT.get().context.query::getReservedBytes : () -> 0;
     }
 
     /** Returns whether this thread may allocate heap buffers of {@code size} bytes. Does not wait. */
@@ -253,7 +267,7 @@ public final class RequestContext {
 
     /** Memory that grows in small amounts. It reserves whole steps, so a small request needs no reservation. */
     private final class Account {
-        private final MemoryPool.Reservation reservation;
+        private volatile MemoryPool.Reservation reservation;
         private final AtomicLong usedBytes = new AtomicLong();
 
         Account(MemoryUse use) {
@@ -267,6 +281,20 @@ public final class RequestContext {
                         "the request exceeds this front end's limit of " + limitBytes + " bytes of request memory");
             }
             reservation.growTo(usedBytes.addAndGet(Math.max(0, byteCount)) / ACCOUNT_STEP_BYTES * ACCOUNT_STEP_BYTES);
+        }
+
+        void removeBytes(long byteCount) {
+            reservation.shrinkTo(usedBytes.addAndGet(-byteCount) / ACCOUNT_STEP_BYTES * ACCOUNT_STEP_BYTES);
+        }
+
+        long getReservedBytes() {
+            return reservation.getSizeBytes();
+        }
+
+        void transferTo(MemoryUse use) {
+            reservation.close();
+            reservation = memory.createReservation(use);
+            addBytes(0);
         }
 
         void releaseAll() {

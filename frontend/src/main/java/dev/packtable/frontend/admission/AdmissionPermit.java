@@ -3,6 +3,7 @@ package dev.packtable.frontend.admission;
 import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.IoTask;
 import dev.packtable.store.MemoryPool;
+import dev.packtable.store.MemoryUse;
 import dev.packtable.store.RequestContext;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
@@ -38,6 +39,9 @@ public final class AdmissionPermit implements AutoCloseable {
      */
     public void acquireSlot(Workload workload) {
         releaseSlot();
+        if (workload == Workload.DOWNLOAD) {
+            RequestContext.transferMemory(MemoryUse.DOWNLOADS);
+        }
         FairQueue<AdmissionPermit> queue = controller.getQueue(workload);
         FairQueue.Claim<AdmissionPermit> claim = queue.claimSlot(controller.resolveKey(fairnessKey), this);
         synchronized (this) {

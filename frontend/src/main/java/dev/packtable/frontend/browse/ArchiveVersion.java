@@ -23,7 +23,10 @@ public final class ArchiveVersion {
 
     /** Returns an ID that changes whenever the archive does. */
     public static ObjectId compute(RepositoryBrowser browser, RevCommit commit) {
-        if (!mayUseSubstitution(browser.getReader(), commit)) {
+        boolean mayUseSubstitution = mayUseSubstitution(browser.getReader(), commit);
+        // The download can then be queued for minutes.
+        browser.getReader().releaseWorkingMemory();
+        if (!mayUseSubstitution) {
             return commit;
         }
         MessageDigest digest = Constants.newMessageDigest();

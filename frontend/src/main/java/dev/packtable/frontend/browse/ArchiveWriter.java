@@ -39,7 +39,7 @@ final class ArchiveWriter {
     private static final int SYMLINK_MODE = FileMode.TYPE_SYMLINK | 0777;
     private static final int BUFFER_BYTES = 64 << 10;
     private static final int BATCH_SIZE = 512;
-    /** Linux's PATH_MAX. The tar encoder takes time quadratic in the length of a path or link target. */
+    /** Linux's PATH_MAX. */
     private static final int MAX_PATH_BYTES = 4_096;
 
     @FunctionalInterface
@@ -86,8 +86,13 @@ final class ArchiveWriter {
         tar.setBigNumberMode(TarArchiveOutputStream.BIGNUMBER_POSIX);
         walkEntries((path, mode, content) -> {
             boolean isSymlink = mode == SYMLINK_MODE;
-            TarArchiveEntry entry =
-                    isSymlink ? new TarArchiveEntry(path, TarConstants.LF_SYMLINK) : new TarArchiveEntry(path);
+            TarArchiveEntry entry = new LongNameTarEntry(
+                    path,
+                    switch (mode) {
+                        case SYMLINK_MODE -> TarConstants.LF_SYMLINK;
+                        case DIRECTORY_MODE -> TarConstants.LF_DIR;
+                        default -> TarConstants.LF_NORMAL;
+                    });
             entry.setMode(mode & ~FileMode.TYPE_MASK);
             entry.setModTime(time);
             entry.setLinkName(isSymlink ? readLinkTarget(content) : "");
@@ -143,7 +148,9 @@ final class ArchiveWriter {
     private void exportEntry(String path, TreeEntry entry, EntryWriter writer) throws IOException {
         Attributes attributes = attributeStack.getAttributes(path, !entry.isBlob());
         String archivePath = path.isEmpty() ? directoryName : directoryName + "/" + path;
-        unwrittenDirectories.removeIf(directory -> !archivePath.startsWith(directory));
+        while (!unwrittenDirectories.isEmpty() && !archivePath.startsWith(unwrittenDirectories.getLast())) {
+            unwrittenDirectories.removeLast();
+        }
         while (!entry.isTree() && !unwrittenDirectories.isEmpty()) {
             writer.writeEntry(unwrittenDirectories.remove(), DIRECTORY_MODE, ExportedFile.EMPTY);
         }

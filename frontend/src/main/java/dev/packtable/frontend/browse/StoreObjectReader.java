@@ -96,6 +96,13 @@ final class StoreObjectReader extends ObjectReader {
         }
     }
 
+    /** Releases what earlier steps have reserved, before the request waits. */
+    void releaseWorkingMemory() {
+        knownObjects.clear();
+        RequestContext.releaseMemory(workingBytes);
+        workingBytes = 0;
+    }
+
     /** Makes a new object readable within this request. Nothing is stored. */
     ObjectId createObject(int type, byte[] content) {
         RequestContext.reserveMemory(content.length + OBJECT_OVERHEAD_BYTES);
