@@ -33,12 +33,16 @@ import org.eclipse.jgit.storage.pack.PackConfig;
 
 /** Presents the objects that some repositories reach to JGit, for one request. Holds no resources. Not thread-safe. */
 final class StoreObjectReader extends ObjectReader {
-    private static final int MAX_KNOWN_OBJECT_COUNT = 50_000;
+    private static final int MAX_BATCH_SIZE = 25_000;
+    private static final int MIN_KNOWN_OBJECT_LIMIT = 4_000;
+    private static final long KNOWN_OBJECT_BYTES = 200;
     private static final long OBJECT_OVERHEAD_BYTES = 300;
 
     private final List<Repository> repositories;
     private final Map<ObjectId, GitObject> knownObjects = new HashMap<>();
     private final Map<ObjectId, GitObject> createdObjects = new LinkedHashMap<>();
+    private int knownObjectLimit = MIN_KNOWN_OBJECT_LIMIT;
+    private int reservedObjectCount;
     private long workingBytes;
 
     StoreObjectReader(List<Repository> repositories) {
@@ -47,14 +51,23 @@ final class StoreObjectReader extends ObjectReader {
 
     /** Looks up objects that are about to be opened, which saves a storage round trip for each. */
     void prefetchObjects(Stream<ObjectId> ids) {
-        if (knownObjects.size() > MAX_KNOWN_OBJECT_COUNT) {
+        if (knownObjects.size() > knownObjectLimit) {
             knownObjects.clear();
         }
-        knownObjects.putAll(findObjects(ids.filter(id -> !knownObjects.containsKey(id)
+        List<ObjectId> batch = ids.filter(id -> !knownObjects.containsKey(id)
                         && !createdObjects.containsKey(id)
                         && !id.equals(ObjectId.zeroId()))
-                .limit(MAX_KNOWN_OBJECT_COUNT / 2)
-                .toList()));
+                .limit(MAX_BATCH_SIZE)
+                .distinct()
+                .toList();
+        // A large batch stays known while the caller makes smaller lookups.
+        knownObjectLimit = Math.max(knownObjectLimit, batch.size() + MIN_KNOWN_OBJECT_LIMIT);
+        int objectCount = knownObjects.size() + batch.size();
+        if (objectCount > reservedObjectCount) {
+            RequestContext.reserveMemory(KNOWN_OBJECT_BYTES * (objectCount - reservedObjectCount));
+            reservedObjectCount = objectCount;
+        }
+        knownObjects.putAll(findObjects(batch));
     }
 
     Optional<GitObject> findObject(ObjectId id) {
