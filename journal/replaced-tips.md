@@ -1,14 +1,35 @@
 # Fetches that race with a force push
 
-**This design was built and then removed.** It served objects that no ref reaches, and so weakened P6 instead of fixing the
-failure, which remains open. The text below describes the removed design.
+**Found by** a model tester, from public reports against other Git servers.
 
-## Problem
+## Fix for SSH
+
+An SSH command is one request, and P6 allows what the repository reached during the request. The server read the repository
+again for the fetch, and so lost the tip that it had advertised. `GitSession.openForFetch` still reads it again and checks access.
+If a want is no longer reachable, and the repository and its settings are the same, it serves the advertised state instead.
+A pack or another listing ends that. The cost is one more lookup of the wants when a ref has changed, and an idle command holds
+its state. `SshTransportTest.fetchGetsReplacedTipOnlyFromItsLastAdvertisement` shows it in both protocol versions.
+
+## Why HTTP has no fix
+
+Over HTTP the listing and the fetch are two requests. If the force push commits between them, no ref reaches the want at any
+instant of the fetch. P6 forbids that fetch to succeed, and git accepts no pack without its want. The server cannot make git list
+the refs again, and cannot delay the force push until the fetch, since it does not know whether one will follow.
+
+`--unshallow` of a replaced tip needs the line `unshallow ID` and the history of that commit's parents. Only the commit names its
+parents, and the client sends only its ID. Answering means reading an object that the repository does not reach, and shows that the
+pool has it. After a GC the commit is not stored at all. The client can fetch the parents by ID.
+
+## A design that was built and removed
+
+It served objects that no ref reaches, and so weakened P6.
+
+### Problem
 
 Of 300 clones beside 3 force pushes a second, 9 failed with "not our ref" in release 0.2.0. Stock git serves any object that it
 still stores in protocol v2. We cannot, because a pool holds the objects of other forks.
 
-## Options
+### Options
 
 | Option | Why not |
 | --- | --- |

@@ -169,6 +169,41 @@ final class SshTransportTest extends TransportTestBase {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false, PACK", "2, false, PACK", "2, true, not our ref"})
+    void fetchGetsReplacedTipOnlyFromItsLastAdvertisement(int version, boolean listsAgain, String expected)
+            throws Exception {
+        runGit("init -q -b main work");
+        String advertisedId = commitFile("file", "content");
+        pushAll();
+        frontend.callApi("PATCH", APP, "{'allow_force_push':true}").assertStatus(200);
+        String commandLine = environment.get("GIT_SSH_COMMAND") + " -o SetEnv=GIT_PROTOCOL=version=" + version + " -p "
+                + frontend.server.getSshPort().orElseThrow() + " git@127.0.0.1 git-upload-pack acme/app.git";
+        String listing = version == 2 ? TestFrontend.encodeLines("command=ls-refs", "0001", "0000") : "";
+        String fetch = version == 2
+                ? TestFrontend.encodeLines("command=fetch", "0001", "want " + advertisedId, "done", "0000")
+                : TestFrontend.encodeLines("want " + advertisedId, "0000", "done");
+        Process client = new ProcessBuilder(commandLine.split(" ")).start();
+        try {
+            try (OutputStream input = client.getOutputStream()) {
+                input.write(listing.getBytes(UTF_8));
+                input.flush();
+                PacketLineIn packets = new PacketLineIn(client.getInputStream());
+                String line;
+                do {
+                    line = packets.readString();
+                } while (!line.startsWith(advertisedId));
+                runGit("-C work commit -q --amend -m amended");
+                runGit("-C work push -q --force " + frontend.getGitUrl() + " main");
+                input.write(((listsAgain ? listing : "") + fetch).getBytes(UTF_8));
+            }
+
+            assertThat(client.getInputStream()).asString(UTF_8).contains(expected);
+        } finally {
+            client.destroyForcibly();
+        }
+    }
+
     @Test
     void repositoryThatBecomesPrivateSendsNoPackInARunningCommand() throws Exception {
         runGit("init -q -b main work");

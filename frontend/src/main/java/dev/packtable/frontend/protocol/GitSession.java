@@ -14,6 +14,9 @@ import dev.packtable.store.RequestContext;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Collection;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 
 /** One HTTP request or SSH command of a Git client. Not thread-safe. Closing it releases its admission slot. */
 public final class GitSession implements AutoCloseable {
@@ -26,6 +29,9 @@ public final class GitSession implements AutoCloseable {
     private final AdmissionPermit permit;
     private final PacketWriter writer;
     private Grant grant;
+
+    /** The state whose refs a fetch last listed in this conversation, until it has received a pack. */
+    private @Nullable Repository advertised;
 
     GitSession(GitProtocol protocol, ActiveRequest request, GitCall call, GitStreams streams, AdmissionPermit permit) {
         this.protocol = protocol;
@@ -97,7 +103,25 @@ public final class GitSession implements AutoCloseable {
         return repository;
     }
 
+    /** Like {@link #openRepository}, but returns the advertised state if a force push has since dropped one of {@code wants}. */
+    Repository openForFetch(Collection<ObjectId> wants) {
+        Repository current = openRepository(Workload.SMALL);
+        return advertised != null
+                        && advertised.getRefLogId().equals(current.getRefLogId())
+                        && !advertised.getVersion().equals(current.getVersion())
+                        && advertised.getSettings().equals(current.getSettings())
+                        && !current.findReachable(wants).containsAll(wants)
+                ? advertised
+                : current;
+    }
+
+    /** Ends a fetch, so that a later one gets only what the refs reach by then. */
+    void discardAdvertised() {
+        advertised = null;
+    }
+
     void writeRefs(Repository repository, RefFormat format) throws IOException {
+        advertised = call.service() == GitService.UPLOAD_PACK ? repository : null;
         protocol.getAdvertiser().writeRefs(new VisibleRefs(repository, grant), format, streams.output());
         writer.writeFlushPacket();
     }

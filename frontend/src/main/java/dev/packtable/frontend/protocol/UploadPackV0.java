@@ -1,6 +1,5 @@
 package dev.packtable.frontend.protocol;
 
-import dev.packtable.frontend.admission.Workload;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.Repository;
 import dev.packtable.store.ShallowUpdate;
@@ -47,7 +46,7 @@ final class UploadPackV0 {
         }
         reader.requireFlush();
         session.getRequest().setKind("negotiate");
-        Repository repository = session.openRepository(Workload.SMALL);
+        Repository repository = session.openForFetch(arguments.getWants());
         if (arguments.isDeepening()) {
             ShallowUpdate update = repository.computeShallowUpdate(arguments.createRequest(repository, List.of()));
             isUnshallowing = !update.unshallowIds().isEmpty();

@@ -76,9 +76,10 @@ final class UploadPackV2 {
         if (arguments.getWants().isEmpty() && !isWaitingForDone) {
             return;
         }
-        Repository repository = session.openRepository(Workload.SMALL);
+        Repository repository = session.openForFetch(arguments.getWants());
         boolean isNegotiating = isWaitingForDone || (!isDone && !haves.isEmpty());
         if (!isNegotiating || acknowledgeHaves(repository, isWaitingForDone)) {
+            session.discardAdvertised();
             sendPack(repository);
         }
     }
