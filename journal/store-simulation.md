@@ -20,14 +20,14 @@ None of them lost an object or a ref. Each has a direct test that failed before 
 | --- | --- | --- |
 | A push with a source was rejected as unconnected if its tip was already in the pool, and had a parent that only the source reached. | 1 of the first 100 seeds | `PushFromSourceTest` |
 | A tree walk that outlasted GC and the sweep reported a damaged index, and asked for verify. It is now told to retry. History queries had the same code. | 4 of 20,000 | `SweeperTest.treeWalkThatOutlastsItsIndexCellsIsToldToRetry` |
-| A large push failed with a `NullPointerException` in the same situation. | 9 of 20,000 | `SweeperTest.largePushThatOutlastsItsIndexCellsIsToldToRetry` |
+| A large push failed with a `NullPointerException` in the same situation. | 9 of 20,000 | `SweeperTest.largePushThatOutlastsItsParentIsRejected` |
 | A detach that the sweep had fenced went on copying. The copy had the source's settings by then, so a forced update ended the detach as an invalid request. | 2 of 20,000 | `DetacherTest.cancelledDetachDoesNotCopyAForcedUpdate` |
 | A complete push, or the copy of a cancelled detach, was rejected as unconnected after the sweep had deleted index cells of its snapshot. It is now told to retry. | 3 of about 20,000, after the changes below | `SweeperTest.completePushThatOutlastsSomeIndexCellsIsNotRejected` |
 | The thin pack of such a detach was called invalid, since its delta base had no index cell any more. | 2 of about 26,000 | `SweeperTest.thinPackForADeletedPoolIsNotCalledInvalid` |
 | The event feed withheld acknowledged changes. A slow writer replaced the mark of a renamed repository with one that had its former name, and after a detach neither that name nor the former member ID led to it. A mark is now keyed by its value. | 2 of about 50,000 | `EventFeedTest.slowPushDoesNotHideARenamedAndDetachedRepository` |
 | A push with a pack and a source failed with an internal error if GC had removed its delta base. Only retries checked for that, but such a push reads a new snapshot before its first attempt. | 1 of 100,000, in a second run after other changes had shifted the schedules | `PushRetryTest.pushWithASourceIsRejectedIfGcRemovedItsDeltaBase` |
 
-The model allows two other findings. A request that outlasts the grace period can miss an object that its repository has
+At first the model allowed two other findings, which were fixed later ([one](swept-index-cells.md), [two](thin-base-in-pack.md)). A request that outlasts the grace period can miss an object that its repository has
 lost since the snapshot. A thin pack can be rejected if the repository loses a delta base during the push, even though
 the pack holds that base too.
 

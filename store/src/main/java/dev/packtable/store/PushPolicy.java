@@ -12,4 +12,9 @@ public interface PushPolicy {
 
     /** Throws if the pusher has lost its access. It runs just before each attempt to commit. */
     default void checkAccess() {}
+
+    /** Returns whether the pusher may read the source of {@link Repository#pushFrom} even if that is private. */
+    default boolean canReadPrivateSource() {
+        return false;
+    }
 }

@@ -76,7 +76,8 @@ class AccessRuleTest {
 
         assertThatThrownBy(() ->
                         fork.pushFrom(publicSource, createRequest(new RefCommand(MAIN, ObjectId.zeroId(), commit))))
-                .hasMessageContaining("became private");
+                .isInstanceOf(RepositoryNotFoundException.class);
+        assertThat(fixture.store.open(FORK).findRef(MAIN)).isEmpty();
     }
 
     @Test

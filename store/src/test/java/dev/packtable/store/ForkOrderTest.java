@@ -4,21 +4,14 @@ import static dev.packtable.store.StoreFixture.FORK;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,36 +26,6 @@ class ForkOrderTest {
             callIndex++;
         }
         assertThat(callIndex).isGreaterThan(2);
-    }
-
-    /** Another push starts before each table call of the fork, and runs until it has committed or is paused. */
-    @Test
-    void forkSucceedsDuringConstantPushes(@TempDir Path directory) throws Exception {
-        StoreFixture fixture = new StoreFixture(directory);
-        ObjectId base = fixture.history.createCommit(Map.of("a", "a"));
-        fixture.push(UPSTREAM, MAIN, base);
-        List<FutureTask<RefResult>> pushes = new CopyOnWriteArrayList<>();
-        AtomicInteger callCount = new AtomicInteger();
-        try (RepositoryStore store = fixture.createHookedStore(() -> {
-            String tagName = "refs/tags/v" + callCount.incrementAndGet();
-            FutureTask<RefResult> push =
-                    new FutureTask<>(() -> StoreFixture.pushPack(fixture.store.open(UPSTREAM), tagName, base, null));
-            pushes.add(push);
-            Thread thread = Thread.startVirtualThread(push);
-            await().pollInterval(Duration.ofMillis(1)).until(() -> push.isDone() || isPaused(thread));
-        })) {
-            assertThat(store.fork(UPSTREAM, FORK).listRefs("refs/tags/", "")).isNotEmpty();
-        }
-        for (FutureTask<RefResult> push : pushes) {
-            assertThat(push.get()).isEqualTo(StoreFixture.UPDATED);
-        }
-    }
-
-    private static boolean isPaused(Thread thread) {
-        return Stream.of(thread.getStackTrace())
-                .map(StackTraceElement::getMethodName)
-                .toList()
-                .containsAll(List.of("awaitEnd", "sleep"));
     }
 
     /** Returns whether the fork was still absent before its table call of {@code callIndex}. */

@@ -1,13 +1,10 @@
 package dev.packtable.store;
 
 import static dev.packtable.store.MaintenanceTask.DETACH;
-import static dev.packtable.store.MaintenanceTask.GC;
 import static dev.packtable.store.StoreFixture.FORK;
 import static dev.packtable.store.StoreFixture.MAIN;
-import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static dev.packtable.store.StoreFixture.fetchPack;
-import static dev.packtable.store.StoreFixture.pushPack;
 import static dev.packtable.table.KnownIssue.assertFixed;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,21 +16,18 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.layout.TestPack;
+import dev.packtable.store.maintenance.TestMaintenance;
 import dev.packtable.table.KnownIssue;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.memory.InMemoryMetadataTable;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
@@ -113,77 +107,6 @@ class KnownRequestIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
-    void pushSurvivesDetach() throws IOException {
-        ObjectId tip = history.createCommit(Map.of("b", "b"), base);
-        byte[] pack = history.createThinPack(List.of(tip), List.of(base));
-        Repository repository = fixture.store.open(UPSTREAM);
-        fixture.runMaintenance(UPSTREAM, DETACH);
-
-        assertFixed(
-                "detached or deleted during the request",
-                () -> assertThat(pushPack(repository, MAIN, tip, pack)).isEqualTo(UPDATED));
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
-    void unconnectedPushIsRejectedAfterGc() throws IOException {
-        ObjectId topic = history.createCommit(Map.of("b", TestHistory.createText(2)), base);
-        ObjectId tip = history.createCommit(Map.of("b", TestHistory.createText(2) + "edit"), topic);
-        byte[] pack = history.createThinPack(List.of(tip), List.of(topic));
-        fixture.push(UPSTREAM, TOPIC, history.createCommit(Map.of("unrelated", "unrelated"), base));
-        Repository repository = fixture.store.open(UPSTREAM);
-        collectTopic();
-
-        assertFixed(
-                "GC removed objects of the pool",
-                () -> assertThatThrownBy(() -> pushPack(repository, MAIN, tip, pack))
-                        .isInstanceOf(InvalidRequestException.class));
-    }
-
-    /** The pack is a chain of deltas from the blob of {@code main}. The topic also reaches the blobs inside the chain. */
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
-    void thinPushUsesItsOwnDeltaBase() throws IOException {
-        String text = TestHistory.createText(1);
-        Map<String, String> versions = new HashMap<>();
-        TestPack pack = new TestPack();
-        for (int index = 0; index < 20; index++) {
-            String version = text + "x".repeat(index);
-            versions.put("version" + index, version);
-            pack.addDelta(history.createBlob(version), TestPack.createDelta(version.length(), 1, new byte[] {'x'}));
-        }
-        ObjectId newBlob = history.createBlob(text + "x".repeat(versions.size()));
-        fixture.push(UPSTREAM, TOPIC, history.createCommit(versions, base));
-        Repository repository = fixture.store.open(UPSTREAM);
-        PushPolicy collectBeforeCommit = _ -> {
-            collectTopic();
-            return Map.of();
-        };
-        var commands = List.of(new RefCommand("refs/tags/blob", ObjectId.zeroId(), newBlob));
-
-        List<RefResult> results = repository.push(
-                new PushRequest(commands, false, /* isAdmin= */ true, collectBeforeCommit, "test"),
-                new ByteArrayInputStream(pack.toBytes()),
-                ProgressListener.NONE);
-
-        assertFixed("missing necessary objects", () -> assertThat(results).containsExactly(UPDATED));
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
-    void deletionSucceedsDuringConstantPushes() {
-        AtomicInteger pushCount = new AtomicInteger();
-        try (RepositoryStore store = fixture.createHookedStore(() -> {
-            if (!fixture.store.list("", "", 1).isEmpty()) {
-                updateRef("refs/tags/" + pushCount.incrementAndGet(), base);
-            }
-        })) {
-            assertFixed("conflicted with other writes", () -> store.delete(UPSTREAM));
-        }
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
     void mergeCommitsDoNotExpandInStorage() throws IOException {
         ObjectId everyOtherFile =
                 history.createCommit(createFiles(IntStream.range(0, 2_000).map(index -> 2 * index)));
@@ -202,6 +125,21 @@ class KnownRequestIssuesTest {
         assertFixed(
                 "[stored bytes]",
                 () -> assertThat(getStoredBytes()).as("stored bytes").isLessThanOrEqualTo(maxBytes));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void readSurvivesSweepOfThePoolThatADetachLeft() throws IOException {
+        try (RepositoryStore store = fixture.createColdStore()) {
+            Repository repository = store.open(UPSTREAM);
+            TestMaintenance.deletePoolAfter(fixture, () -> fixture.runMaintenance(UPSTREAM, DETACH));
+            TestMaintenance.sweepTwice(fixture);
+
+            assertFixed(
+                    "was deleted",
+                    () -> assertThat(repository.findObject(base).orElseThrow().openStream())
+                            .hasBinaryContent(history.readObject(base)));
+        }
     }
 
     private static String formatSettings(int pin) {
@@ -236,19 +174,5 @@ class KnownRequestIssuesTest {
 
     private long getStoredBytes() {
         return fixture.store.open(UPSTREAM).getPoolStatistics().storedBytes();
-    }
-
-    private void collectTopic() {
-        updateRef(TOPIC, ObjectId.zeroId());
-        assertThat(fixture.runMaintenance(UPSTREAM, GC).removedObjectCount()).isPositive();
-    }
-
-    private void updateRef(String name, ObjectId newId) {
-        try {
-            assertThat(pushPack(fixture.store.open(UPSTREAM), name, newId, null))
-                    .isEqualTo(UPDATED);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

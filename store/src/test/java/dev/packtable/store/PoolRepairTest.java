@@ -81,6 +81,16 @@ class PoolRepairTest {
     }
 
     @Test
+    void repairSucceedsDuringConstantPushesToAnotherMember() throws Exception {
+        damageFork(ObjectState.DEAD);
+
+        try (ConstantPushes pushes = new ConstantPushes(fixture, base)) {
+            assertRepaired(pushes.store.runMaintenance(FORK, Set.of(VERIFY), ProgressListener.NONE), FORK);
+            pushes.assertAllApplied();
+        }
+    }
+
+    @Test
     void leavesConsistentRepositoryUnchanged() {
         RepositoryVersion version = fixture.store.open(FORK).getVersion();
 

@@ -10,7 +10,6 @@ import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.table.CellKey;
-import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -82,7 +81,7 @@ class RefLogTest {
 
         fixture.runMaintenance(UPSTREAM, MaintenanceTask.DETACH);
 
-        assertThatThrownBy(() -> openedEarlier.readRefLog(0, 100, _ -> {})).isInstanceOf(UnavailableException.class);
+        assertThat(openedEarlier.readRefLog(0, 100, _ -> {})).isNotEmpty().isEqualTo(listEntries(0));
     }
 
     @Test

@@ -3,7 +3,7 @@ package dev.packtable.table;
 import org.jspecify.annotations.Nullable;
 
 /** The only failure that means "retry later": a lost quorum, overload, a full disk or an expired deadline. */
-public sealed class UnavailableException extends RuntimeException permits MissingCellException {
+public class UnavailableException extends RuntimeException {
     public UnavailableException(String message) {
         super(message);
     }

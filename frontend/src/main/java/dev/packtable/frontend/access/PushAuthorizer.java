@@ -34,6 +34,7 @@ public final class PushAuthorizer {
             Repository repository, Grant grant, Supplier<Grant> grantReader, Proposal proposal) {
         return createRequest(
                 repository,
+                repository,
                 grant,
                 grantReader,
                 proposal,
@@ -45,6 +46,7 @@ public final class PushAuthorizer {
     /** Throws if there are {@code forcedRefNames} and {@code grant} lacks admin permission. */
     public PushRequest createRequest(
             Repository repository,
+            Repository source,
             Grant grant,
             Supplier<Grant> grantReader,
             Proposal proposal,
@@ -64,6 +66,11 @@ public final class PushAuthorizer {
             @Override
             public void checkAccess() {
                 grantReader.get().requirePermission(isAdmin ? Permission.ADMIN : Permission.WRITE, repository);
+            }
+
+            @Override
+            public boolean canReadPrivateSource() {
+                return grantReader.get().allows(Permission.READ, source);
             }
         };
         return new PushRequest(

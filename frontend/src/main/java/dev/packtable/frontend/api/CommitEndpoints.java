@@ -27,6 +27,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -144,9 +145,11 @@ final class CommitEndpoints {
             throws IOException {
         PushRequest request = pushAuthorizer.createRequest(
                 browsers.target().getRepository(),
+                browsers.source().getRepository(),
                 call.grant(),
                 call::readCurrentGrant,
-                new PushAuthorizer.Proposal(List.of(command), true, List.of()));
+                new PushAuthorizer.Proposal(List.of(command), true, List.of()),
+                Set.of());
         RefEndpoints.requireUpdated(
                 request.commands(),
                 browsers.target()

@@ -115,6 +115,7 @@ final class RefEndpoints {
         permissionCheck.accept(repository);
         PushRequest request = pushAuthorizer.createRequest(
                 repository,
+                source == null ? repository : source,
                 call.grant(),
                 call::readCurrentGrant,
                 new PushAuthorizer.Proposal(commands, true, List.of()),

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;
@@ -13,7 +14,6 @@ import dev.packtable.table.ContentTable;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.MissingCellException;
 import dev.packtable.table.RepairReport;
-import dev.packtable.table.UnavailableException;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -210,7 +210,7 @@ public final class ChunkStore {
     private RuntimeException classifyAbsence(CellKey key, RuntimeException failure) {
         return isReferenced.test(WriteId.parse(key.column()))
                 ? failure
-                : new UnavailableException(
+                : new StaleSnapshotException(
                         "the request outlasted the grace period of data that maintenance has replaced", failure);
     }
 }

@@ -91,9 +91,13 @@ public final class TreeWalker {
 
     /** Reads the trees in batches of bounded size, since each entry briefly takes heap objects. */
     private List<Children> readChildren(List<ChildrenKey> keys) {
-        Int2ObjectMap<ObjectInfo> infos = new PoolObjects(pool)
-                .readInfos(RoaringBitmap.bitmapOfUnordered(
-                        keys.stream().mapToInt(ChildrenKey::treeNumber).toArray()));
+        RoaringBitmap trees = RoaringBitmap.bitmapOfUnordered(
+                keys.stream().mapToInt(ChildrenKey::treeNumber).toArray());
+        if (pool.isSuccessor()) {
+            // The children of a dead tree may have been pushed again, under numbers that the request's state lacks.
+            pool.checkLive(trees);
+        }
+        Int2ObjectMap<ObjectInfo> infos = new PoolObjects(pool).readInfos(trees);
         List<Children> children = new ArrayList<>();
         int batchBytes = 0;
         for (int i = 0; i < keys.size(); i++) {

@@ -5,6 +5,7 @@ import dev.packtable.store.RequestContext;
 import dev.packtable.store.TreeEntry;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.refs.RepositoryState;
@@ -20,8 +21,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.AbbreviatedObjectId;
@@ -50,13 +51,12 @@ public final class GraphHistory implements History {
                 .map(RepositoryState::getPool)
                 .max(Comparator.comparingLong(read -> read.getManifest().getVersion()))
                 .orElseThrow();
-        reader = new HistoryReader(pool, this::isReachable);
+        reader = new HistoryReader(pool, members);
     }
 
     @Override
     public List<ObjectId> findMergeBases(ObjectId commit, List<ObjectId> others) {
-        List<GraphNode> candidates = new ArrayList<>();
-        walkRange(commit, others, candidates::add);
+        List<GraphNode> candidates = walkRange(commit, others).boundary();
         candidates.sort(Comparator.comparingInt(GraphNode::getGeneration).reversed());
         List<GraphNode> bases = new ArrayList<>();
         RoaringBitmap superseded = new RoaringBitmap();
@@ -76,7 +76,7 @@ public final class GraphHistory implements History {
 
     @Override
     public int countCommits(ObjectId tip, ObjectId excluded) {
-        return walkRange(tip, List.of(excluded), _ -> {});
+        return walkRange(tip, List.of(excluded)).commitCount();
     }
 
     @Override
@@ -128,15 +128,18 @@ public final class GraphHistory implements History {
 
     @Override
     public Map<ObjectId, Integer> findByPrefix(AbbreviatedObjectId prefix) {
-        return findByPrefix(prefix, this::isReachable);
+        return findByPrefix(prefix, reader::isReachable);
     }
 
     private Map<ObjectId, Integer> findByPrefix(AbbreviatedObjectId prefix, IntPredicate isIncluded) {
-        Map<ObjectId, Integer> types = new HashMap<>();
-        pool.getIndex()
-                .findByPrefix(pool.getId(), prefix, isIncluded)
-                .forEach((id, object) -> types.put(id, object.type()));
-        return types;
+        Map<ObjectId, NumberedObject> found = pool.getIndex().findByPrefix(pool.getId(), prefix, isIncluded);
+        members.stream()
+                .distinct()
+                .forEach(member -> found.putAll(member.getRemovedObjects().findMatching(id -> id.startsWith(prefix))));
+        return found.entrySet().stream()
+                .filter(match -> isIncluded.test(match.getValue().number()))
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, match -> match.getValue().type()));
     }
 
     @Override
@@ -155,24 +158,24 @@ public final class GraphHistory implements History {
         return id.abbreviate(length).name();
     }
 
-    private boolean isReachable(int number) {
-        return members.stream().anyMatch(member -> member.getReachable().contains(number));
-    }
-
-    /** Counts the commits that only {@code tip} reaches, and visits the shared commits at which that walk ends. */
-    private int walkRange(ObjectId tip, List<ObjectId> excludedTips, Consumer<GraphNode> boundaryVisitor) {
+    /** Counts the commits that only {@code tip} reaches, and lists the shared commits at which that walk ends. */
+    private CommitRange walkRange(ObjectId tip, List<ObjectId> excludedTips) {
         RoaringBitmap excluded = new RoaringBitmap();
         excludedTips.forEach(id -> reader.addReachable(excluded, reader.getCommit(id)));
-        RoaringBitmap included = new RoaringBitmap();
-        new Graph(pool).walkCommits(RoaringBitmap.bitmapOf(reader.getCommit(tip).getNumber()), commit -> {
-            RequestContext.checkCancelled();
-            if (excluded.contains(commit.getNumber())) {
-                boundaryVisitor.accept(commit);
-                return false;
-            }
-            return included.checkedAdd(commit.getNumber());
+        int tipNumber = reader.getCommit(tip).getNumber();
+        return pool.callRelocating(current -> {
+            RoaringBitmap included = new RoaringBitmap();
+            List<GraphNode> boundary = new ArrayList<>();
+            new Graph(current).walkCommits(RoaringBitmap.bitmapOf(tipNumber), commit -> {
+                RequestContext.checkCancelled();
+                if (excluded.contains(commit.getNumber())) {
+                    boundary.add(commit);
+                    return false;
+                }
+                return included.checkedAdd(commit.getNumber());
+            });
+            return new CommitRange(included.getCardinality(), boundary);
         });
-        return included.getCardinality();
     }
 
     private static @Nullable PathCursor findUnchangedParent(PathCursor cursor) {
@@ -198,6 +201,8 @@ public final class GraphHistory implements History {
         cursor.resolveNumber();
         return new Version(reader.exportId(cursor.getCommit()), cursor.getEntry());
     }
+
+    private record CommitRange(int commitCount, List<GraphNode> boundary) {}
 
     /** Every visitor of a repository's front page asks for the same entries, whose walk can span all of history. */
     private record LastCommitsKey(PoolId pool, int commit, String directory, Set<String> names)

@@ -10,6 +10,7 @@ import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchSpace;
@@ -17,7 +18,6 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -26,20 +26,20 @@ final class HistoryReader {
     static final int NO_NUMBER = -1;
 
     private final Pool pool;
-    private final Graph graph;
-    private final PoolObjects objects;
-    private final IntPredicate isReachable;
+    private final List<RepositoryState> members;
 
-    HistoryReader(Pool pool, IntPredicate isReachable) {
+    HistoryReader(Pool pool, List<RepositoryState> members) {
         this.pool = pool;
-        this.isReachable = isReachable;
-        graph = new Graph(pool);
-        objects = new PoolObjects(pool);
+        this.members = members;
+    }
+
+    boolean isReachable(int number) {
+        return members.stream().anyMatch(member -> member.getReachable().contains(number));
     }
 
     GraphNode getCommit(int number) {
         RequestContext.checkCancelled();
-        return graph.getNode(number);
+        return pool.callRelocating(current -> new Graph(current).getNode(number));
     }
 
     GraphNode getCommit(ObjectId id) {
@@ -58,7 +58,11 @@ final class HistoryReader {
     }
 
     Map<ObjectId, NumberedObject> findObjects(Collection<ObjectId> ids) {
-        return pool.getIndex().find(pool.getId(), ids, isReachable);
+        Map<ObjectId, NumberedObject> found = pool.getIndex().find(pool.getId(), ids, this::isReachable);
+        members.stream()
+                .takeWhile(_ -> !found.keySet().containsAll(ids))
+                .forEach(member -> member.getRemovedObjects().completeLookup(ids, found));
+        return found;
     }
 
     /**
@@ -67,10 +71,10 @@ final class HistoryReader {
      */
     int resolveNumber(ObjectId id, int neighbor) {
         if (neighbor != NO_NUMBER && !pool.getIndex().isCached(pool.getId(), id)) {
-            byte[] localIndex =
-                    pool.getChunks().read(pool.locate(neighbor).chunk().index());
+            byte[] localIndex = pool.callRelocating(current ->
+                    current.getChunks().read(current.locate(neighbor).chunk().index()));
             ObjectInfo.findByIdPrefix(localIndex, IntSet.of(ObjectInfo.getIdPrefix(id)))
-                    .filter(object -> isReachable.test(object.number()))
+                    .filter(object -> isReachable(object.number()))
                     .forEach(object -> pool.getIndex()
                             .addToCache(pool.getId(), object.id(), new NumberedObject(object.number(), object.type())));
         }
@@ -83,13 +87,17 @@ final class HistoryReader {
 
     /** Returns an empty cursor for {@link #NO_NUMBER}. */
     TreeCursor readTree(int number) {
-        return new TreeCursor(number == NO_NUMBER ? new byte[0] : ScratchSpace.toArray(objects.readContent(number)));
+        return new TreeCursor(
+                number == NO_NUMBER
+                        ? new byte[0]
+                        : ScratchSpace.toArray(
+                                pool.callRelocating(current -> new PoolObjects(current).readContent(number))));
     }
 
     /** Adds what {@code commit} reaches to {@code closure}. */
     void addReachable(RoaringBitmap closure, GraphNode commit) {
         long oldBytes = closure.getLongSizeInBytes();
-        graph.addReachable(closure, commit);
+        pool.runRelocating(current -> new Graph(current).addReachable(closure, commit));
         RequestContext.reserveMemory(Math.max(0, closure.getLongSizeInBytes() - oldBytes));
     }
 

@@ -7,10 +7,12 @@ import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.RepositorySettings;
+import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.format.Limits;
 import dev.packtable.store.refs.RefNames;
 import dev.packtable.store.refs.RefSet;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.table.UnavailableException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -118,7 +120,12 @@ final class CommandSet {
     void applyPolicy(Supplier<PendingPush> push) {
         if (!isPolicyApplied && !pending.isEmpty()) {
             isPolicyApplied = true;
-            request.policy().findRejections(push.get()).forEach(rejections::putIfAbsent);
+            try {
+                request.policy().findRejections(push.get()).forEach(rejections::putIfAbsent);
+            } catch (StaleSnapshotException e) {
+                // Another attempt would commit without a verdict.
+                throw new UnavailableException(String.valueOf(e.getMessage()), e);
+            }
             removeRejected();
         }
     }

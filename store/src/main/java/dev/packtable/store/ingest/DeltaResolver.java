@@ -9,11 +9,11 @@ import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.Limits;
+import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.fsck.HeaderRules;
 import dev.packtable.store.fsck.TreeRules;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.pack.ColdPoolPrefetch;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Parallel;
@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
@@ -33,40 +34,44 @@ final class DeltaResolver {
 
     private static final int ROOT_BATCH_SIZE = 8;
 
-    private final RepositoryState state;
+    private final ObjectHasher hasher;
     private final SpooledPack pack;
     private final DeltaChildren children;
     private final PushDefects defects;
     private final ProgressCounter progress;
 
     DeltaResolver(
-            RepositoryState state,
+            ObjectHasher hasher,
             SpooledPack pack,
             DeltaChildren children,
             PushDefects defects,
             ProgressListener listener) {
         this.defects = defects;
-        this.state = state;
+        this.hasher = hasher;
         this.pack = pack;
         this.children = children;
         progress = new ProgressCounter(listener, "Resolving objects", pack.getEntryCount());
     }
 
-    void resolveAll() {
+    /** Resolves the entries whose chains end in the pack. */
+    void resolveSelfContained() {
         int[] wholeEntries = IntStream.range(0, pack.getEntryCount())
                 .filter(entry -> pack.getType(entry) != 0)
                 .toArray();
         resolveFromRoots(wholeEntries.length, (pending, i) -> pending.push(wholeEntries[i]));
+    }
 
-        // A thin pack's base must be reachable from this repository. Being in the pool is not enough.
-        var bases = List.copyOf(new ColdPoolPrefetch(state)
-                .findReachable(children.listMissingBases())
-                .entrySet());
+    /** Resolves all other entries. {@code basesById} are the missing bases that {@code state} reaches. */
+    void resolveThin(RepositoryState state, Map<ObjectId, NumberedObject> basesById) {
+        var bases = List.copyOf(basesById.entrySet());
         if (!isParallel() && !bases.isEmpty()) {
-            state.getPool().prefetchRecentPushes(state.getReachable());
-            new PoolObjects(state.getPool())
-                    .prefetch(
-                            bases.stream().map(base -> base.getValue().number()).toList());
+            state.getPool().runRelocating(pool -> {
+                pool.prefetchRecentPushes(state.getReachable());
+                new PoolObjects(pool)
+                        .prefetch(bases.stream()
+                                .map(base -> base.getValue().number())
+                                .toList());
+            });
         }
         resolveFromRoots(bases.size(), (pending, i) -> {
             NumberedObject base = bases.get(i).getValue();
@@ -74,7 +79,6 @@ final class DeltaResolver {
         });
         List<ObjectId> missingBases = children.listMissingBases();
         if (!missingBases.isEmpty()) {
-            state.getPool().checkIndexCellsRetained(state.getReachable()::contains);
             throw new InvalidRequestException("the pack has unresolved deltas: base "
                     + Collections.min(missingBases).name() + " is missing");
         }
@@ -107,7 +111,7 @@ final class DeltaResolver {
             Limits.checkObjectSize(pack.getObjectSize(entry), Limits.MAX_NON_BLOB_BYTES);
         }
         ByteBuffer content = reader.read(entry);
-        ObjectId id = state.getPool().getHasher().computeId(type, content);
+        ObjectId id = hasher.computeId(type, content);
         switch (type) {
             case OBJ_TREE -> rules.checkTree(ScratchSpace.toArray(content), defects.forObject(type, id));
             case OBJ_COMMIT -> HeaderRules.checkCommit(ScratchSpace.toArray(content), defects.forObject(type, id));

@@ -2,15 +2,27 @@ package dev.packtable.store.ingest;
 
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.format.PackHeader;
+import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.maintenance.IndexRebuild;
+import dev.packtable.store.pack.ColdPoolPrefetch;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.runtime.Backoff;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** Reads a client's pack into a spool, and resolves, hashes and checks its objects. Stores nothing. */
-record PackIngester(SpooledPack pack, long maxPackBytes, PushDefects defects, ProgressListener progress) {
+record PackIngester(
+        SpooledPack pack,
+        ThinBases bases,
+        long maxPackBytes,
+        PushDefects defects,
+        UnaryOperator<RepositoryState> refresher,
+        ProgressListener progress) {
     private static final Duration MAX_STATE_AGE = Duration.ofSeconds(1);
 
     /** Reads what follows {@code header}, and returns the state in which the bases of a thin pack were found. */
@@ -20,15 +32,28 @@ record PackIngester(SpooledPack pack, long maxPackBytes, PushDefects defects, Pr
         DeltaChildren deltas = PackScanner.scanEntries(header, input, pack, maxPackBytes);
         // A slow upload can outlast the segments that the state names.
         RepositoryState state = pack.getRuntime().getMonotonicNanos() - startNanos > MAX_STATE_AGE.toNanos()
-                ? initialState.refresh()
+                ? refresher.apply(initialState)
                 : initialState;
         if (IndexRebuild.isDue(state.getPool())) {
             IndexRebuild.rebuildIndex(state.getPool());
-            state = state.refresh();
+            state = refresher.apply(state);
         }
-        pack.setPool(state.getPool());
         defects.setState(state);
-        new DeltaResolver(state, pack, deltas, defects, progress).resolveAll();
-        return state;
+        DeltaResolver resolver = new DeltaResolver(state.getPool().getHasher(), pack, deltas, defects, progress);
+        resolver.resolveSelfContained();
+        // A thin pack's base must be reachable from this repository. Being in the pool is not enough.
+        BaseLookup lookup = new Backoff(pack.getRuntime(), "the push")
+                .retryWhileStale(
+                        state,
+                        refresher,
+                        current -> new BaseLookup(
+                                current, new ColdPoolPrefetch(current).findReachable(deltas.listMissingBases())));
+        pack.setPool(lookup.state().getPool());
+        defects.setState(lookup.state());
+        bases.recordBases(lookup.state().getId().pool(), lookup.bases());
+        resolver.resolveThin(lookup.state(), lookup.bases());
+        return lookup.state();
     }
+
+    private record BaseLookup(RepositoryState state, Map<ObjectId, NumberedObject> bases) {}
 }

@@ -1,8 +1,10 @@
 package dev.packtable.store.ingest;
 
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.maintenance.IndexRebuild;
 import dev.packtable.store.pool.Pool;
+import dev.packtable.store.refs.PushPause;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.StagedRefs;
 import dev.packtable.store.runtime.RarePath;
@@ -12,10 +14,14 @@ import org.jspecify.annotations.Nullable;
 record PushAttempt(
         PushSnapshot snapshot,
         PackIndex packIndex,
+        ThinBases bases,
         PushDefects defects,
         String subject,
         SegmentStager stager,
+        PushPause pause,
         ProgressListener listener) {
+    private static final int MAX_CACHED_TIP_COUNT = 32;
+
     sealed interface Result {}
 
     record Finished(PushOutcome outcome) implements Result {}
@@ -37,10 +43,19 @@ record PushAttempt(
     }
 
     Result run(Retry retry) {
+        CommandSet commands = new CommandSet(retry.commands());
+        try {
+            return applyCommands(commands, retry);
+        } catch (StaleSnapshotException _) {
+            return Retry.fromStart(commands, /* isFirst= */ false);
+        }
+    }
+
+    private Result applyCommands(CommandSet commands, Retry retry) {
         RepositoryState state = snapshot.state();
         Pool pool = snapshot.getPool();
-        CommandSet commands = new CommandSet(retry.commands());
         commands.checkAgainst(state);
+        cacheOldTips(commands);
         StagedPush earlier = retry.staged();
         if (earlier != null) {
             commands.rejectNonFastForwards(state, earlier.nonFastForwardRefs());
@@ -51,7 +66,7 @@ record PushAttempt(
             }
             pool.getRuntime().recordPath(RarePath.PUSH_DISCARDS_STAGED_WORK);
         }
-        if (!packIndex.getPack().hasAllBases()) {
+        if (!bases.tryBind(state)) {
             commands.rejectIf(_ -> true, "missing necessary objects");
         }
         if (commands.getPending().isEmpty()) {
@@ -81,6 +96,15 @@ record PushAttempt(
                 : commit(commands, staged, null);
     }
 
+    /** An old tip is usually a parent of the pushed commits, and its ref has its number. */
+    private void cacheOldTips(CommandSet commands) {
+        Pool pool = snapshot.getPool();
+        commands.getPending().stream()
+                .limit(MAX_CACHED_TIP_COUNT)
+                .flatMap(command -> snapshot.state().getRefs().find(command.name()).stream())
+                .forEach(ref -> pool.getIndex().addToCache(pool.getId(), ref.getId(), ref.getTarget()));
+    }
+
     /** A resent tip is a duplicate, and under a new number it would fail the fast-forward check. */
     private boolean hasOldTip(CommandSet commands) {
         return commands.getPending().stream()
@@ -96,7 +120,7 @@ record PushAttempt(
         PushCommitter committer = new PushCommitter(snapshot.state(), staged, subject);
         StagedRefs refs = committer.stageRefs(earlierRefs);
         commands.checkAccess();
-        return committer.tryCommit(refs)
+        return committer.tryCommit(refs, pause)
                 ? new Finished(new PushOutcome(commands.getResults(), snapshot.state(), staged.hasDroppedHistory()))
                 : new Retry(commands, /* isFirst= */ false, staged, refs);
     }

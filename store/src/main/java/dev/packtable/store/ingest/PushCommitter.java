@@ -8,6 +8,7 @@ import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.refs.PushPause;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RefOverlay;
 import dev.packtable.store.refs.RefTargetCheck;
@@ -40,7 +41,7 @@ record PushCommitter(RepositoryState state, StagedPush push, String subject) {
     }
 
     /** Returns false after a conflict. {@code refs} is the result of {@link #stageRefs}. */
-    boolean tryCommit(@Nullable StagedRefs refs) {
+    boolean tryCommit(@Nullable StagedRefs refs, PushPause pause) {
         Pool pool = state.getPool();
         PoolWrite write = state.startWrite().rescue(() -> push.computeReachable(pool));
         if (refs == null) {
@@ -60,7 +61,7 @@ record PushCommitter(RepositoryState state, StagedPush push, String subject) {
             write.put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY);
         }
         checkPublishedRefs(refs);
-        if (!write.tryCommit()) {
+        if (!(refs == null ? write.tryCommit() : pause.tryCommit(write, state))) {
             return false;
         }
         push.segment().ifPresent(segment -> segment.onPublished(pool));

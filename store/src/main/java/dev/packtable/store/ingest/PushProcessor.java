@@ -3,17 +3,20 @@ package dev.packtable.store.ingest;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RequestContext;
+import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.NumberAllocator;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.refs.PushPause;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.MemoryBudget;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,18 +24,31 @@ import org.jspecify.annotations.Nullable;
  * conflict. An attempt runs {@link PushValidator}, {@link SegmentStager} and {@link PushCommitter}. Thread-safe.
  */
 public final class PushProcessor {
-    private static final int MAX_CACHED_TIP_COUNT = 32;
 
     private final StoreRuntime runtime;
     private final MemoryBudget memory;
     private final long maxPackBytes;
     private final SegmentStager stager;
+    private final UnaryOperator<RepositoryState> refresher;
 
-    public PushProcessor(StoreRuntime runtime, MemoryBudget memory, long maxPackBytes) {
-        this(runtime, memory, maxPackBytes, new SegmentStager(new NumberAllocator(), /* needsCollisionCheck= */ true));
+    /** {@code refresher} reads the current state of a repository, which a detach may have moved to another pool. */
+    public PushProcessor(
+            StoreRuntime runtime, MemoryBudget memory, long maxPackBytes, UnaryOperator<RepositoryState> refresher) {
+        this(
+                runtime,
+                memory,
+                maxPackBytes,
+                refresher,
+                new SegmentStager(new NumberAllocator(), /* needsCollisionCheck= */ true));
     }
 
-    private PushProcessor(StoreRuntime runtime, MemoryBudget memory, long maxPackBytes, SegmentStager stager) {
+    private PushProcessor(
+            StoreRuntime runtime,
+            MemoryBudget memory,
+            long maxPackBytes,
+            UnaryOperator<RepositoryState> refresher,
+            SegmentStager stager) {
+        this.refresher = refresher;
         this.runtime = runtime;
         this.memory = memory;
         this.maxPackBytes = maxPackBytes;
@@ -42,7 +58,11 @@ public final class PushProcessor {
     /** Returns a processor of packs that were read from another pool, and so need no collision detection and may have any size or defect. */
     public PushProcessor forStoredPacks() {
         return new PushProcessor(
-                runtime, memory, Long.MAX_VALUE, new SegmentStager(stager.numbers(), /* needsCollisionCheck= */ false));
+                runtime,
+                memory,
+                Long.MAX_VALUE,
+                RepositoryState::refresh,
+                new SegmentStager(stager.numbers(), /* needsCollisionCheck= */ false));
     }
 
     /**
@@ -61,13 +81,17 @@ public final class PushProcessor {
         PushDefects defects = new PushDefects(selectTolerance(request), state);
         ScopedValue.CallableOp<PushOutcome, IOException> task = () -> {
             try (SpooledPack pack = new SpooledPack(state.getPool(), memory, header.objectCount())) {
+                ThinBases bases = new ThinBases(pack);
                 RepositoryState current = input == null
                         ? state
-                        : new PackIngester(pack, maxPackBytes, defects, progress).ingest(state, header, input);
+                        : new PackIngester(pack, bases, maxPackBytes, defects, refresher, progress)
+                                .ingest(state, header, input);
+                PackIndex packIndex = PackIndex.build(pack);
+                bases.preferPackEntries(packIndex);
                 PushSnapshot snapshot = source.getId().equals(state.getId())
                         ? new PushSnapshot(current, null)
-                        : new PushSnapshot(current, source).refresh();
-                return runAttempts(snapshot, request, PackIndex.build(pack), defects, progress);
+                        : new PushSnapshot(current, source).refresh(refresher, request.policy());
+                return runAttempts(snapshot, request, packIndex, bases, defects, progress);
             }
         };
         return runtime.exceeds(Threshold.INLINE_PUSH_OBJECT_COUNT, header.objectCount())
@@ -87,31 +111,33 @@ public final class PushProcessor {
             PushSnapshot firstSnapshot,
             PushRequest request,
             PackIndex packIndex,
+            ThinBases bases,
             PushDefects defects,
             ProgressListener progress) {
-        cacheOldTips(firstSnapshot.state(), request);
         PushSnapshot snapshot = firstSnapshot;
         var retry = PushAttempt.Retry.fromStart(new CommandSet(request), /* isFirst= */ true);
-        for (Backoff backoff = new Backoff(runtime, "the push");
-                ;
-                backoff.awaitRetry(), snapshot = snapshot.refresh()) {
-            packIndex.getPack().setPool(snapshot.getPool());
-            switch (new PushAttempt(snapshot, packIndex, defects, request.subject(), stager, progress).run(retry)) {
-                case PushAttempt.Finished finished -> {
-                    defects.listWarnings().forEach(progress::onWarning);
-                    return finished.outcome();
+        Backoff backoff = new Backoff(runtime, "the push");
+        try (PushPause pause = new PushPause()) {
+            while (true) {
+                packIndex.getPack().setPool(snapshot.getPool());
+                defects.setState(snapshot.state());
+                switch (new PushAttempt(snapshot, packIndex, bases, defects, request.subject(), stager, pause, progress)
+                        .run(retry)) {
+                    case PushAttempt.Finished finished -> {
+                        defects.listWarnings().forEach(progress::onWarning);
+                        return finished.outcome();
+                    }
+                    case PushAttempt.Retry next -> retry = next;
                 }
-                case PushAttempt.Retry next -> retry = next;
+                backoff.awaitRetry();
+                PoolId previousPool = snapshot.getPool().getId();
+                snapshot = snapshot.refresh(refresher, request.policy());
+                if (!snapshot.getPool().getId().equals(previousPool)) {
+                    // The staged chunks and numbers belong to the pool that the repository has left.
+                    runtime.recordPath(RarePath.PUSH_FOLLOWS_DETACH);
+                    retry = PushAttempt.Retry.fromStart(retry.commands(), /* isFirst= */ false);
+                }
             }
         }
-    }
-
-    /** An old tip is usually a parent of the pushed commits, and its ref has its number. */
-    private static void cacheOldTips(RepositoryState state, PushRequest request) {
-        Pool pool = state.getPool();
-        request.commands().stream()
-                .limit(MAX_CACHED_TIP_COUNT)
-                .flatMap(command -> state.getRefs().find(command.name()).stream())
-                .forEach(ref -> pool.getIndex().addToCache(pool.getId(), ref.getId(), ref.getTarget()));
     }
 }

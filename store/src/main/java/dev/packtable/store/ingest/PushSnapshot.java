@@ -1,12 +1,15 @@
 package dev.packtable.store.ingest;
 
+import dev.packtable.store.PushPolicy;
+import dev.packtable.store.RepositoryNotFoundException;
+import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.table.UnavailableException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -38,20 +41,28 @@ record PushSnapshot(RepositoryState state, @Nullable RepositoryState source) {
                         number -> isReachable(number) && getPool().isLive(number));
     }
 
-    PushSnapshot refresh() {
+    /** {@code refresher} reads one repository in whichever pool it is now, and throws if it has lost its name. */
+    PushSnapshot refresh(UnaryOperator<RepositoryState> refresher, PushPolicy policy) {
         if (source == null) {
-            return new PushSnapshot(state.refresh(), null);
+            return new PushSnapshot(refresher.apply(state), null);
         }
         List<RepositoryState> members = RepositoryState.readAll(
                 getPool().getPools(),
                 getPool().getId(),
                 List.of(state.getId().member(), source.getId().member()));
-        RepositoryState currentSource = source.selectCurrent(members);
-        // The client may have been allowed to read the source only because it was public.
-        if (source.getRecord().getIsPublic() && !currentSource.getRecord().getIsPublic()) {
-            throw new UnavailableException(
-                    "repository " + source.getRecord().getName() + " became private during the request");
+        try {
+            RepositoryState currentSource = source.selectCurrent(members);
+            // The client may have been allowed to read the source only because it was public.
+            if (source.getRecord().getIsPublic()
+                    && !currentSource.getRecord().getIsPublic()
+                    && !policy.canReadPrivateSource()) {
+                throw new RepositoryNotFoundException(source.getSettings().name());
+            }
+            return new PushSnapshot(state.selectCurrent(members), currentSource);
+        } catch (StaleSnapshotException e) {
+            // After a detach of either repository, a new request gets this error too.
+            refresher.apply(state).checkSamePool(refresher.apply(source));
+            throw e;
         }
-        return new PushSnapshot(state.selectCurrent(members), currentSource);
     }
 }

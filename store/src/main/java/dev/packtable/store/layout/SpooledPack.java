@@ -24,7 +24,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -83,16 +82,12 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
         return -2 - poolKey;
     }
 
-    /** Reads the pool's objects from a newer manifest. */
+    /** Reads the pool's objects from a newer manifest. If {@code pool} is another pool, the caller must set new base keys. */
     public void setPool(Pool pool) {
+        if (!pool.getId().equals(poolObjects.pool().getId())) {
+            largeContents.keySet().removeIf(key -> key < 0);
+        }
         poolObjects = new PoolObjects(pool);
-    }
-
-    /** Returns whether the pool still stores every object that an entry is a delta against. */
-    public boolean hasAllBases() {
-        return IntStream.range(0, entryCount)
-                .map(this::getBaseKey)
-                .allMatch(key -> key >= NO_BASE || poolObjects.pool().isStored(toNumber(key)));
     }
 
     public StoreRuntime getRuntime() {
@@ -243,7 +238,7 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     public @Nullable ByteBuffer findContent(int key) {
         ByteBuffer content = largeContents.get(key);
         if (content == null && key < 0) {
-            content = poolObjects.readContent(toNumber(key));
+            content = poolObjects.pool().callRelocating(pool -> new PoolObjects(pool).readContent(toNumber(key)));
             offerContent(key, content);
         }
         return content;

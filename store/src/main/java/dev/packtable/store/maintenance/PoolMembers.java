@@ -4,6 +4,7 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.Pools;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.RangeQuery;
@@ -23,6 +24,19 @@ public record PoolMembers(Pools pools, PoolId pool) {
 
     void forEach(Consumer<RepositoryState> visitor) {
         readAll(pools.getRuntime().getThreshold(Threshold.MEMBER_PAGE_SIZE)).forEach(visitor);
+    }
+
+    /** Like {@link #forEach}, but repeats a visit whose state was stale, unless that member has left the pool. */
+    void forEachRetrying(Consumer<RepositoryState> visitor) {
+        forEach(member -> new Backoff(
+                        pools.getRuntime(), "reading " + member.getRecord().getName())
+                .retryWhileStale(
+                        Optional.of(member),
+                        _ -> RepositoryState.read(pools, member.getId()).filter(state -> !state.hasMoved()),
+                        current -> {
+                            current.ifPresent(visitor);
+                            return current;
+                        }));
     }
 
     /** Returns the first {@code limit} members that are newer than {@code member}. */

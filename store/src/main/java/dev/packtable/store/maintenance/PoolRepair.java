@@ -8,6 +8,7 @@ import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.runtime.Backoff;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,8 +54,8 @@ final class PoolRepair {
     private MaintenanceReport runPass(boolean shouldCollect, boolean shouldCompact) {
         boolean isDeferred = (shouldCollect || shouldCompact) && !repairRefs();
         long removedCount = isDeferred ? 0 : maintenance.runOnRequest(shouldCollect, shouldCompact, progress);
-        verifier.verifyPool();
-        members.forEach(this::verifyMember);
+        new Backoff(maintenance.runtime(), "verify").runWhileStale(verifier::verifyPool);
+        members.forEachRetrying(this::verifyMember);
         boolean hasDuplicates = !verifier.getDuplicates().isEmpty();
         if (hasDuplicates) {
             members.forEach(this::detachIfDuplicated);

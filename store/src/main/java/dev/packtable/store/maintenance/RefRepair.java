@@ -10,6 +10,7 @@ import dev.packtable.store.pool.Manifest;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.refs.PushPause;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefRenumbering;
 import dev.packtable.store.refs.RepositoryState;
@@ -44,17 +45,20 @@ final class RefRepair {
     RepositoryState repairMember(RepositoryState member) {
         RepositoryName name = member.getSettings().name();
         RepositoryState state = member;
-        for (Backoff backoff = new Backoff(member.getPool().getRuntime(), "the repair of " + name);
-                ;
-                backoff.awaitRetry(), state = state.refresh()) {
-            RepositoryState base = state;
-            Optional<PoolWrite> write = tryRead(() -> planWrite(base)).orElse(Optional.empty());
-            if (write.isEmpty()) {
-                return state;
-            }
-            if (write.get().tryCommit()) {
-                repairListener.accept(name);
-                return state.refresh();
+        try (PushPause pause = new PushPause()) {
+            for (Backoff backoff = new Backoff(member.getPool().getRuntime(), "the repair of " + name);
+                    ;
+                    backoff.awaitRetry(), state = state.refresh()) {
+                RepositoryState base = state;
+                Optional<PoolWrite> write = tryRead(() -> planWrite(base)).orElse(Optional.empty());
+                if (write.isEmpty()) {
+                    return state;
+                }
+                // A write that restores dead objects conflicts with the pushes of every member.
+                if (pause.tryCommitInPool(write.get(), state.getPool())) {
+                    repairListener.accept(name);
+                    return state.refresh();
+                }
             }
         }
     }

@@ -142,14 +142,14 @@ final class Verifier {
         return hasLostChunks;
     }
 
-    /** Verifies the objects that have become live since the last call. */
+    /** Verifies the objects that have become live since the last call that returned. */
     void verifyNewObjects(Pool pool) {
         RoaringBitmap restored =
                 skippedDead.isEmpty() ? new RoaringBitmap() : RoaringBitmap.andNot(skippedDead, pool.getDead());
-        skippedDead.andNot(restored);
         for (SegmentEntry entry : pool.getManifest().getSegments().reversed()) {
-            if (verifiedSegments.add(entry)) {
+            if (!verifiedSegments.contains(entry)) {
                 tryRead(() -> pool.getSegment(entry)).ifPresent(segment -> verifySegment(pool, segment));
+                verifiedSegments.add(entry);
             } else if (!restored.isEmpty()) {
                 tryRead(() -> pool.getSegment(entry))
                         .filter(segment -> RoaringBitmap.intersects(segment.getNumbers(), restored))
@@ -157,6 +157,7 @@ final class Verifier {
                                 verifyObjects(pool, segment, RoaringBitmap.and(segment.getNumbers(), restored)));
             }
         }
+        skippedDead.andNot(restored);
     }
 
     private void verifySegment(Pool pool, Segment segment) {

@@ -44,6 +44,9 @@ public record ColdPoolPrefetch(RepositoryState state) {
                         .flatMap(ordered -> ordered.stream().limit(MAX_HEADER_COUNT))
                         .distinct()
                         .toList())));
+        if (!ids.isEmpty()) {
+            state.getRemovedObjects().completeLookup(ids, found);
+        }
         return found;
     }
 

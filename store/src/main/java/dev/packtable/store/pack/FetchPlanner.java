@@ -38,9 +38,14 @@ public final class FetchPlanner {
     private final ShallowBoundary shallow;
 
     public FetchPlanner(RepositoryState state, FetchRequest request) {
+        this(state, state.getPool(), request);
+    }
+
+    /** Reads the objects from {@code pool}, which can be newer than {@code state}. */
+    public FetchPlanner(RepositoryState state, Pool pool, FetchRequest request) {
         this.state = state;
         this.request = request;
-        pool = state.getPool();
+        this.pool = pool;
         graph = new Graph(pool);
         List<ObjectId> otherIds = new ArrayList<>(request.haves());
         otherIds.addAll(request.shallowIds());

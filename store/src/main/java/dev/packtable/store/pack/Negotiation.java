@@ -23,15 +23,16 @@ public final class Negotiation {
     /** Returns whether each wanted commit reaches a have. That a have reaches a want is not enough, because the client may be shallow. */
     public static boolean hasCommonBase(RepositoryState state, Collection<ObjectId> wants, Collection<ObjectId> haves) {
         RequestedObjects objects = new RequestedObjects(state, wants, haves);
-        Graph graph = new Graph(state.getPool());
+
         RoaringBitmap bases = objects.findCommits(haves);
         if (bases.isEmpty()) {
             return false;
         }
-        return objects.findAll(wants).stream()
-                .map(want -> graph.peel(want, _ -> {}))
-                .filter(want -> want.type() == OBJ_COMMIT)
-                .allMatch(want -> reachesAny(graph, want, bases));
+        return state.getPool()
+                .callRelocating(pool -> objects.findAll(wants).stream()
+                        .map(want -> new Graph(pool).peel(want, _ -> {}))
+                        .filter(want -> want.type() == OBJ_COMMIT)
+                        .allMatch(want -> reachesAny(new Graph(pool), want, bases)));
     }
 
     private static boolean reachesAny(Graph graph, NumberedObject commit, RoaringBitmap numbers) {

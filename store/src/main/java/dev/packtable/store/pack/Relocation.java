@@ -1,9 +1,7 @@
 package dev.packtable.store.pack;
 
-import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.table.UnavailableException;
-import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -21,18 +19,10 @@ final class Relocation {
         return locateAgain(plan.getPool(), failure, current -> plan.planSubset(current, output.listUnwritten()));
     }
 
-    /** Applies {@code locator} to the current state of {@code pool}, or throws {@code failure} if no segment was replaced. */
+    /** Applies {@code locator} to the current state of {@code pool}, or throws {@code failure} if nothing was replaced. */
     static <T> T locateAgain(Pool pool, UnavailableException failure, Function<Pool, T> locator) {
-        Pool current = pool.refresh();
-        if (Set.copyOf(current.getManifest().getSegments())
-                .containsAll(pool.getManifest().getSegments())) {
-            throw failure;
-        }
+        Pool current = pool.findSuccessor().orElseThrow(() -> failure);
         current.getRuntime().getMetrics().counter("packtable.fetch.relocations").increment();
-        try {
-            return locator.apply(current);
-        } catch (DanglingReferenceException e) {
-            throw new UnavailableException("the request outlasted the grace period of history that was deleted", e);
-        }
+        return current.callAsSuccessor(locator);
     }
 }

@@ -3,6 +3,7 @@ package dev.packtable.store.pool;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.Mutex;
@@ -71,7 +72,7 @@ public final class NumberAllocator {
         for (Backoff backoff = new Backoff(pool.getRuntime(), "allocating object numbers"); ; backoff.awaitRetry()) {
             PoolCells read = pool.getMetadata().read(pool.getId(), PoolCell.NEXT_NUMBER.createQuery());
             VersionedCell cell = read.find(PoolCell.NEXT_NUMBER)
-                    .orElseThrow(() -> new UnavailableException("pool " + pool.getId() + " was deleted"));
+                    .orElseThrow(() -> new StaleSnapshotException("pool " + pool.getId() + " was deleted"));
             long start = PoolCell.NEXT_NUMBER.decode(cell);
             if (MetadataTable.getGeneration(cell.version()) != MetadataTable.getGeneration(read.getVersion())) {
                 // The table may have lost reservations whose numbers are still in index cells and caches.

@@ -1,10 +1,12 @@
 package dev.packtable.store.pool;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.ChunkWriter;
@@ -26,16 +28,18 @@ import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.Search;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.Mutation;
-import dev.packtable.table.UnavailableException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -53,10 +57,19 @@ public final class Pool {
     private final Pools pools;
     private final PoolId id;
     private final Manifest manifest;
+    private final boolean isSuccessor;
     private final Map<SegmentEntry, Segment> loadedSegments = new ConcurrentHashMap<>();
     private volatile @Nullable RoaringBitmap dead;
 
+    /** The newest state that {@link #callRelocating} has read. */
+    private volatile @Nullable Pool successor;
+
     Pool(Pools pools, PoolId id, Manifest manifest) {
+        this(pools, id, manifest, /* isSuccessor= */ false);
+    }
+
+    private Pool(Pools pools, PoolId id, Manifest manifest, boolean isSuccessor) {
+        this.isSuccessor = isSuccessor;
         this.pools = pools;
         this.id = id;
         this.manifest = manifest;
@@ -115,6 +128,51 @@ public final class Pool {
         return pools.readOrThrow(id).pool();
     }
 
+    /**
+     * Applies {@code reader} to this state, or to a newer one once maintenance has deleted a chunk of this one. Its result
+     * must depend only on object numbers, which never change, and not on the segments that hold them.
+     */
+    public <T> T callRelocating(Function<Pool, T> reader) {
+        while (true) {
+            Pool newer = successor;
+            try {
+                return newer == null ? reader.apply(this) : newer.callAsSuccessor(reader);
+            } catch (StaleSnapshotException e) {
+                successor = requireNonNullElse(newer, this).findSuccessor().orElseThrow(() -> e);
+            }
+        }
+    }
+
+    /** Like {@link #callRelocating}, without a result. */
+    public void runRelocating(Consumer<Pool> reader) {
+        callRelocating(pool -> {
+            reader.accept(pool);
+            return pool;
+        });
+    }
+
+    /** Returns the current state if it has replaced a segment or the dead bitmap of this one. */
+    public Optional<Pool> findSuccessor() {
+        return Optional.of(refresh())
+                .filter(current -> !Set.copyOf(current.manifest.getSegments()).containsAll(manifest.getSegments())
+                        || !current.hasSameDead(this))
+                .map(current -> new Pool(pools, id, current.manifest, /* isSuccessor= */ true));
+    }
+
+    /** Returns whether this is a result of {@link #findSuccessor}. */
+    public boolean isSuccessor() {
+        return isSuccessor;
+    }
+
+    /** Applies {@code reader}, whose object numbers are from an older state, to this one. */
+    public <T> T callAsSuccessor(Function<Pool, T> reader) {
+        try {
+            return reader.apply(this);
+        } catch (DanglingReferenceException e) {
+            throw new StaleSnapshotException("the request outlasted the grace period of history that was deleted", e);
+        }
+    }
+
     /** Returns a new write, whose cells can be published until the write floor passes this manifest's version. */
     public WriteId createWriteId() {
         return new WriteId(id, manifest.getVersion(), getRuntime().getRandom().nextLong());
@@ -140,6 +198,10 @@ public final class Pool {
             dead = result;
         }
         return result;
+    }
+
+    boolean hasSameDead(Pool other) {
+        return manifest.getEpoch().getDead().equals(other.manifest.getEpoch().getDead());
     }
 
     /** Returns whether a segment holds {@code number}, even as a dead object. */
@@ -168,12 +230,12 @@ public final class Pool {
     }
 
     /**
-     * Throws {@link UnavailableException} if the sweep may have deleted the index cell of a live object for which {@code
+     * Throws {@link StaleSnapshotException} if the sweep may have deleted the index cell of a live object for which {@code
      * isVisible} holds, because GC has since removed that object or the pool was deleted.
      */
     public void checkIndexCellsRetained(IntPredicate isVisible) {
         if (RoaringBitmap.andNot(refresh().getDead(), getDead()).stream().anyMatch(isVisible)) {
-            throw new UnavailableException("GC removed objects of the pool during the request");
+            throw new StaleSnapshotException("GC removed objects of the pool during the request");
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.packtable.store.pool;
 
+import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.PoolId;
@@ -12,7 +13,6 @@ import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.RangeQuery;
-import dev.packtable.table.UnavailableException;
 import dev.packtable.table.VersionedCell;
 import java.util.Arrays;
 import java.util.List;
@@ -107,7 +107,7 @@ public final class Pools {
     }
 
     public PoolRead readOrThrow(PoolId id, RangeQuery... queries) {
-        return read(id, queries).orElseThrow(() -> new UnavailableException("pool " + id + " was deleted"));
+        return read(id, queries).orElseThrow(() -> new StaleSnapshotException("pool " + id + " was deleted"));
     }
 
     /** Stores a chunk for a pool that does not exist yet, since the sweep finds a pool only through its chunks. */

@@ -5,6 +5,7 @@ import dev.packtable.store.pool.LeaseRecords;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolCells;
+import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.proto.LeaseRecord;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
@@ -13,37 +14,90 @@ import dev.packtable.table.RangeQuery;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Delays the new pushes of one repository, so that a write which conflicts with every push can commit. It is advisory:
- * that write's conditions keep it correct.
+ * Delays the new pushes of a repository or pool, so that a write which conflicts with each can commit. It is advisory:
+ * that write's conditions keep it correct. One instance serves the attempts of one write. Not thread-safe.
  */
-public final class PushPause {
+public final class PushPause implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PushPause.class);
+    private static final int CONFLICTS_BEFORE_PAUSE = 2;
+
     /** Follows the kinds of maintenance leases. */
     private static final long LEASE_KIND = 3;
 
     private static final Duration DURATION = Duration.ofSeconds(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-    private PushPause() {}
+    private int conflictCount;
+    private @Nullable PauseCell cell;
 
-    /** Starts or extends the pause, unless the record of {@code state} has changed. */
-    public static void startPause(RepositoryState state) {
-        Pool pool = state.getPool();
+    private record PauseCell(Pool pool, ByteString key) {}
+
+    /** Returns whether {@code write} was applied. Repeated conflicts pause the pushes of {@code state} for the next attempt. */
+    public boolean tryCommit(PoolWrite write, RepositoryState state) {
+        return tryCommitOrPause(write, new PauseCell(state.getPool(), getKey(state)));
+    }
+
+    /** Like {@link #tryCommit}, for a write that conflicts with the pushes of every member of {@code pool}. */
+    public boolean tryCommitInPool(PoolWrite write, Pool pool) {
+        return tryCommitOrPause(write, new PauseCell(pool, PoolCell.LEASE.getKey(LEASE_KIND)));
+    }
+
+    /** Ends the pause of a write that has not committed. */
+    @Override
+    public void close() {
+        PauseCell started = cell;
+        cell = null;
+        if (started != null) {
+            try {
+                started.pool()
+                        .getMetadata()
+                        .write(started.pool().getId(), List.of(), List.of(Mutation.deleteKey(started.key())));
+            } catch (UnavailableException | UnknownOutcomeException e) {
+                LOG.debug(
+                        "cannot end a push pause in pool {}, which will expire",
+                        started.pool().getId(),
+                        e);
+            }
+        }
+    }
+
+    private boolean tryCommitOrPause(PoolWrite write, PauseCell next) {
+        if (cell != null) {
+            write.add(Mutation.deleteKey(cell.key()));
+        }
+        if (write.tryCommit()) {
+            cell = null;
+            return true;
+        }
+        if (++conflictCount >= CONFLICTS_BEFORE_PAUSE) {
+            cell = next;
+            startPause(next.pool(), next.key());
+        }
+        return false;
+    }
+
+    /** Starts or extends the pause. It cannot require an unchanged repository record, which large pushes replace. */
+    private static void startPause(Pool pool, ByteString key) {
         LeaseRecord lease = LeaseRecord.newBuilder()
                 .setExpiryEpochMillis(pool.getRuntime().getEpochMillis() + DURATION.toMillis())
                 .setMaxRank(pool.getManifest().getVersion())
                 .build();
         try {
-            state.startWrite().put(getKey(state), lease.toByteString()).tryCommit();
+            new PoolWrite(pool).put(key, lease.toByteString()).tryCommit();
         } catch (UnknownOutcomeException e) {
-            throw new UnavailableException(
-                    "cannot pause the pushes of " + state.getRecord().getName(), e);
+            throw new UnavailableException("cannot pause the pushes in pool " + pool.getId(), e);
         }
     }
 
-    /** Returns the mutation that ends the pause. */
-    public static Mutation createDeletion(RepositoryState state) {
+    /** Returns the mutation that ends any pause of {@code state}. */
+    static Mutation createDeletion(RepositoryState state) {
         return Mutation.deleteKey(getKey(state));
     }
 
@@ -54,7 +108,10 @@ public final class PushPause {
         boolean isPaused = state.isPushPaused();
         for (long pollCount = DURATION.dividedBy(POLL_INTERVAL); isPaused && pollCount > 0; pollCount--) {
             Tasks.sleep(pool.getRuntime(), POLL_INTERVAL);
-            isPaused = isActive(pool.getRuntime(), pool.getMetadata().read(pool.getId(), createQuery(member)), member);
+            isPaused = isActive(
+                    pool.getRuntime(),
+                    pool.getMetadata().read(pool.getId(), createQuery(member), createPoolQuery()),
+                    member);
         }
     }
 
@@ -62,10 +119,15 @@ public final class PushPause {
         return PoolCell.LEASE.createQuery(LEASE_KIND, member);
     }
 
-    /** {@code cells} must have the result of {@link #createQuery}. */
+    static RangeQuery createPoolQuery() {
+        return RangeQuery.ofKey(PoolCell.LEASE.getKey(LEASE_KIND));
+    }
+
+    /** {@code cells} must have the results of {@link #createQuery} and {@link #createPoolQuery}. */
     static boolean isActive(StoreRuntime runtime, PoolCells cells, long member) {
-        return LeaseRecords.findActive(runtime, cells.list(PoolCell.LEASE, LEASE_KIND, member), DURATION)
-                .isPresent();
+        return Stream.of(cells.list(PoolCell.LEASE, LEASE_KIND, member), cells.list(PoolCell.LEASE, LEASE_KIND))
+                .anyMatch(leases ->
+                        LeaseRecords.findActive(runtime, leases, DURATION).isPresent());
     }
 
     private static ByteString getKey(RepositoryState state) {

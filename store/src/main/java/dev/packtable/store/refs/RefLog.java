@@ -113,15 +113,14 @@ public final class RefLog {
         return write;
     }
 
-    /** Returns false after a conflict. Rewriting the record fences a concurrent {@link #archiveCells} or detach. */
-    public static boolean tryClear(RepositoryState state) {
+    /** Starts the write that empties the log. Rewriting the record fences a concurrent {@link #archiveCells} or detach. */
+    public static PoolWrite startClearing(RepositoryState state) {
         long member = state.getId().member();
         return requireUnchanged(state.startWrite(), state)
                 .add(state.replaceRecord(state.getRecord()))
                 .add(Mutation.deleteRange(PoolCell.REF_LOG.getRange(member)))
                 .add(Mutation.deleteRange(PoolCell.LARGE_REF_LOG.getRange(member)))
-                .add(Mutation.deleteKey(PoolCell.REF_LOG_ARCHIVE.getKey(member)))
-                .tryCommit();
+                .add(Mutation.deleteKey(PoolCell.REF_LOG_ARCHIVE.getKey(member)));
     }
 
     /** See {@link dev.packtable.store.Repository#readRefLog}. */

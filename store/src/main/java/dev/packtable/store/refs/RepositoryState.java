@@ -1,9 +1,11 @@
 package dev.packtable.store.refs;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryVersion;
+import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.graph.Graph;
@@ -13,13 +15,13 @@ import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.RemovedObjects;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
-import dev.packtable.table.UnavailableException;
 import dev.packtable.table.VersionedCell;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -65,7 +67,8 @@ public final class RepositoryState {
 
     /** Reads those of {@code members} that exist, at one instant. */
     public static List<RepositoryState> readAll(Pools pools, PoolId poolId, List<Long> members) {
-        RangeQuery[] queries = new RangeQuery[3 * members.size()];
+        RangeQuery[] queries = new RangeQuery[3 * members.size() + 1];
+        queries[3 * members.size()] = PushPause.createPoolQuery();
         for (int i = 0; i < members.size(); i++) {
             queries[3 * i] = RangeQuery.ofKey(PoolCell.REPOSITORY.getKey(members.get(i)));
             queries[3 * i + 1] = PoolCell.REF.createQuery(members.get(i));
@@ -102,8 +105,16 @@ public final class RepositoryState {
                         && !current.hasMoved()
                         && current.record.getName().equals(record.getName()))
                 .findFirst()
-                .orElseThrow(() -> new UnavailableException(
+                .orElseThrow(() -> new StaleSnapshotException(
                         "repository " + record.getName() + " was renamed, detached or deleted during the request"));
+    }
+
+    /** Throws unless {@code source} is a member of this repository's pool. */
+    public void checkSamePool(RepositoryState source) {
+        if (!source.id.pool().equals(id.pool())) {
+            throw new InvalidRequestException(
+                    "source repository " + source.record.getName() + " is not in the pool of " + record.getName());
+        }
     }
 
     public Pool getPool() {
@@ -206,7 +217,9 @@ public final class RepositoryState {
         if (result == null) {
             result = pool.getCaches()
                     .derived()
-                    .get(new ReachableKey(getVersion()), () -> computeReachable(List.of(), new Graph(pool)));
+                    .get(
+                            new ReachableKey(getVersion()),
+                            () -> pool.callRelocating(current -> computeReachable(List.of(), new Graph(current))));
             reachable = result;
         }
         return result;
@@ -219,17 +232,26 @@ public final class RepositoryState {
                 .derived()
                 .get(
                         new VisibleReachableKey(getVersion()),
-                        () -> new Graph(pool)
+                        () -> pool.callRelocating(current -> new Graph(current)
                                 .computeReachable(getRefs()
                                         .listAll()
                                         .filter(ref -> !settings.isHidden(ref.name()))
                                         .map(RefEntry::getTarget)
-                                        .toList()));
+                                        .toList())));
     }
 
     /** Returns the objects among {@code ids} that the refs reach. */
     public Map<ObjectId, NumberedObject> findReachable(Collection<ObjectId> ids) {
-        return ids.isEmpty() ? Map.of() : pool.getIndex().find(id.pool(), ids, getReachable()::contains);
+        if (ids.isEmpty()) {
+            return Map.of();
+        }
+        Map<ObjectId, NumberedObject> found = pool.getIndex().find(id.pool(), ids, getReachable()::contains);
+        getRemovedObjects().completeLookup(ids, found);
+        return found;
+    }
+
+    public RemovedObjects getRemovedObjects() {
+        return new RemovedObjects(pool, getReachable());
     }
 
     /** Starts a write that applies only if the epoch and this repository's record are unchanged. */
@@ -239,7 +261,8 @@ public final class RepositoryState {
 
     /** Starts a write that deletes all cells of this repository. */
     public PoolWrite startRemoval() {
-        PoolWrite write = startWrite().put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY);
+        PoolWrite write =
+                startWrite().put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY).add(PushPause.createDeletion(this));
         for (PoolCell<?> kind : PoolCell.MEMBER_KINDS) {
             write.add(Mutation.deleteRange(kind.getRange(id.member())));
         }

@@ -23,6 +23,7 @@ import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.EventMarks;
+import dev.packtable.store.refs.PushPause;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
@@ -119,15 +120,18 @@ record Detacher(
                 PoolCell.DETACH_SOURCE.getKey(), source.getId().toBytes().concat(copyId.toBytes())));
         var creation = (WriteResult.Applied) pools.getMetadata().write(copyId.pool(), List.of(), cells);
         Condition unfenced = new Condition.VersionEquals(PoolCell.DETACH_SOURCE.getKey(), creation.version());
-        for (Backoff backoff = new Backoff(runtime, "detaching");
-                !tryMove(source, copyId, unfenced, progress);
-                backoff.awaitRetry()) {
-            runtime.recordPath(RarePath.DETACH_COPIES_AGAIN);
-            source = source.refresh();
+        try (PushPause pause = new PushPause()) {
+            for (Backoff backoff = new Backoff(runtime, "detaching");
+                    !tryMove(source, copyId, unfenced, pause, progress);
+                    backoff.awaitRetry()) {
+                runtime.recordPath(RarePath.DETACH_COPIES_AGAIN);
+                source = source.refresh();
+            }
         }
     }
 
-    private boolean tryMove(RepositoryState source, MemberId copyId, Condition unfenced, ProgressListener progress) {
+    private boolean tryMove(
+            RepositoryState source, MemberId copyId, Condition unfenced, PushPause pause, ProgressListener progress) {
         memory.checkLimit(Item.REF, source.getRefs().listAll().count());
         copyRefs(source, readCopy(copyId), progress);
         RepositoryState copy = readCopy(copyId);
@@ -155,7 +159,7 @@ record Detacher(
                 .requireNoneNewer(PoolCell.REF.getRange(source.getId().member()))
                 .add(source.replaceRecord(pointer));
         EventMarks.markDetach(move, source, copyId);
-        if (isCopied && move.tryCommit()) {
+        if (isCopied && pause.tryCommit(move, source)) {
             RequestContext.recordCommit();
             return true;
         }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.NameTakenException;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
+import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
@@ -68,6 +69,14 @@ final class NameRegistry {
     /** Reads the repository that has {@code name}. It tries {@code likelyId} first, which a detach can have replaced. */
     Optional<RepositoryState> findState(RepositoryName name, MemberId likelyId) {
         return findRepository(name, likelyId).or(() -> tryResolveName(name).map(ResolvedName::state));
+    }
+
+    /** Like {@link RepositoryState#refresh}, but follows a detach. */
+    RepositoryState refreshState(RepositoryState state) {
+        return findState(state.getSettings().name(), state.getId())
+                .filter(current -> current.getCreatedAs().equals(state.getCreatedAs()))
+                .orElseThrow(() -> new StaleSnapshotException(
+                        "repository " + state.getRecord().getName() + " was renamed or deleted during the request"));
     }
 
     /** Returns whether the name in the record of {@code state} leads to that repository. */

@@ -31,10 +31,14 @@ final class ReadAhead {
         for (int i = 1; i <= backgroundCount; i++) {
             List<Integer> uncached = claimBatch(batch + i);
             if (!uncached.isEmpty()) {
-                Tasks.start(objects.pool().getRuntime(), Executors.callable(() -> objects.prefetchContent(uncached)));
+                Tasks.start(objects.pool().getRuntime(), Executors.callable(() -> loadBatch(uncached)));
             }
         }
-        objects.prefetchContent(claimBatch(batch));
+        loadBatch(claimBatch(batch));
+    }
+
+    private void loadBatch(List<Integer> batch) {
+        objects.pool().runRelocating(pool -> new PoolObjects(pool).prefetchContent(batch));
     }
 
     /** Returns the objects of {@code batch} whose content is not cached, or none if it was claimed before. */

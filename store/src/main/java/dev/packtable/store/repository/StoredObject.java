@@ -56,22 +56,27 @@ record StoredObject(PoolObjects objects, NumberedObject object, ReadAhead readAh
         }
         readAhead.prefetchFrom(position);
 
-        ObjectLocation location = objects.pool().locate(object.number());
-        DataChunk chunk =
-                new DataChunk(objects.pool().getChunks().read(location.chunk().data()));
+        return objects.pool().callRelocating(this::readSize);
+    }
+
+    private long readSize(Pool pool) {
+        ObjectLocation location = pool.locate(object.number());
+        DataChunk chunk = new DataChunk(pool.getChunks().read(location.chunk().data()));
         Payload payload = chunk.getPayload(location.entry());
         if (chunk.getBaseNumber(location.entry()) == DeltaSource.NO_BASE) {
             return payload.inflatedSize();
         }
         return payload.inflatedSize() <= MAX_INFLATED_DELTA_BYTES
                         && location.chunk().continuations().isEmpty()
-                ? Deltas.getResultSize(payload.inflate(objects.pool().getScratch()))
-                : objects.readInfo(object.number()).size();
+                ? Deltas.getResultSize(payload.inflate(pool.getScratch()))
+                : new PoolObjects(pool).readInfo(object.number()).size();
     }
 
     @Override
     public InputStream openStream() {
         readAhead.prefetchFrom(position);
-        return new ByteBufferInputStream(objects.readContent(object.number()).duplicate());
+        return new ByteBufferInputStream(objects.pool()
+                .callRelocating(pool -> new PoolObjects(pool).readContent(object.number()))
+                .duplicate());
     }
 }

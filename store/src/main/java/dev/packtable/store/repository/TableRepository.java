@@ -3,7 +3,6 @@ package dev.packtable.store.repository;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.History;
-import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.PoolStatistics;
 import dev.packtable.store.ProgressListener;
@@ -57,6 +56,7 @@ record TableRepository(
         PushProcessor pushes,
         TrailerCache trailers,
         Maintenance maintenance,
+        NameRegistry names,
         EventFeed events,
         @Nullable QuarantinedPack quarantine)
         implements Repository {
@@ -65,8 +65,9 @@ record TableRepository(
             PushProcessor pushes,
             TrailerCache trailers,
             Maintenance maintenance,
+            NameRegistry names,
             EventFeed events) {
-        this(state, pushes, trailers, maintenance, events, null);
+        this(state, pushes, trailers, maintenance, names, events, null);
     }
 
     @Override
@@ -144,12 +145,12 @@ record TableRepository(
 
     @Override
     public ShallowUpdate computeShallowUpdate(FetchRequest request) {
-        return new FetchPlanner(state, request).getShallowUpdate();
+        return state.getPool().callRelocating(pool -> new FetchPlanner(state, pool, request).getShallowUpdate());
     }
 
     @Override
     public PackResponse planPack(FetchRequest request) {
-        return new FetchPlanner(state, request).planPack(trailers);
+        return state.getPool().callRelocating(pool -> new FetchPlanner(state, pool, request).planPack(trailers));
     }
 
     @Override
@@ -201,7 +202,7 @@ record TableRepository(
     @Override
     public Optional<Repository> openQuarantine(String quarantineId) {
         return QuarantinedPack.read(state, quarantineId)
-                .map(pack -> new TableRepository(state, pushes, trailers, maintenance, events, pack));
+                .map(pack -> new TableRepository(state, pushes, trailers, maintenance, names, events, pack));
     }
 
     @Override
@@ -211,12 +212,15 @@ record TableRepository(
 
     @Override
     public List<RefLogEntry> readRefLog(long afterSequence, int limit, IntConsumer memoryReserver) {
-        List<RefLogEntry> entries = RefLog.read(state).listEntries(afterSequence, limit, memoryReserver);
-        if (entries.isEmpty()) {
-            // This throws if a detach has moved the log, which must not look like its end.
-            state.refresh();
-        }
-        return entries;
+        return new Backoff(state.getPool().getRuntime(), "reading the ref log")
+                .retryWhileStale(state, names::refreshState, current -> {
+                    List<RefLogEntry> entries = RefLog.read(current).listEntries(afterSequence, limit, memoryReserver);
+                    if (entries.isEmpty()) {
+                        // This throws if a detach has moved the log, which must not look like its end.
+                        current.refresh();
+                    }
+                    return entries;
+                });
     }
 
     @Override
@@ -230,14 +234,16 @@ record TableRepository(
     @Override
     public void clearRefLog() {
         Backoff backoff = new Backoff(state.getPool().getRuntime(), "clearing the ref log");
-        while (!tryClearRefLog(state.refresh())) {
-            backoff.awaitRetry();
+        try (PushPause pause = new PushPause()) {
+            while (!tryClearRefLog(names.refreshState(state), pause)) {
+                backoff.awaitRetry();
+            }
         }
     }
 
-    private boolean tryClearRefLog(RepositoryState current) {
+    private boolean tryClearRefLog(RepositoryState current, PushPause pause) {
         events.publishChanges(current);
-        return RefLog.tryClear(current);
+        return pause.tryCommit(RefLog.startClearing(current), current);
     }
 
     private List<RefResult> finishPush(PushOutcome outcome, EventFeed.Notifier notifier) {
@@ -251,12 +257,8 @@ record TableRepository(
     }
 
     private RepositoryState getSourceState(Repository source) {
-        if (!(source instanceof TableRepository other)
-                || !other.state.getId().pool().equals(state.getId().pool())) {
-            throw new InvalidRequestException(
-                    "source repository " + source.getSettings().name() + " is not in the pool of "
-                            + getSettings().name());
-        }
-        return other.state;
+        RepositoryState sourceState = ((TableRepository) source).state;
+        state.checkSamePool(sourceState);
+        return sourceState;
     }
 }

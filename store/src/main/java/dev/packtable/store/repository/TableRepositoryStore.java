@@ -14,6 +14,7 @@ import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushTooLargeException;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreOptions;
@@ -66,7 +67,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link RepositoryStore} on a set of tables. It holds only caches, so any number of instances can share them. */
 public final class TableRepositoryStore implements RepositoryStore {
-    private static final int FORK_CONFLICTS_BEFORE_PAUSE = 2;
 
     private static final int MAX_SETTINGS_BYTES = 16 << 10;
 
@@ -97,9 +97,9 @@ public final class TableRepositoryStore implements RepositoryStore {
 
         pools = new Pools(tables, runtime, caches, new ScratchSpace(options.scratchDirectory(), runtime), hasher);
         memory = new MemoryBudget(runtime.getMemory());
-        pushes = new PushProcessor(runtime, memory, options.maxPackBytes());
         trailers = new TrailerCache(tables.metadata(), caches.derived(), runtime, options.gracePeriod());
         names = new NameRegistry(pools, tables.metadata(), caches.derived(), runtime);
+        pushes = new PushProcessor(runtime, memory, options.maxPackBytes(), names::refreshState);
         events = new EventFeed(tables.metadata(), pools, names::findState, runtime);
         maintenance = new Maintenance(
                 tables,
@@ -144,49 +144,60 @@ public final class TableRepositoryStore implements RepositoryStore {
             Consumer<Repository> parentCheck,
             UnaryOperator<RepositorySettings> change,
             @Nullable String restoredId) {
+        return new Backoff(runtime, "creating " + name)
+                .retryWhileStale(
+                        parentName,
+                        UnaryOperator.identity(),
+                        parent -> createFork(parent, name, parentCheck, change, restoredId));
+    }
+
+    private Repository createFork(
+            RepositoryName parentName,
+            RepositoryName name,
+            Consumer<Repository> parentCheck,
+            UnaryOperator<RepositorySettings> change,
+            @Nullable String restoredId) {
         EventFeed.Notifier notifier = events.startChange();
         NameRegistry.Reservation reservation = null;
-        int conflictCount = 0;
-        for (Backoff backoff = new Backoff(runtime, "creating " + name); ; backoff.awaitRetry()) {
-            // A push conflicts with this write from the read of the parent on, so a retry does all else before that
-            // read.
-            // A concurrent fork may have drawn the same member ID.
-            if (reservation != null
-                    && (names.isFenced(reservation)
-                            || RepositoryState.read(pools, reservation.id()).isPresent())) {
-                reservation = null;
-            }
-            RepositoryState parent = names.getState(parentName);
-            parentCheck.accept(toRepository(parent));
+        try (PushPause pause = new PushPause()) {
+            for (Backoff backoff = new Backoff(runtime, "creating " + name); ; backoff.awaitRetry()) {
+                // A push conflicts with this write from the read of the parent on, so a retry does all else first.
+                // A concurrent fork may have drawn the same member ID.
+                if (reservation != null
+                        && (names.isFenced(reservation)
+                                || RepositoryState.read(pools, reservation.id()).isPresent())) {
+                    reservation = null;
+                }
+                RepositoryState parent = names.getState(parentName);
+                parentCheck.accept(toRepository(parent));
 
-            RepositorySettings settings = change.apply(new RepositorySettings(
-                    name, parent.getSettings().chosenDefaultBranch(), false, false, List.of(), List.of()));
-            InheritedRefs refs = InheritedRefs.create(parent);
-            RepositoryRecord record = applySettings(startRecord(restoredId).setSharedRefs(refs.snapshot()), settings);
-            if (reservation == null
-                    || !reservation.id().pool().equals(parent.getId().pool())) {
-                reservation = names.reserve(settings.name(), parent.getId().createSibling(runtime));
-            }
-            MemberId id = reservation.id();
-            PoolWrite write = parent.startWrite()
-                    .require(reservation.requireUnfenced())
-                    .require(Condition.requireAbsent(PoolCell.REPOSITORY.getKey(id.member())))
-                    .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_HEADS)))
-                    .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_TAGS)))
-                    .add(PushPause.createDeletion(parent))
-                    .rescue(parent::getReachable)
-                    .add(PoolCell.REPOSITORY.createPut(record, id.member()));
-            EventMarks.markCreation(pools, id, record).ifPresent(write::add);
-            new RepositorySize(parent).addToFork(write, id);
-            for (RefEntry ref : refs.overlay()) {
-                write.put(
-                        RepositoryState.getRefKey(id, ref.name()), ref.record().toByteString());
-            }
-            if (write.tryCommit()) {
-                return openAfterWrite(id, settings.name(), id.toBytes(), notifier);
-            }
-            if (++conflictCount >= FORK_CONFLICTS_BEFORE_PAUSE) {
-                PushPause.startPause(parent);
+                RepositorySettings settings = change.apply(new RepositorySettings(
+                        name, parent.getSettings().chosenDefaultBranch(), false, false, List.of(), List.of()));
+                InheritedRefs refs = InheritedRefs.create(parent);
+                RepositoryRecord record =
+                        applySettings(startRecord(restoredId).setSharedRefs(refs.snapshot()), settings);
+                if (reservation == null
+                        || !reservation.id().pool().equals(parent.getId().pool())) {
+                    reservation = names.reserve(settings.name(), parent.getId().createSibling(runtime));
+                }
+                MemberId id = reservation.id();
+                PoolWrite write = parent.startWrite()
+                        .require(reservation.requireUnfenced())
+                        .require(Condition.requireAbsent(PoolCell.REPOSITORY.getKey(id.member())))
+                        .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_HEADS)))
+                        .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_TAGS)))
+                        .rescue(parent::getReachable)
+                        .add(PoolCell.REPOSITORY.createPut(record, id.member()));
+                EventMarks.markCreation(pools, id, record).ifPresent(write::add);
+                new RepositorySize(parent).addToFork(write, id);
+                for (RefEntry ref : refs.overlay()) {
+                    write.put(
+                            RepositoryState.getRefKey(id, ref.name()),
+                            ref.record().toByteString());
+                }
+                if (pause.tryCommit(write, parent)) {
+                    return openAfterWrite(id, settings.name(), id.toBytes(), notifier);
+                }
             }
         }
     }
@@ -195,29 +206,31 @@ public final class TableRepositoryStore implements RepositoryStore {
     public Repository updateSettings(
             RepositoryName name, Consumer<Repository> check, UnaryOperator<RepositorySettings> change) {
         EventFeed.Notifier notifier = events.startChange();
-        for (Backoff backoff = new Backoff(runtime, "updating " + name); ; backoff.awaitRetry()) {
-            NameRegistry.ResolvedName resolved = names.resolveName(name);
-            check.accept(toRepository(resolved.state()));
-            RepositoryState state = resolved.state();
-            RepositorySettings settings = change.apply(state.getSettings());
-            PoolWrite write = state.startWrite();
-            if (!pools.getMetadata().writesEventMarks()) {
-                // The feed cannot tell the position of this change, and puts it before all unpublished pushes.
-                RefLog.requireUnchanged(write, state);
-            }
-            RepositoryRecord record = applySettings(state.getRecord().toBuilder(), settings);
-            SettingsChanges.addChange(write, state, record, SettingsChanges.Origin.REQUEST);
-            events.publishChanges(state);
-
-            boolean isRenamed = !settings.name().equals(name);
-            if (isRenamed) {
-                write.require(names.reserve(settings.name(), state.getId()).requireUnfenced());
-            }
-            if (write.tryCommit()) {
-                if (isRenamed) {
-                    names.release(resolved.reservation());
+        try (PushPause pause = new PushPause()) {
+            for (Backoff backoff = new Backoff(runtime, "updating " + name); ; backoff.awaitRetry()) {
+                NameRegistry.ResolvedName resolved = names.resolveName(name);
+                check.accept(toRepository(resolved.state()));
+                RepositoryState state = resolved.state();
+                RepositorySettings settings = change.apply(state.getSettings());
+                PoolWrite write = state.startWrite();
+                if (!pools.getMetadata().writesEventMarks()) {
+                    // The feed cannot tell the position of this change, and puts it before all unpublished pushes.
+                    RefLog.requireUnchanged(write, state);
                 }
-                return openAfterWrite(state.getId(), settings.name(), state.getCreatedAs(), notifier);
+                RepositoryRecord record = applySettings(state.getRecord().toBuilder(), settings);
+                SettingsChanges.addChange(write, state, record, SettingsChanges.Origin.REQUEST);
+                events.publishChanges(state);
+
+                boolean isRenamed = !settings.name().equals(name);
+                if (isRenamed) {
+                    write.require(names.reserve(settings.name(), state.getId()).requireUnfenced());
+                }
+                if (pause.tryCommit(write, state)) {
+                    if (isRenamed) {
+                        names.release(resolved.reservation());
+                    }
+                    return openAfterWrite(state.getId(), settings.name(), state.getCreatedAs(), notifier);
+                }
             }
         }
     }
@@ -225,17 +238,20 @@ public final class TableRepositoryStore implements RepositoryStore {
     @Override
     public void delete(RepositoryName name, Consumer<Repository> check) {
         EventFeed.Notifier notifier = events.startChange();
-        for (Backoff backoff = new Backoff(runtime, "deleting " + name); ; backoff.awaitRetry()) {
-            NameRegistry.ResolvedName resolved = names.resolveName(name);
-            check.accept(toRepository(resolved.state()));
-            events.publishChanges(resolved.state());
-            PoolWrite write = RefLog.requireUnchanged(resolved.state().startRemoval(), resolved.state());
-            EventMarks.markDeletion(write, resolved.state());
-            if (write.tryCommit()) {
-                names.release(resolved.reservation());
-                maintenance.scheduleGarbageCollection(resolved.state().getId().pool());
-                notifier.onDeletion(resolved.state());
-                return;
+        try (PushPause pause = new PushPause()) {
+            for (Backoff backoff = new Backoff(runtime, "deleting " + name); ; backoff.awaitRetry()) {
+                NameRegistry.ResolvedName resolved = names.resolveName(name);
+                check.accept(toRepository(resolved.state()));
+                events.publishChanges(resolved.state());
+                PoolWrite write = RefLog.requireUnchanged(resolved.state().startRemoval(), resolved.state());
+                EventMarks.markDeletion(write, resolved.state());
+                if (pause.tryCommit(write, resolved.state())) {
+                    names.release(resolved.reservation());
+                    maintenance.scheduleGarbageCollection(
+                            resolved.state().getId().pool());
+                    notifier.onDeletion(resolved.state());
+                    return;
+                }
             }
         }
     }
@@ -264,17 +280,37 @@ public final class TableRepositoryStore implements RepositoryStore {
 
     private MaintenanceReport runTasks(
             NameRegistry.ResolvedName resolved, Set<MaintenanceTask> tasks, ProgressListener progress) {
-        PoolId pool = resolved.state().getId().pool();
-        if (!tasks.contains(MaintenanceTask.DETACH)) {
-            return maintenance.runTasks(pool, tasks, progress);
+        RepositoryState state = resolved.state();
+        PoolId pool = state.getId().pool();
+        Backoff backoff =
+                new Backoff(runtime, "the maintenance of " + state.getRecord().getName());
+        if (tasks.contains(MaintenanceTask.DETACH)) {
+            PoolId oldPool = pool;
+            pool = backoff.retryWhileStale(
+                    resolved, this::resolveAgain, current -> createDetacher().detach(current, progress));
+            maintenance.scheduleGarbageCollection(oldPool);
+            // The garbage of a detach is in the pool that the repository has left.
+            backoff.runWhileStale(() -> {
+                if (tasks.contains(MaintenanceTask.GC)
+                        && !names.listMembers(oldPool).isEmpty()) {
+                    maintenance.runTasks(oldPool, Set.of(MaintenanceTask.GC), progress);
+                }
+            });
         }
-        PoolId newPool = createDetacher().detach(resolved, progress);
-        maintenance.scheduleGarbageCollection(pool);
-        // The garbage of a detach is in the pool that the repository has left.
-        if (tasks.contains(MaintenanceTask.GC) && !names.listMembers(pool).isEmpty()) {
-            maintenance.runTasks(pool, Set.of(MaintenanceTask.GC), progress);
+        return backoff.retryWhileStale(
+                pool,
+                _ -> resolveAgain(resolved).state().getId().pool(),
+                current -> maintenance.runTasks(current, tasks, progress));
+    }
+
+    /** If another repository has taken the name, the name was unused at some instant of the request. */
+    private NameRegistry.ResolvedName resolveAgain(NameRegistry.ResolvedName resolved) {
+        RepositoryName name = resolved.reservation().name();
+        NameRegistry.ResolvedName current = names.resolveName(name);
+        if (!current.state().getCreatedAs().equals(resolved.state().getCreatedAs())) {
+            throw new RepositoryNotFoundException(name);
         }
-        return maintenance.runTasks(newPool, tasks, progress);
+        return current;
     }
 
     public CacheRefill createCacheRefill(Path directory) {
@@ -300,7 +336,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     private Repository toRepository(RepositoryState state) {
-        return new TableRepository(state, pushes, trailers, maintenance, events);
+        return new TableRepository(state, pushes, trailers, maintenance, names, events);
     }
 
     /** A failure here must not look like a refusal, since the write has taken effect. */

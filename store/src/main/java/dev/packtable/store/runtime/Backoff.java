@@ -1,7 +1,10 @@
 package dev.packtable.store.runtime;
 
+import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Paces the attempts of one optimistic transaction. Not thread-safe. */
 public final class Backoff {
@@ -15,6 +18,25 @@ public final class Backoff {
     public Backoff(StoreRuntime runtime, String operation) {
         this.runtime = runtime;
         this.operation = operation;
+    }
+
+    /** Applies {@code task} to {@code state}, and again to the result of {@code refresher} while its state is stale. */
+    public <S, T> T retryWhileStale(S state, UnaryOperator<S> refresher, Function<S, T> task) {
+        for (S current = state; ; current = refresher.apply(current)) {
+            try {
+                return task.apply(current);
+            } catch (StaleSnapshotException _) {
+                awaitRetry();
+            }
+        }
+    }
+
+    /** Repeats {@code task}, which reads its own state, while that is stale. */
+    public void runWhileStale(Runnable task) {
+        retryWhileStale(task, UnaryOperator.identity(), current -> {
+            current.run();
+            return current;
+        });
     }
 
     /** Waits a random time before the next attempt, or throws {@link UnavailableException} after too many. */

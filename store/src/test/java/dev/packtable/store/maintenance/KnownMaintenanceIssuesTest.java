@@ -1,6 +1,5 @@
 package dev.packtable.store.maintenance;
 
-import static dev.packtable.store.MaintenanceTask.COMPACT;
 import static dev.packtable.store.MaintenanceTask.DETACH;
 import static dev.packtable.store.MaintenanceTask.GC;
 import static dev.packtable.store.MaintenanceTask.VERIFY;
@@ -17,7 +16,6 @@ import dev.packtable.store.MemoryLayout;
 import dev.packtable.store.MemoryPool;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RefCommand;
-import dev.packtable.store.Repository;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.SalvageListener;
@@ -132,22 +130,6 @@ class KnownMaintenanceIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
-    void readSurvivesSweepOfCompactedSegments() throws IOException {
-        fixture.push(UPSTREAM, MAIN, history.createCommit(Map.of("b", "b"), base));
-        try (RepositoryStore store = fixture.createColdStore()) {
-            Repository repository = store.open(UPSTREAM);
-            fixture.runMaintenance(UPSTREAM, COMPACT);
-            sweepTwice();
-
-            assertFixed(
-                    "outlasted the grace period",
-                    () -> assertThat(repository.findObject(base).orElseThrow().openStream())
-                            .hasBinaryContent(history.readObject(base)));
-        }
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
     void detachAcceptsManyRefs() throws IOException {
         pushTags(2_000);
 
@@ -195,15 +177,6 @@ class KnownMaintenanceIssuesTest {
     private RepositoryState readState() {
         return RepositoryState.read(fixture.createPools(), fixture.getMemberId(UPSTREAM))
                 .orElseThrow();
-    }
-
-    /** The first pass only records the write floor, below which the second one deletes. */
-    private void sweepTwice() {
-        for (int pass = 0; pass < 2; pass++) {
-            Sweeper sweeper = new Sweeper(fixture.tables, fixture.createPools(), StoreFixture.RUNTIME);
-            sweeper.findGarbage();
-            sweeper.deleteGarbage();
-        }
     }
 
     private void salvagePool() {

@@ -80,7 +80,7 @@ class SweeperTest {
         assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.GC).removedObjectCount())
                 .isEqualTo(3);
 
-        sweepTwice();
+        TestMaintenance.sweepTwice(fixture);
 
         assertThat(fixture.chunks.getValues())
                 .as("the earlier chunks, the dead bitmap and the header of the emptied segment")
@@ -91,11 +91,11 @@ class SweeperTest {
     }
 
     @Test
-    void readerThatOutlastsTheGracePeriodIsToldToRetry() {
+    void readerThatOutlastsTheGracePeriodGetsItsClone() throws IOException {
         Repository stale = fixture.createColdStore().open(UPSTREAM);
         fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
-        sweepTwice();
-        assertThatThrownBy(() -> fixture.assertCloneIsExact(stale)).isInstanceOf(UnavailableException.class);
+        TestMaintenance.sweepTwice(fixture);
+        fixture.assertCloneIsExact(stale);
     }
 
     @Test
@@ -114,7 +114,7 @@ class SweeperTest {
     }
 
     @Test
-    void largePushThatOutlastsItsIndexCellsIsToldToRetry(@TempDir Path directory) throws IOException {
+    void largePushThatOutlastsItsParentIsRejected(@TempDir Path directory) throws IOException {
         Set<CellKey> baseCells = Set.copyOf(fixture.objectIndex.getValues().keySet());
         ObjectId parent = pushTopicInTwoSegments();
         ObjectId tip = fixture.history.createCommit(Map.of("d", "d"), parent);
@@ -128,8 +128,8 @@ class SweeperTest {
                 List.of(new RefCommand(MAIN, base, tip)), true, /* isAdmin= */ true, sweepingPolicy, "test");
         Repository repository = openAboveThreshold(directory, Threshold.INCREMENTAL_PUSH_OBJECT_COUNT);
 
-        assertThatThrownBy(() -> repository.push(request, pack, ProgressListener.NONE))
-                .isInstanceOf(UnavailableException.class);
+        assertThat(repository.push(request, pack, ProgressListener.NONE))
+                .containsExactly(new RefResult.Rejected("missing necessary objects"));
     }
 
     @Test
@@ -142,8 +142,8 @@ class SweeperTest {
         fixture.objectIndex.getValues().keySet().removeIf(key -> key.row().endsWith(blobId));
         byte[] pack = fixture.history.createThinPack(List.of(topic), List.of(base));
 
-        assertThatThrownBy(() -> StoreFixture.pushPack(stale, MAIN, topic, pack))
-                .isInstanceOf(UnavailableException.class);
+        assertThat(StoreFixture.pushPack(stale, MAIN, topic, pack)).isEqualTo(StoreFixture.UPDATED);
+        fixture.assertCloneIsExact(UPSTREAM);
     }
 
     @Test
@@ -166,7 +166,7 @@ class SweeperTest {
         fixture.assertCloneIsExact(stale);
         pools.getMetadata()
                 .write(fixture.getMemberId(UPSTREAM).pool(), List.of(), List.of(Mutation.deleteRange(KeyRange.ALL)));
-        sweepTwice();
+        TestMaintenance.sweepTwice(fixture);
         byte[] pack = fixture.history.createThinPack(List.of(tip), List.of(parent));
 
         assertThatThrownBy(() -> StoreFixture.pushPack(stale, MAIN, tip, pack))
@@ -197,7 +197,7 @@ class SweeperTest {
         var deletions = new DeletionQueue(fixture.chunks, Duration.ZERO, new BackgroundTasks(runtime), 1 << 20);
         new PoolMaintenance(pools, runtime, pool, new Compactor(new MemoryBudget(runtime.getMemory()), deletions))
                 .collectIfDue();
-        sweepTwice();
+        TestMaintenance.sweepTwice(fixture);
         assertThat(fixture.chunks.getValues()).isEmpty();
         assertThat(fixture.objectIndex.getValues()).isEmpty();
     }
@@ -288,7 +288,7 @@ class SweeperTest {
         var chunkKeys = Set.copyOf(fixture.chunks.getValues().keySet());
         assertThatThrownBy(() -> fixture.runMaintenance(UPSTREAM, MaintenanceTask.GC))
                 .hasMessageContaining(expectedMessage);
-        sweepTwice();
+        TestMaintenance.sweepTwice(fixture);
         assertThat(fixture.chunks.getValues().keySet()).isEqualTo(chunkKeys);
         assertThat(fixture.objectIndex.getValues()).hasSize(3);
     }
@@ -298,7 +298,7 @@ class SweeperTest {
         AtomicInteger callCount = new AtomicInteger();
         RepositoryStore store = fixture.createHookedStore(() -> {
             if (callCount.getAndIncrement() == step) {
-                sweepTwice();
+                TestMaintenance.sweepTwice(fixture);
             }
         });
         byte[] pack = fixture.history.createThinPack(List.of(topic), List.of(base));
@@ -335,14 +335,6 @@ class SweeperTest {
             throw new UncheckedIOException(e);
         }
         fixture.runMaintenance(UPSTREAM, MaintenanceTask.GC);
-    }
-
-    private void sweepTwice() {
-        for (int i = 0; i < 2; i++) {
-            Sweeper sweeper = createSweeper();
-            sweeper.findGarbage();
-            sweeper.deleteGarbage();
-        }
     }
 
     private Sweeper createSweeper() {

@@ -33,6 +33,23 @@ public final class TestMaintenance {
         create(fixture).compactWhileDue(Runnable::run);
     }
 
+    /** The second pass deletes what was garbage before the first. */
+    public static void sweepTwice(StoreFixture fixture) {
+        for (int pass = 0; pass < 2; pass++) {
+            Sweeper sweeper = new Sweeper(fixture.tables, fixture.createPools(), StoreFixture.RUNTIME);
+            sweeper.findGarbage();
+            sweeper.deleteGarbage();
+        }
+    }
+
+    /** Runs {@code removal}, which takes the last member out of the pool, and then deletes the pool. */
+    public static void deletePoolAfter(StoreFixture fixture, Runnable removal) {
+        PoolMaintenance maintenance = create(fixture);
+        removal.run();
+        maintenance.collectIfDue();
+        assertThat(maintenance.pools().read(maintenance.poolId())).isEmpty();
+    }
+
     /** Merges the segment at {@code firstSegmentIndex} and all newer ones. */
     public static void compactFrom(StoreFixture fixture, int firstSegmentIndex) {
         PoolMaintenance maintenance = create(fixture);

@@ -60,7 +60,7 @@ final class FetchOperation extends Operation {
         try {
             response = snapshot.repository().planPack(request);
         } catch (InvalidRequestException e) {
-            if (!computeAlwaysReachable(state).containsAll(ObjectSet.of(wants))) {
+            if (!state.computeReachable().containsAll(ObjectSet.of(wants))) {
                 recordOutcome(Coverage.Outcome.FETCH_OF_FOREIGN_OBJECTS_REFUSED);
             } else if (!(deepen instanceof Deepen.ByRevisions) || wants.stream().anyMatch(this::isWithinRevisions)) {
                 throw e;
@@ -78,11 +78,7 @@ final class FetchOperation extends Operation {
                 "the pack does not have the planned object count");
         ObjectSet foreign = pack.objects().union(pack.getExternalBases()).subtract(state.computeReachable());
         checkInvariant(foreign.isEmpty(), "P6: %s served the foreign objects %s", state, foreign);
-        // The store may not recognize an argument that the repository has lost since the snapshot.
-        ObjectSet arguments = ObjectSet.of(haves).union(ObjectSet.of(shallows)).union(ObjectSet.of(excluded));
-        if (computeAlwaysReachable(state).containsAll(arguments.intersect(state.computeReachable()))) {
-            checkSelection(state, request, response.getShallowUpdate(), pack);
-        }
+        checkSelection(state, request, response.getShallowUpdate(), pack);
         recordOutcome(Coverage.Outcome.FETCH_SERVED);
     }
 

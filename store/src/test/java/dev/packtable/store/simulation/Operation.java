@@ -72,6 +72,10 @@ abstract class Operation {
         return List.of(name);
     }
 
+    boolean mayReportNotFound() {
+        return listRequiredNames().stream().anyMatch(this::wasAbsent);
+    }
+
     /** Returns the name that the operation needs to be unused. */
     Optional<RepositoryName> findNewName() {
         return Optional.empty();
@@ -100,7 +104,7 @@ abstract class Operation {
         } catch (UnavailableException e) {
             recordRefusal(e, context.refusals().isJustified(this, e));
         } catch (RepositoryNotFoundException e) {
-            recordRefusal(e, listRequiredNames().stream().anyMatch(this::wasAbsent));
+            recordRefusal(e, mayReportNotFound());
         } catch (NameTakenException e) {
             recordOutcome(Coverage.Outcome.NAME_TAKEN);
             recordRefusal(

@@ -79,6 +79,16 @@ final class PushOperation extends Operation {
         return List.of(name, sourceName);
     }
 
+    /** The client can read a source that it opened as public only while that stays so. */
+    @Override
+    boolean mayReportNotFound() {
+        return super.mayReportNotFound()
+                || (!sourceName.equals(name)
+                        && source.settings().isPublic()
+                        && listStates(sourceName).stream()
+                                .anyMatch(state -> !state.settings().isPublic()));
+    }
+
     @Override
     void execute(RepositoryStore store) throws IOException {
         Snapshot targetSnapshot = openSnapshot(store, name);
@@ -99,7 +109,7 @@ final class PushOperation extends Operation {
                                     .pushFrom(sourceSnapshot.repository(), request, input, ProgressListener.NONE));
         } catch (InvalidRequestException e) {
             recordEvent(e::toString);
-            if (!appliedCommands.isEmpty() || (source.pool().equals(target.pool()) && !mayLackDeltaBase())) {
+            if (!appliedCommands.isEmpty() || (hasSourceInPool() && !mayLackDeltaBase())) {
                 throw e;
             }
         }
@@ -277,7 +287,7 @@ final class PushOperation extends Operation {
 
     /** Returns what the target has reached since it was opened, and what the source has offered since the request. It omits {@code ownResult}, the state that this push has caused. */
     @SuppressWarnings("ReferenceEquality") // an earlier state that is equal counts
-    private ObjectSet computePermittedObjects(@Nullable ModelRepository ownResult) {
+    private ObjectSet computePermittedObjects(ModelRepository ownResult) {
         Stream<ModelRepository> sourceStates = context.model().listStatesSince(requestStateIndex, sourceName).stream()
                 .filter(state -> state.id().equals(source.id())
                         && (state.settings().isPublic() || !source.settings().isPublic()));
@@ -364,11 +374,15 @@ final class PushOperation extends Operation {
         return limit > 0 && graph.sumSizes(state.computeReachable().union(ObjectSet.ofClosure(tips))) > limit;
     }
 
+    private boolean hasSourceInPool() {
+        return sourceName.equals(name)
+                || Stream.concat(listStates(name).stream(), listStates(sourceName).stream())
+                        .filter(state ->
+                                state.id().equals(target.id()) || state.id().equals(source.id()))
+                        .allMatch(state -> state.pool().equals(target.pool()));
+    }
+
     private boolean mayLackDeltaBase() {
-        // The store may take a base of a thin pack from the repository even if the pack has it too.
-        ObjectSet bases = pack.getExternalBases().isEmpty()
-                ? ObjectSet.EMPTY
-                : pack.getExternalBases().union(pack.bases().intersect(computePermittedObjects(null)));
-        return !computeAlwaysReachable(target).containsAll(bases);
+        return !computeAlwaysReachable(target).containsAll(pack.getExternalBases());
     }
 }

@@ -48,8 +48,8 @@ final class ReadOperation extends Operation {
         ObjectSet reachable = snapshot.state().computeReachable();
         checkInvariant(
                 reachable.contains(tip)
-                        || history.findByPrefix(tip.id.abbreviate(12)).isEmpty(),
-                "P6: %s finds the foreign %s by its prefix",
+                        == history.findByPrefix(tip.id.abbreviate(12)).containsKey(tip.id),
+                "P6: %s resolves the prefix of %s wrongly",
                 name,
                 tip);
         List<ObjectId> expected =
@@ -67,7 +67,7 @@ final class ReadOperation extends Operation {
                     tip);
             checkInvariant(reachable.containsAll(arguments), "P6: %s serves the log of %s..%s", name, excluded, tip);
         } catch (InvalidRequestException e) {
-            if (computeAlwaysReachable(snapshot.state()).containsAll(arguments)) {
+            if (reachable.containsAll(arguments)) {
                 throw e;
             }
         }
@@ -76,13 +76,12 @@ final class ReadOperation extends Operation {
     private void checkObjects(Snapshot snapshot) throws IOException {
         List<ModelObject> requested = random.selectSubset(graph.listObjects(), 0.3);
         Map<ObjectId, GitObject> found = snapshot.repository().findObjects(ModelObject.listIds(requested));
-        ObjectSet required = computeAlwaysReachable(snapshot.state());
-        ObjectSet permitted = snapshot.state().computeReachable();
+        ObjectSet reachable = snapshot.state().computeReachable();
         for (ModelObject expected : requested) {
             GitObject actual = found.get(expected.id);
-            checkInvariant(actual != null || !required.contains(expected), "P1: %s does not serve %s", name, expected);
+            checkInvariant(actual != null || !reachable.contains(expected), "P1: %s does not serve %s", name, expected);
             checkInvariant(
-                    actual == null || permitted.contains(expected), "P6: %s serves the foreign %s", name, expected);
+                    actual == null || reachable.contains(expected), "P6: %s serves the foreign %s", name, expected);
             if (actual != null && random.nextBoolean(0.3)) {
                 checkInvariant(
                         actual.getType() == expected.type && actual.getSize() == expected.content.length,

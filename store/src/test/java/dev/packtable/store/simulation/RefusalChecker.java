@@ -1,5 +1,6 @@
 package dev.packtable.store.simulation;
 
+import dev.packtable.store.StaleSnapshotException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -14,22 +15,26 @@ record RefusalChecker(Scheduler scheduler, Duration gracePeriod, StepChecker ste
         if (message.equals("the request was cancelled")) {
             return operation.isCancelled();
         }
+        if (refusal instanceof StaleSnapshotException && operation instanceof MaintenanceOperation) {
+            return false;
+        }
         if (message.contains("outlasted the grace period")) {
-            return scheduler.getTimeNanos() - operation.getStartNanos() >= gracePeriod.toNanos();
+            return hasOutlastedGracePeriod(operation);
         }
-        if (message.matches(".* was renamed, detached or deleted during the request|pool \\S+ was deleted")) {
-            return hasChanged(operation, state -> List.of(state.id(), state.pool())) || hasLostCopy(operation);
+        if (message.matches(".* was renamed(, detached)? or deleted during the request")) {
+            return hasChanged(operation, ModelRepository::id);
         }
-        if (message.endsWith("became private during the request")) {
-            return hasChanged(operation, state -> state.settings().isPublic());
+        if (message.matches("pool \\S+ was deleted")) {
+            return hasChanged(operation, state -> List.of(state.id(), state.pool()))
+                    && (operation instanceof BackupOperation || hasOutlastedGracePeriod(operation));
         }
         if (message.startsWith("GC removed objects")) {
-            // A push also relies on the pool's copies of the objects that it sends.
+            // A quarantine also relies on the pool's copies of the objects that its push sends.
             return operation.listRequiredNames().stream()
                     .flatMap(name -> operation.listStates(name).stream())
                     .filter(state ->
                             steps.getPoolChecker(state.pool()).getLastRemovalTimeNanos() >= operation.getStartNanos())
-                    .anyMatch(state -> operation instanceof PushOperation
+                    .anyMatch(state -> message.endsWith("during the push")
                             || !operation.computeAlwaysReachable(state).containsAll(state.computeReachable()));
         }
         if (message.startsWith("the detach lost its lease")) {
@@ -40,6 +45,10 @@ record RefusalChecker(Scheduler scheduler, Duration gracePeriod, StepChecker ste
                     .anyMatch(state -> steps.hasCompetingWrite(operation, state.pool()));
         }
         return refusal.getCause() != null && isJustified(operation, refusal.getCause());
+    }
+
+    private boolean hasOutlastedGracePeriod(Operation operation) {
+        return scheduler.getTimeNanos() - operation.getStartNanos() >= gracePeriod.toNanos();
     }
 
     /** A detach pushes to a copy of the same name in a new pool, which the sweep deletes once its lease has expired. */

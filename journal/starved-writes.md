@@ -1,0 +1,17 @@
+# Constant pushes starved other writes
+
+**Found by** a model's review of the code. A deletion, a detach, a repair by `verify` or a push of many refs failed with "conflicted
+with other writes 100 times". Clearing the ref log and a change of settings had the same fault.
+
+**Cause.** Each commits only if no push has committed since it read the repository.
+
+**Fix.** They use the `PushPause` [of forks](fork-with-stale-refs.md). A repair pauses the whole pool, since restoring dead objects
+conflicts with every member's pushes. A pause no longer needs an unchanged repository record, which pushes of many refs replace, and a
+write that gives up ends its pause.
+
+**Open.** A push waits for at most 5 s, so an attempt that takes longer can still be starved. A longer wait was not built: it would
+hold the requests of every pusher for one slow detach. Front ends of 0.2.0 ignore the pause.
+
+**Cost.** Pushes wait while such a write retries. Each read of a repository has one more key.
+
+**Test.** `PushPauseTest` and `PoolRepairTest.repairSucceedsDuringConstantPushesToAnotherMember`.

@@ -1,0 +1,50 @@
+package dev.packtable.store.pool;
+
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.segment.ObjectInfo;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Finds by ID those of {@code reachable} that GC has removed since {@code pool} was read. The sweep may have deleted their
+ * index cells, so a lookup that misses one would contradict the refs that were read with {@code pool}.
+ */
+public record RemovedObjects(Pool pool, RoaringBitmap reachable) {
+    /** Adds to {@code found}, the result of an index lookup of {@code ids}, what the index no longer has. */
+    public void completeLookup(Collection<ObjectId> ids, Map<ObjectId, NumberedObject> found) {
+        Set<ObjectId> missingIds =
+                ids.stream().filter(id -> !found.containsKey(id)).collect(Collectors.toSet());
+        if (!missingIds.isEmpty()) {
+            found.putAll(findMatching(missingIds::contains));
+        }
+    }
+
+    /** Must follow the index lookup that it completes. Throws if the removed objects are no longer stored. */
+    public Map<ObjectId, NumberedObject> findMatching(Predicate<ObjectId> isMatch) {
+        RoaringBitmap removed = readNumbers();
+        return removed.isEmpty()
+                ? Map.of()
+                : pool.callRelocating(current -> current.selectEntries(removed).stream()
+                        .flatMap(selection -> new PoolObjects(current).readInfos(selection).stream())
+                        .filter(object -> isMatch.test(object.id()))
+                        .collect(Collectors.toMap(
+                                ObjectInfo::id,
+                                object -> new NumberedObject(object.number(), object.type()),
+                                (first, _) -> first)));
+    }
+
+    private RoaringBitmap readNumbers() {
+        return pool.getPools()
+                .read(pool.getId())
+                .map(PoolRead::pool)
+                .map(current -> current.hasSameDead(pool)
+                        ? new RoaringBitmap()
+                        : RoaringBitmap.and(reachable, current.getDead()))
+                .orElse(reachable);
+    }
+}

@@ -1,0 +1,84 @@
+package dev.packtable.store;
+
+import static dev.packtable.store.MaintenanceTask.DETACH;
+import static dev.packtable.store.StoreFixture.FORK;
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPDATED;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static dev.packtable.store.StoreFixture.pushCommands;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Writes that conflict with every push of their repository. */
+class PushPauseTest {
+    private StoreFixture fixture;
+    private ConstantPushes pushes;
+    private ObjectId base;
+
+    @BeforeEach
+    void pushBase(@TempDir Path directory) throws IOException {
+        fixture = new StoreFixture(directory);
+        base = fixture.history.createCommit(Map.of("a", "a"));
+        fixture.push(UPSTREAM, MAIN, base);
+        pushes = new ConstantPushes(fixture, base);
+    }
+
+    @AfterEach
+    void closeStores() {
+        pushes.close();
+        fixture.store.close();
+    }
+
+    @Test
+    void forkSucceedsDuringConstantPushes() throws Exception {
+        assertThat(pushes.store.fork(UPSTREAM, FORK).listRefs("refs/tags/", "")).isNotEmpty();
+        pushes.assertAllApplied();
+    }
+
+    @Test
+    void deletionSucceedsDuringConstantPushes() {
+        pushes.store.delete(UPSTREAM);
+
+        assertThat(fixture.store.list("", "", 1)).isEmpty();
+    }
+
+    @Test
+    void detachSucceedsDuringConstantPushes() throws Exception {
+        var oldId = fixture.getMemberId(UPSTREAM);
+
+        pushes.store.runMaintenance(UPSTREAM, Set.of(DETACH), ProgressListener.NONE);
+
+        assertThat(fixture.getMemberId(UPSTREAM).pool()).isNotEqualTo(oldId.pool());
+        pushes.assertAllApplied();
+    }
+
+    @Test
+    void pushOfManyTagsSucceedsDuringConstantPushes() throws Exception {
+        List<RefCommand> commands = IntStream.range(0, 1_000)
+                .mapToObj(index -> new RefCommand("refs/tags/bulk" + index, ObjectId.zeroId(), base))
+                .toList();
+
+        assertThat(pushCommands(pushes.store.open(UPSTREAM), commands, null)).containsOnly(UPDATED);
+        pushes.assertAllApplied();
+    }
+
+    @Test
+    void refLogIsClearedDuringConstantPushes() throws Exception {
+        pushes.store.open(UPSTREAM).clearRefLog();
+
+        assertThat(fixture.store.open(UPSTREAM).readRefLog(0, 1, _ -> {}))
+                .noneMatch(entry -> entry.commands().getFirst().name().equals(MAIN));
+        pushes.assertAllApplied();
+    }
+}
