@@ -66,6 +66,11 @@ public final class ChunkStore {
         return new ChunkWriter(table::writeToReservedSpace, runtime, writeId, writtenBytes);
     }
 
+    /** Deletes the chunks of {@code writer}, which the caller must never have tried to publish. */
+    public void deleteUnpublished(ChunkWriter writer) {
+        table.delete(writer.abortWrite(), table.getDeletionFence());
+    }
+
     public byte[] read(ChunkAddress address) {
         return switch (address) {
             case ChunkAddress.Inline inline -> inline.content();

@@ -30,7 +30,7 @@ public final class ChunkWriter {
     private final Queue<CompletableFuture<?>> runningBatches = new ArrayDeque<>();
     private List<Cell> batch = new ArrayList<>();
     private int batchBytes;
-    private int chunkCount;
+    private final List<CellKey> keys = new ArrayList<>();
     private long writtenBytes;
 
     ChunkWriter(Consumer<List<Cell>> cellWriter, StoreRuntime runtime, WriteId writeId, Counter writtenBytesCounter) {
@@ -42,9 +42,9 @@ public final class ChunkWriter {
 
     public ChunkPointer write(byte[] chunk) {
         ByteString id = ChunkStore.computeId(chunk);
-        batch.add(new Cell(new CellKey(id, writeId), chunk));
+        keys.add(new CellKey(id, writeId));
+        batch.add(new Cell(keys.getLast(), chunk));
         batchBytes += chunk.length;
-        chunkCount++;
         writtenBytes += chunk.length;
         writtenBytesCounter.increment(chunk.length);
         if (batchBytes >= BATCH_BYTES) {
@@ -85,11 +85,17 @@ public final class ChunkWriter {
     }
 
     public int getChunkCount() {
-        return chunkCount;
+        return keys.size();
     }
 
     public long getWrittenBytes() {
         return writtenBytes;
+    }
+
+    /** Waits until every running batch has succeeded or failed, and returns the keys of all chunks that may be stored. */
+    List<CellKey> abortWrite() {
+        runningBatches.forEach(running -> Tasks.join(runtime, running));
+        return keys;
     }
 
     private List<Cell> takeBatch() {

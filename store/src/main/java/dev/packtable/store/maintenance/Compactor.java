@@ -31,6 +31,7 @@ import dev.packtable.store.support.MemoryBudget.Item;
 import dev.packtable.table.Condition;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.UnavailableException;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Optional;
@@ -143,7 +144,17 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         ChunkWriter chunks = holdsDeadObjects(pool, job.inputs())
                 ? pool.getChunks().createReservedSpaceWriter(job.writeId())
                 : pool.getChunks().createWriter(job.writeId());
-        return SegmentBuilder.writeSegment(pool, chunks, content, job.progress());
+        try {
+            return SegmentBuilder.writeSegment(pool, chunks, content, job.progress());
+        } catch (RuntimeException e) {
+            // The output may have filled the reserved space, which the GC of other pools needs.
+            try {
+                pool.getChunks().deleteUnpublished(chunks);
+            } catch (UnavailableException deletionFailure) {
+                e.addSuppressed(deletionFailure);
+            }
+            throw e;
+        }
     }
 
     /** Returns false if this process's heap is too small for the graph nodes that a delta search holds. */

@@ -143,11 +143,21 @@ final class Lease implements AutoCloseable {
 
     private boolean tryWrite(Mutation mutation) {
         try {
-            return writeIfUnchanged(mutation);
+            return writeIfUnchanged(mutation) || (tryRefreshCellVersion() && writeIfUnchanged(mutation));
         } catch (UnavailableException | UnknownOutcomeException e) {
             LOG.debug("cannot write the {} lease of pool {}, which will expire", kind, pool, e);
             return false;
         }
+    }
+
+    /** Finds a renewal whose outcome was unknown. A later holder's record has a higher rank. */
+    private boolean tryRefreshCellVersion() {
+        Optional<VersionedCell> ownCell =
+                kind.selectCells(metadata.read(pool, RangeQuery.ofKey(kind.getKey()))).stream()
+                        .filter(cell -> PoolCell.LEASE.decode(cell).getMaxRank() == maxRank)
+                        .findFirst();
+        ownCell.ifPresent(cell -> cellVersion = cell.version());
+        return ownCell.isPresent();
     }
 
     private boolean writeIfUnchanged(Mutation mutation) {

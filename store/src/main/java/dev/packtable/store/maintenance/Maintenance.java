@@ -22,6 +22,7 @@ import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.UnavailableException;
+import dev.packtable.table.UnknownOutcomeException;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
@@ -75,8 +76,7 @@ public final class Maintenance {
         compactor = new Compactor(
                 memory, new DeletionQueue(tables.chunks(), options.gracePeriod(), tasks, runtime.getHeapBytes()));
         if (options.isMaintenanceAutomatic()) {
-            tasks.scheduleRecurring(
-                    "sweep", options.sweepInterval().dividedBy(SWEEP_CHECKS_PER_INTERVAL), this::sweepIfDue);
+            tasks.scheduleRecurring("sweep", getSweepCheckInterval(), this::sweepIfDue);
         }
     }
 
@@ -174,8 +174,13 @@ public final class Maintenance {
     }
 
     private void collectIfDue(PoolId pool) {
-        if (!createPoolMaintenance(pool).collectIfDue()) {
+        try {
+            if (!createPoolMaintenance(pool).collectIfDue()) {
+                scheduleGarbageCollection(pool);
+            }
+        } catch (UnavailableException | UnknownOutcomeException e) {
             scheduleGarbageCollection(pool);
+            throw e;
         }
     }
 
@@ -200,17 +205,40 @@ public final class Maintenance {
     private void sweepIfDue() {
         Sweeper sweeper = new Sweeper(tables, pools, runtime);
         if (sweeper.tryClaimPass(options.sweepInterval())) {
-            Set<PoolId> pools = sweeper.findGarbage();
-            tasks.schedule("sweep", sweeper, options.gracePeriod(), () -> {
-                sweeper.deleteGarbage();
-                completedSweeps.increment();
-            });
-            // Repeats what a crashed front end had scheduled.
-            pools.forEach(pool -> tasks.runNow("catch up", pool, () -> {
-                interruptedWorkResolver.accept(pool);
-                collectIfDue(pool);
-                compactIfDue(pool);
-            }));
+            runSweepStep(() -> startSweep(sweeper), SWEEP_CHECKS_PER_INTERVAL);
         }
+    }
+
+    private void startSweep(Sweeper sweeper) {
+        Set<PoolId> pools = sweeper.findGarbage();
+        Runnable deletion = () -> {
+            sweeper.deleteGarbage();
+            completedSweeps.increment();
+        };
+        tasks.schedule(
+                "sweep", sweeper, options.gracePeriod(), () -> runSweepStep(deletion, SWEEP_CHECKS_PER_INTERVAL));
+        // Repeats what a crashed front end had scheduled.
+        pools.forEach(pool -> tasks.runNow("catch up", pool, () -> {
+            interruptedWorkResolver.accept(pool);
+            collectIfDue(pool);
+            compactIfDue(pool);
+        }));
+    }
+
+    /** A step scans every tablet, and no other front end sweeps until the claim has expired. */
+    private void runSweepStep(Runnable step, int attemptCount) {
+        try {
+            step.run();
+        } catch (UnavailableException e) {
+            if (attemptCount > 1) {
+                tasks.schedule(
+                        "sweep again", step, getSweepCheckInterval(), () -> runSweepStep(step, attemptCount - 1));
+            }
+            throw e;
+        }
+    }
+
+    private Duration getSweepCheckInterval() {
+        return options.sweepInterval().dividedBy(SWEEP_CHECKS_PER_INTERVAL);
     }
 }

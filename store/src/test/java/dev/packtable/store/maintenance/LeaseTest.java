@@ -2,22 +2,42 @@ package dev.packtable.store.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.runtime.InlineRuntime;
+import dev.packtable.table.Condition;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.UnknownOutcomeException;
+import dev.packtable.table.WriteResult;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaseTest {
     private static final PoolId POOL = new PoolId(1);
     private static final long DURATION_MILLIS = 15_000;
 
-    private final PoolMetadata metadata = new PoolMetadata(new InMemoryMetadataTable());
+    private final AtomicBoolean shouldLoseReply = new AtomicBoolean();
+    private final PoolMetadata metadata = new PoolMetadata(new InMemoryMetadataTable() {
+        @Override
+        public synchronized WriteResult write(
+                ByteString partition, List<Condition> conditions, List<Mutation> mutations) {
+            WriteResult result = super.write(partition, conditions, mutations);
+            if (shouldLoseReply.getAndSet(false)) {
+                throw new UnknownOutcomeException("the reply was lost", new TimeoutException());
+            }
+            return result;
+        }
+    });
     private final ManualRuntime runtime = new ManualRuntime();
 
     @Test
@@ -37,9 +57,11 @@ class LeaseTest {
         assertThat(runtime.epochMillis).isEqualTo(DURATION_MILLIS);
     }
 
-    @Test
-    void renewalKeepsTheLeasePastItsDuration() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void renewalKeepsTheLeasePastItsDuration(boolean isFirstOutcomeUnknown) {
         Lease lease = tryAcquireMajor().orElseThrow();
+        shouldLoseReply.set(isFirstOutcomeUnknown);
         runtime.timeoutListener = () -> {
             assertThat(tryAcquireMajor()).isEmpty();
             if (runtime.epochMillis >= 4 * DURATION_MILLIS) {

@@ -18,7 +18,9 @@ import dev.packtable.store.pool.Pools;
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.table.CellKey;
 import dev.packtable.table.Condition;
+import dev.packtable.table.ContentTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
@@ -26,6 +28,7 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.WriteResult;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -38,6 +41,8 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OverlappingMaintenanceTest {
     @TempDir
@@ -46,6 +51,8 @@ class OverlappingMaintenanceTest {
     private StoreFixture fixture;
     private Pools pools;
     private PoolId poolId;
+    private Set<CellKey> compactedKeys;
+    private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
 
     /** The pool gets unreferenced chunks for the sweep, and three unreachable objects for GC. */
     @BeforeEach
@@ -56,36 +63,13 @@ class OverlappingMaintenanceTest {
         fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(Map.of("a", "a")));
         fixture.push(UPSTREAM, "refs/heads/topic", fixture.history.createCommit(Map.of("b", "b")));
         fixture.push(UPSTREAM, "refs/heads/topic", ObjectId.zeroId());
+        compactedKeys = Set.copyOf(fixture.chunks.getValues().keySet());
         fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
     }
 
     @Test
     void automaticGcRunsAfterTheHolderOfItsLease() {
-        Queue<Runnable> deferredTasks = new ArrayDeque<>();
-        StoreRuntime runtime = new InlineRuntime() {
-            @Override
-            public long getEpochMillis() {
-                return pools.getRuntime().getEpochMillis();
-            }
-
-            // The only such task is the renewal of a lease.
-            @Override
-            public void startIoTask(Runnable task) {}
-
-            @Override
-            public void schedule(Duration delay, Runnable task) {
-                deferredTasks.add(task);
-            }
-        };
-        new Maintenance(
-                        fixture.tables,
-                        pools,
-                        runtime,
-                        StoreFixture.createOptions(directory, true),
-                        new MemoryBudget(runtime.getMemory()),
-                        _ -> {},
-                        (_, _) -> {})
-                .scheduleGarbageCollection(poolId);
+        createMaintenance(fixture.tables).scheduleGarbageCollection(poolId);
         deferredTasks.remove(); // the sweep
 
         try (var _ = acquireMajorLease()) {
@@ -96,6 +80,32 @@ class OverlappingMaintenanceTest {
         assertThat(deferredTasks).hasSize(1);
         deferredTasks.remove().run();
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
+    }
+
+    @Test
+    void automaticGcIsRepeatedAfterAFailure() {
+        createMaintenance(createFailingTables("writeToReservedSpace")).scheduleGarbageCollection(poolId);
+        deferredTasks.remove(); // the sweep
+        deferredTasks.remove().run();
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(6);
+
+        assertThat(deferredTasks).hasSize(1);
+        deferredTasks.remove().run();
+
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"scanKeys", "delete"})
+    void sweepIsRepeatedWithinItsIntervalAfterAFailure(String failingMethodName) {
+        sweepTwice();
+        createMaintenance(createFailingTables(failingMethodName));
+
+        for (int taskCount = 0; taskCount < 10; taskCount++) {
+            deferredTasks.remove().run();
+        }
+
+        assertThat(fixture.chunks.getValues().keySet()).doesNotContainAnyElementsOf(compactedKeys);
     }
 
     @Test
@@ -179,6 +189,47 @@ class OverlappingMaintenanceTest {
             }
             fixture.assertCloneIsExact(UPSTREAM);
         }
+    }
+
+    /** Returns automatic maintenance that adds its tasks to {@link #deferredTasks}. The first is the recurring sweep. */
+    private Maintenance createMaintenance(Tables tables) {
+        StoreRuntime runtime = new InlineRuntime() {
+            @Override
+            public long getEpochMillis() {
+                return pools.getRuntime().getEpochMillis();
+            }
+
+            // The only such task is the renewal of a lease.
+            @Override
+            public void startIoTask(Runnable task) {}
+
+            @Override
+            public void schedule(Duration delay, Runnable task) {
+                deferredTasks.add(task);
+            }
+        };
+        Pool pool = pools.readOrThrow(poolId).pool();
+        return new Maintenance(
+                tables,
+                new Pools(tables, pool.getRuntime(), pool.getCaches(), pool.getScratch(), pool.getHasher()),
+                runtime,
+                StoreFixture.createOptions(directory, true),
+                new MemoryBudget(runtime.getMemory()),
+                _ -> {},
+                (_, _) -> {});
+    }
+
+    /** Returns tables in which the first call of {@code methodName} on the chunk table fails. */
+    private Tables createFailingTables(String methodName) {
+        AtomicInteger callCount = new AtomicInteger();
+        ContentTable chunks = (ContentTable) Proxy.newProxyInstance(
+                ContentTable.class.getClassLoader(), new Class<?>[] {ContentTable.class}, (_, method, arguments) -> {
+                    if (method.getName().equals(methodName) && callCount.getAndIncrement() == 0) {
+                        throw new UnavailableException("no quorum");
+                    }
+                    return method.invoke(fixture.chunks, arguments);
+                });
+        return new Tables(chunks, fixture.objectIndex, fixture.tables.metadata());
     }
 
     private Lease acquireMajorLease() {

@@ -11,6 +11,7 @@ import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.Tables;
+import dev.packtable.store.TestHistory;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.layout.TestPack;
 import dev.packtable.table.ContentTable;
@@ -18,6 +19,8 @@ import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Maintenance on a chunk table that has only its reserved space left. */
 class ReservedSpaceTest {
+    private static final int RESERVED_CHUNK_COUNT = 6;
+
     private StoreFixture fixture;
 
     @BeforeEach
@@ -39,12 +44,17 @@ class ReservedSpaceTest {
     }
 
     private void runWithFullDisks(MaintenanceTask... tasks) {
+        int maxChunkCount = fixture.chunks.getValues().size() + RESERVED_CHUNK_COUNT;
         ContentTable chunks = (ContentTable) Proxy.newProxyInstance(
                 ContentTable.class.getClassLoader(), new Class<?>[] {ContentTable.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("write")) {
-                        throw new UnavailableException("the disk is full");
+                    synchronized (this) {
+                        if (method.getName().equals("write")
+                                || (method.getName().equals("writeToReservedSpace")
+                                        && fixture.chunks.getValues().size() >= maxChunkCount)) {
+                            throw new UnavailableException("the disk is full");
+                        }
+                        return method.invoke(fixture.chunks, arguments);
                     }
-                    return method.invoke(fixture.chunks, arguments);
                 });
         Tables tables = new Tables(chunks, fixture.objectIndex, fixture.tables.metadata());
         try (RepositoryStore store = fixture.createStore(tables, false, ObjectHasher.SHA_1)) {
@@ -73,5 +83,20 @@ class ReservedSpaceTest {
     @Test
     void compactionWithoutDeadObjectsIsRefused() {
         assertThatThrownBy(() -> runWithFullDisks(MaintenanceTask.COMPACT)).hasMessageContaining("the disk is full");
+    }
+
+    @Test
+    void outputThatDoesNotFitIsDeleted() throws IOException {
+        ObjectId tip =
+                fixture.history.createCommit(Map.of("large", TestHistory.createRandomBytes(new Random(1), 2_500_000)));
+        fixture.push(UPSTREAM, StoreFixture.MAIN, fixture.history.createCommit(Map.of("a", "garbage"), tip));
+        fixture.push(UPSTREAM, StoreFixture.MAIN, tip);
+        int chunkCount = fixture.chunks.getValues().size();
+
+        assertThatThrownBy(() -> runWithFullDisks(MaintenanceTask.GC)).hasMessageContaining("the disk is full");
+
+        assertThat(fixture.chunks.getValues().keySet())
+                .as("the earlier chunks, and the condemned and dead bitmaps")
+                .hasSize(chunkCount + 2);
     }
 }
