@@ -40,7 +40,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The README's known issues of pushes, fetches and deletions. */
 class KnownRequestIssuesTest {
-    private static final String TOPIC = "refs/heads/topic";
 
     private StoreFixture fixture;
     private TestHistory history;
@@ -107,28 +106,6 @@ class KnownRequestIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
-    void mergeCommitsDoNotExpandInStorage() throws IOException {
-        ObjectId everyOtherFile =
-                history.createCommit(createFiles(IntStream.range(0, 2_000).map(index -> 2 * index)));
-        fixture.push(UPSTREAM, "refs/heads/all", history.createCommit(createFiles(IntStream.range(0, 4_000))));
-        fixture.push(UPSTREAM, TOPIC, everyOtherFile);
-        TestPack pack = new TestPack();
-        List<ObjectId> merges = new ArrayList<>();
-        for (int index = 0; index < 2_000; index++) {
-            merges.add(addMerge(pack, List.of(base, everyOtherFile), index));
-        }
-        ObjectId tip = addMerge(pack, merges, 0);
-        long maxBytes = getStoredBytes() + 10L * pack.toBytes().length + (1 << 20);
-
-        pack.pushTag(fixture.store.open(UPSTREAM), tip);
-
-        assertFixed(
-                "[stored bytes]",
-                () -> assertThat(getStoredBytes()).as("stored bytes").isLessThanOrEqualTo(maxBytes));
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
     void readSurvivesSweepOfThePoolThatADetachLeft() throws IOException {
         try (RepositoryStore store = fixture.createColdStore()) {
             Repository repository = store.open(UPSTREAM);
@@ -155,24 +132,5 @@ class KnownRequestIssuesTest {
                         TestPack.deflate(content, Deflater.NO_COMPRESSION))
                 .pushTag(fixture.store.open(FORK), id);
         return fetchPack(fixture.store.open(FORK), List.of(id), List.of());
-    }
-
-    private static Map<String, String> createFiles(IntStream indexes) {
-        return indexes.boxed().collect(Collectors.toMap("file%05d"::formatted, Object::toString));
-    }
-
-    private ObjectId addMerge(TestPack pack, List<ObjectId> parents, int index) throws IOException {
-        String parentLines =
-                parents.stream().map(parent -> "parent " + parent.name() + "\n").collect(Collectors.joining());
-        String identity = "test <test@example.com> 1700000000 +0000";
-        byte[] commit = "tree %s\n%sauthor %s\ncommitter %s\n\nMerge %d\n"
-                .formatted(history.getTree(base).name(), parentLines, identity, identity, index)
-                .getBytes(ISO_8859_1);
-        pack.addObject(OBJ_COMMIT, commit);
-        return ObjectHasher.SHA_1.computeId(OBJ_COMMIT, ByteBuffer.wrap(commit));
-    }
-
-    private long getStoredBytes() {
-        return fixture.store.open(UPSTREAM).getPoolStatistics().storedBytes();
     }
 }

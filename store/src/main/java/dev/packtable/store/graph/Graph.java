@@ -36,7 +36,8 @@ import org.roaringbitmap.RoaringBitmap;
  * The history of a pool. Thread-safe, unless a {@link GraphBuilder} is adding to it.
  *
  * <p>A commit's first-parent ancestry is split into spans as in a Fenwick tree. What the commit reaches is the union of
- * its own span and those of its skip chain: O(log n) nodes, known in advance and read in one batch.
+ * its own span and those of its skip chain: O(log n) nodes, known in advance and read in one batch. A node whose span was too
+ * large to store is completed from its parents.
  */
 public final class Graph {
     private static final int PREFETCH_BATCH_SIZE = 64;
@@ -148,17 +149,44 @@ public final class Graph {
 
     /** Adds what {@code node} reaches to {@code closure}, which must hold everything that its members reach. */
     public void addReachable(RoaringBitmap closure, GraphNode node) {
-        GraphNode next = node;
-        while (!closure.contains(next.getNumber())) {
-            IntList missingChain = new IntArrayList();
-            for (int i = 0; i < next.getSkipChainCount() && !closure.contains(next.getSkipChain(i)); i++) {
-                missingChain.add(next.getSkipChain(i));
+        addReachable(closure, node, () -> {});
+    }
+
+    /** Calls {@code parentListener} for each visit of a parent that no span covers. */
+    void addReachable(RoaringBitmap closure, GraphNode node, Runnable parentListener) {
+        IntArrayList pendingParents = new IntArrayList();
+        while (!closure.contains(node.getNumber())) {
+            if (pendingParents.isEmpty()) {
+                addSpans(closure, node, pendingParents);
+            } else if (closure.contains(pendingParents.topInt())) {
+                pendingParents.popInt();
+            } else {
+                parentListener.run();
+                addSpans(closure, getNode(pendingParents.topInt()), pendingParents);
             }
-            getNodes(missingChain).reversed().forEach(ancestor -> closure.or(getSpan(ancestor)));
+        }
+    }
+
+    /**
+     * Adds the spans of the skip chain, the oldest first, and then that of {@code node}. It stops at a tag or an omitted span
+     * with parents outside of {@code closure}, and appends those to {@code pendingParents}. Adding such a node before its
+     * parents would let later steps skip objects that nothing has added.
+     */
+    private void addSpans(RoaringBitmap closure, GraphNode node, IntList pendingParents) {
+        IntList missingChain = new IntArrayList();
+        for (int i = 0; i < node.getSkipChainCount() && !closure.contains(node.getSkipChain(i)); i++) {
+            missingChain.add(node.getSkipChain(i));
+        }
+        List<GraphNode> chain = new ArrayList<>(getNodes(missingChain).reversed());
+        chain.add(node);
+        for (GraphNode next : chain) {
+            if ((next.getIsSpanOmitted() || next.getType() == OBJ_TAG)
+                    && pendingParents.addAll(next.getParentsList().stream()
+                            .filter(parent -> !closure.contains(parent))
+                            .toList())) {
+                return;
+            }
             closure.or(getSpan(next));
-            if (next.getType() == OBJ_TAG && next.getParentsCount() > 0 && !closure.contains(next.getParents(0))) {
-                next = getNode(next.getParents(0));
-            }
         }
     }
 

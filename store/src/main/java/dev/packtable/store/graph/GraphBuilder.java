@@ -3,27 +3,42 @@ package dev.packtable.store.graph;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Threshold;
+import dev.packtable.store.segment.GraphPage;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchIntMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectFunction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Computes the graph data of the commits and tags of one push. Not thread-safe. */
 public final class GraphBuilder {
     private static final int NOT_FOUND = -1;
+    private static final int MIN_CLUSTER_VERSION_FOR_OMITTED_SPANS = 3;
 
     private final GraphNodeList nodes;
     private final ScratchIntMap indexesByNumber;
     private final RoaringBitmap storedNumbers = new RoaringBitmap();
     private final Graph graph;
+    private final StoreRuntime runtime;
+    private final boolean canOmitSpans;
 
-    public GraphBuilder(Pool pool, int maxNodeCount) {
+    /** A walk past an omitted span is charged too, which bounds the time that later spans take to compute. */
+    private long remainingSpanBytes;
+
+    /** Omits the spans that exceed a total of {@code maxSpanBytes} or a chunk, if the cluster version allows that. */
+    public GraphBuilder(Pool pool, int maxNodeCount, long maxSpanBytes) {
+        runtime = pool.getRuntime();
+        canOmitSpans = pool.getMetadata().getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_OMITTED_SPANS;
+        remainingSpanBytes = canOmitSpans ? maxSpanBytes : Long.MAX_VALUE;
         nodes = new GraphNodeList(pool.getScratch(), maxNodeCount);
         indexesByNumber = new ScratchIntMap(pool.getScratch(), maxNodeCount);
         graph = new Graph(pool, getNodes());
@@ -90,21 +105,40 @@ public final class GraphBuilder {
         if (absorbedCount == 0 && parents.size() == 1) {
             return;
         }
-        RoaringBitmap span = computeMergedObjects(parents);
-        graph.getNodes(chain.subList(0, absorbedCount)).forEach(ancestor -> span.or(Graph.getSpan(ancestor)));
+        if (remainingSpanBytes <= 0) {
+            node.setIsSpanOmitted(true);
+            return;
+        }
+        List<GraphNode> absorbed = graph.getNodes(chain.subList(0, absorbedCount));
+        RoaringBitmap span;
+        if (absorbed.stream().anyMatch(GraphNode::getIsSpanOmitted)) {
+            span = computeDifference(parents, graph.getNodes(chain.subList(absorbedCount, chain.size())));
+        } else {
+            span = parents.size() > 1 ? computeDifference(parents, parents.subList(0, 1)) : new RoaringBitmap();
+            absorbed.forEach(ancestor -> span.or(Graph.getSpan(ancestor)));
+        }
         span.or(introduced);
-        node.setSpan(Codecs.encodeBitmap(span));
+        setSpanIfSmall(node, Codecs.encodeBitmap(span));
     }
 
-    /** Returns what the other parents reach and the first does not. */
-    private RoaringBitmap computeMergedObjects(List<GraphNode> parents) {
-        RoaringBitmap reachable = new RoaringBitmap();
-        if (parents.size() > 1) {
-            graph.addReachable(reachable, parents.getFirst());
-            RoaringBitmap firstParentReachable = reachable.clone();
-            parents.forEach(parent -> graph.addReachable(reachable, parent));
-            reachable.andNot(firstParentReachable);
+    private void setSpanIfSmall(GraphNode.Builder node, ByteString span) {
+        node.setSpan(span);
+        if (span.size() > remainingSpanBytes
+                || (canOmitSpans && runtime.exceeds(Threshold.CHUNK_BYTES, GraphPage.getMaxAddedBytes(node.build())))) {
+            node.clearSpan().setIsSpanOmitted(true);
+        } else {
+            remainingSpanBytes -= span.size();
         }
+    }
+
+    /** Returns what {@code included} reach and {@code excluded} do not. */
+    private RoaringBitmap computeDifference(List<GraphNode> included, List<GraphNode> excluded) {
+        RoaringBitmap reachable = new RoaringBitmap();
+        Consumer<GraphNode> adder = commit -> graph.addReachable(reachable, commit, () -> remainingSpanBytes--);
+        excluded.forEach(adder);
+        RoaringBitmap excludedObjects = reachable.clone();
+        included.forEach(adder);
+        reachable.andNot(excludedObjects);
         return reachable;
     }
 }

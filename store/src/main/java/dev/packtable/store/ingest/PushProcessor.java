@@ -39,7 +39,7 @@ public final class PushProcessor {
                 memory,
                 maxPackBytes,
                 refresher,
-                new SegmentStager(new NumberAllocator(), /* needsCollisionCheck= */ true));
+                new SegmentStager(new NumberAllocator(), /* isStoredPack= */ false));
     }
 
     private PushProcessor(
@@ -62,7 +62,7 @@ public final class PushProcessor {
                 memory,
                 Long.MAX_VALUE,
                 RepositoryState::refresh,
-                new SegmentStager(stager.numbers(), /* needsCollisionCheck= */ false));
+                new SegmentStager(stager.numbers(), /* isStoredPack= */ true));
     }
 
     /**
@@ -100,8 +100,7 @@ public final class PushProcessor {
     }
 
     private PushDefects.Tolerance selectTolerance(PushRequest request) {
-        boolean isStoredPack = !stager.needsCollisionCheck();
-        if (isStoredPack) {
+        if (stager.isStoredPack()) {
             return PushDefects.Tolerance.ALL;
         }
         return request.isImport() ? PushDefects.Tolerance.IMPORTABLE : PushDefects.Tolerance.NONE;

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Numbers the new objects of a validated push, and stores their chunks and index cells. */
-record SegmentStager(NumberAllocator numbers, boolean needsCollisionCheck) {
+record SegmentStager(NumberAllocator numbers, boolean isStoredPack) {
     StagedPush stage(ValidatedPush push, ProgressListener progress) {
         Pool pool = push.snapshot().getPool();
         NumberedHistory history = NumberedHistory.compute(
@@ -29,6 +29,9 @@ record SegmentStager(NumberAllocator numbers, boolean needsCollisionCheck) {
                 push.history(),
                 push.tipIds(),
                 count -> numbers.allocate(pool, count));
+        if (!isStoredPack) {
+            history.checkGraphSize();
+        }
         List<RefEntry> updates = push.commands().stream()
                 .map(command -> command.isDelete()
                         ? RefEntry.ofDeletion(command.name())
@@ -52,7 +55,7 @@ record SegmentStager(NumberAllocator numbers, boolean needsCollisionCheck) {
         Runnable segmentWrite = () -> stored.complete(
                 SegmentBuilder.writeSegment(pool, pool.getChunks().createWriter(writeId), content, progress));
         Runnable indexWrite = () -> writeIndexCells(push, writeId, history, competitors);
-        Runnable collisionCheck = needsCollisionCheck ? () -> checkForCollisionAttacks(content) : () -> {};
+        Runnable collisionCheck = isStoredPack ? () -> {} : () -> checkForCollisionAttacks(content);
         if (StagedSegment.isSmall(content)) {
             Parallel.runAll(pool.getRuntime(), segmentWrite, () -> {
                 collisionCheck.run();

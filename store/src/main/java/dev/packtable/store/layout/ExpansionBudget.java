@@ -17,6 +17,11 @@ public final class ExpansionBudget {
         remainingBytes = getMaxStoredBytes(pack) / 3 * 2;
     }
 
+    /** Returns the part of {@link #getMaxStoredBytes} that the spans of a push may take. */
+    public static long getMaxSpanBytes(SpooledPack pack) {
+        return getMaxStoredBytes(pack) / 6;
+    }
+
     static long getMaxStoredBytes(SpooledPack pack) {
         return MAX_STORED_BYTES_PER_INPUT_BYTE * pack.getSpool().getSize() + BASE_STORED_BYTES;
     }

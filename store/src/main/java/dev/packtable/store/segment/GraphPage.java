@@ -11,8 +11,14 @@ public final class GraphPage {
     static final int TARGET_BYTES = 16 << 10;
 
     private static final int NUMBER_COLUMN = 1;
+    private static final int MAX_OVERHEAD_BYTES = 5 * Integer.BYTES;
 
     private GraphPage() {}
+
+    /** Returns an upper bound of what {@code node} adds to a page, and of the size of a page with only that node. */
+    public static int getMaxAddedBytes(GraphNode node) {
+        return node.getSerializedSize() + MAX_OVERHEAD_BYTES;
+    }
 
     static void appendNode(RecordPage.Builder page, GraphNode node) {
         page.addRow(page.getOffset(), node.getNumber());

@@ -2,6 +2,7 @@ package dev.packtable.store.segment;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.EntryHeader;
@@ -142,7 +143,10 @@ public final class SegmentWriter {
         RecordPage.Builder page = new RecordPage.Builder();
         for (int i = 0; i < nodes.size(); i++) {
             GraphPage.appendNode(page, nodes.get(i));
-            if (page.getSizeBytes() >= GraphPage.TARGET_BYTES || i == nodes.size() - 1) {
+            if (page.getSizeBytes() >= GraphPage.TARGET_BYTES
+                    || i == nodes.size() - 1
+                    || (long) page.getSizeBytes() + GraphPage.getMaxAddedBytes(nodes.get(i + 1))
+                            > ChunkStore.MAX_CHUNK_BYTES) {
                 int firstNumber = nodes.get(i + 1 - page.getRowCount()).getNumber();
                 header.addGraphPages(storePage(firstNumber, page.build()));
             }

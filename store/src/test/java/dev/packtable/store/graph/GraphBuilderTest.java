@@ -8,7 +8,11 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.GraphNode;
+import dev.packtable.table.memory.InMemoryMetadataTable;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,24 +22,26 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 class GraphBuilderTest {
     private static final int FIRST_BLOB_NUMBER = 10_000;
 
+    private InMemoryMetadataTable metadata;
+    private Pool pool;
     private GraphBuilder builder;
     private Graph graph;
 
     @BeforeEach
-    void createBuilder(@TempDir Path directory) {
+    void createPool(@TempDir Path directory) {
         StoreFixture fixture = new StoreFixture(directory);
-        builder = new GraphBuilder(
-                fixture.createPools()
-                        .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
-                        .pool(),
-                /* maxNodeCount= */ 300);
-        graph = builder.getGraph();
+        metadata = (InMemoryMetadataTable) fixture.tables.metadata();
+        pool = fixture.createPools()
+                .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
+                .pool();
+        createBuilder(Long.MAX_VALUE);
     }
 
     @Test
@@ -62,8 +68,9 @@ class GraphBuilderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void bitmapsEqualTheClosuresOfARandomHistory(int seed) {
+    @CsvSource({"1, 1000000", "2, 1000000", "3, 1000000", "1, 0", "2, 1000", "3, 4000"})
+    void bitmapsEqualTheClosuresOfARandomHistory(int seed, long maxSpanBytes) {
+        createBuilder(maxSpanBytes);
         Random random = new Random(seed);
         List<RoaringBitmap> closures = new ArrayList<>();
         for (int number = 0; number < 300; number++) {
@@ -86,6 +93,57 @@ class GraphBuilderTest {
         }
     }
 
+    /** Each merge's span has a parent of the other merge's first parent, but not their common ancestor 1. */
+    @Test
+    void crissCrossMergesOfOmittedSpansReachTheCommonAncestor() {
+        addCommit(1, List.of());
+        addCommit(2, List.of(1));
+        addCommit(3, List.of(2));
+        addCommit(4, List.of(2));
+        addCommit(5, List.of(3));
+        addCommit(6, List.of(4));
+        addCommit(7, List.of(5, 4));
+        addCommit(8, List.of(6, 3));
+        addCommit(9, List.of(7, 8));
+        Int2ObjectMap<GraphNode> nodes = new Int2ObjectOpenHashMap<>();
+        IntStream.rangeClosed(1, 9).forEach(number -> nodes.put(number, graph.getNode(number)));
+        IntStream.of(5, 6, 9)
+                .forEach(number -> nodes.put(
+                        number,
+                        nodes.get(number).toBuilder()
+                                .clearSpan()
+                                .setIsSpanOmitted(true)
+                                .build()));
+        graph = new Graph(pool, nodes);
+
+        assertThat(computeReachable(OBJ_COMMIT, 9)).containsExactly(1, 2, 3, 4, 5, 6, 7, 8, 9);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void spanThatExceedsAChunkIsOmittedFromVersion3(int clusterVersion) {
+        metadata.setClusterVersion(clusterVersion);
+        createBuilder(Long.MAX_VALUE);
+        int blobCount = 1_100_000;
+        addCommit(
+                1,
+                List.of(),
+                IntStream.range(0, blobCount)
+                        .map(index -> FIRST_BLOB_NUMBER + 2 * index)
+                        .toArray());
+        addCommit(2, List.of(1));
+        addCommit(
+                3,
+                List.of(2),
+                IntStream.range(0, blobCount)
+                        .map(index -> FIRST_BLOB_NUMBER + 2 * index + 1)
+                        .toArray());
+        addCommit(4, List.of(3));
+
+        assertThat(graph.getNode(2).getIsSpanOmitted()).isEqualTo(clusterVersion == 3);
+        assertThat(Graph.getSpan(graph.getNode(4)).getCardinality()).isEqualTo(2 * blobCount + 4);
+    }
+
     @Test
     void nestedTagReachesTheHistoryOfItsTarget() {
         addCommit(1, List.of(), FIRST_BLOB_NUMBER);
@@ -102,6 +160,11 @@ class GraphBuilderTest {
         addNode(OBJ_TREE, 5, List.of(), FIRST_BLOB_NUMBER);
         assertThat(computeReachable(OBJ_TREE, 5)).containsExactly(5, FIRST_BLOB_NUMBER);
         assertThat(builder.listStoredNodes()).extracting(GraphNode::getNumber).containsExactly(3, 7);
+    }
+
+    private void createBuilder(long maxSpanBytes) {
+        builder = new GraphBuilder(pool, /* maxNodeCount= */ 300, maxSpanBytes);
+        graph = builder.getGraph();
     }
 
     private void addCommit(int number, List<Integer> parents, int... blobs) {

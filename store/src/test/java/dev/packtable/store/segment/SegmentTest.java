@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
@@ -14,6 +15,7 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Payload;
+import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.ScratchSpace;
@@ -76,6 +78,27 @@ class SegmentTest {
                             .filter(number -> getType(number) == expectedType)
                             .toArray());
         }
+    }
+
+    @Test
+    void largeGraphNodeStartsANewPage() {
+        SegmentWriter writer = new SegmentWriter(
+                chunks.createWriter(new WriteId(new PoolId(1), 1, 1)),
+                new ScratchSpace(Path.of("target", "scratch"), StoreFixture.RUNTIME),
+                0);
+
+        SegmentHeader header = writer.finish(List.of(createNode(1, 15_000), createNode(2, 255_000)));
+
+        assertThat(header.getGraphPagesList())
+                .hasSize(2)
+                .allMatch(page -> page.getPage().getSize() <= ChunkStore.MAX_CHUNK_BYTES);
+    }
+
+    private static GraphNode createNode(int number, int spanBytes) {
+        return GraphNode.newBuilder()
+                .setNumber(number)
+                .setSpan(ByteString.copyFrom(new byte[spanBytes]))
+                .build();
     }
 
     private Segment writeSegment() {

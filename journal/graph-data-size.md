@@ -1,0 +1,29 @@
+# Graph data was outside the storage limit of a push
+
+**Found by** a model tester: 3,000 merges in a pack of 205 KB stored 24 MB. A model's review of the code found that a graph page
+could exceed a chunk's 256 KiB.
+
+**Cause.** A merge's span lists what its other parents add. If those objects have scattered numbers, a commit of 70 bytes stores
+kilobytes. The same holds for a commit's introduced objects, if the pool already has them. Neither was counted. A page was closed
+only after the node that filled it, and a node had no limit.
+
+| Option | Decision |
+| --- | --- |
+| Refuse the push | Only for introduced objects. Pushes to many forks scatter a pool's numbers, so a few ordinary merges of the default branch into old branches would be refused for their spans. |
+| Omit large spans, and follow the parents there | Built, from cluster version 3 |
+| Omit introduced objects too | No. Every reader would need tree walks. |
+
+A detach is never refused for its graph data. A page is now closed before a node that would overflow it.
+
+**A wrong first design.** It added a node without a span to the closure at once, and queued its parents. That loses objects: in a
+criss-cross history, each merge's span can contain the other's queued parent, so both are skipped and nothing adds their common
+ancestor. GC would have removed it. The reader adds the parents first, so the closure is complete after every step.
+
+**What remains.** A commit with over about 130,000 scattered introduced objects still has a page of over 256 KiB, which readers
+accept. Introduced objects and deltas that are stored whole have separate budgets, so a push that exhausts both can store about
+1.6 times its limit.
+
+**Cost.** A new field of `GraphNode`. Reachability reads the parents of each omitted span, so it takes time linear in the number of
+such commits, where it was logarithmic in the history. A compaction does not add omitted spans.
+
+**Tests.** `GraphSizeTest`, `GraphBuilderTest`, and `SegmentTest.largeGraphNodeStartsANewPage`.
