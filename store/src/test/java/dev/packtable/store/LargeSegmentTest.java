@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,29 @@ class LargeSegmentTest {
 
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(OBJECT_COUNT - 3);
         fixture.assertCloneIsExact(UPSTREAM);
+    }
+
+    /** The history does not fit one push with this heap, and one push has at most 125 refs. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300})
+    void detachCopiesInPartsThatFitTheBudget(int tagCount) throws IOException {
+        pushHistory(fixture.store);
+        List<RefCommand> commands = IntStream.range(0, tagCount)
+                .mapToObj(index ->
+                        new RefCommand("refs/tags/" + index, ObjectId.zeroId(), commits.get(index % COMMIT_COUNT)))
+                .toList();
+        assertThat(StoreFixture.pushCommands(fixture.store.open(UPSTREAM), commands, null))
+                .allMatch(UPDATED::equals);
+        Repository source = fixture.store.open(UPSTREAM);
+
+        createStore(createRuntime(400_000, Integer.MAX_VALUE))
+                .runMaintenance(UPSTREAM, Set.of(DETACH), ProgressListener.NONE);
+
+        Repository copy = fixture.store.open(UPSTREAM);
+        assertThat(copy.getVersion().poolId()).isNotEqualTo(source.getVersion().poolId());
+        assertThat(copy.listRefs("", "")).containsExactlyElementsOf(source.listRefs("", ""));
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(OBJECT_COUNT);
+        fixture.assertCloneIsExact(copy);
     }
 
     @Test

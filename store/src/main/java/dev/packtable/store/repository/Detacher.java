@@ -1,20 +1,10 @@
 package dev.packtable.store.repository;
 
-import dev.packtable.store.Deepen;
-import dev.packtable.store.FetchRequest;
-import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.ObjectFilter;
 import dev.packtable.store.ProgressListener;
-import dev.packtable.store.PushPolicy;
-import dev.packtable.store.PushRequest;
-import dev.packtable.store.RefCommand;
-import dev.packtable.store.RefResult;
 import dev.packtable.store.RequestContext;
 import dev.packtable.store.chunk.PoolId;
-import dev.packtable.store.ingest.PushOutcome;
 import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.maintenance.Maintenance;
-import dev.packtable.store.pack.FetchPlanner;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.Pool;
@@ -24,7 +14,6 @@ import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.EventMarks;
 import dev.packtable.store.refs.PushPause;
-import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.SettingsChanges;
@@ -32,8 +21,6 @@ import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.MemoryBudget;
-import dev.packtable.store.support.MemoryBudget.Item;
-import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
@@ -41,16 +28,9 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.WriteResult;
-import java.io.BufferedOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,9 +112,14 @@ record Detacher(
 
     private boolean tryMove(
             RepositoryState source, MemberId copyId, Condition unfenced, PushPause pause, ProgressListener progress) {
-        memory.checkLimit(Item.REF, source.getRefs().listAll().count());
-        copyRefs(source, readCopy(copyId), progress);
-        RepositoryState copy = readCopy(copyId);
+        RepositoryState copy = new RefCopier(
+                        source,
+                        () -> readCopy(copyId),
+                        pushes.forStoredPacks(),
+                        trailers,
+                        memory.getMaxRefCount(),
+                        progress)
+                .copyRefs();
         RepositoryRecord record = source.getRecord().toBuilder()
                 .setCreatedAs(source.getCreatedAs())
                 .setSharedRefs(copy.getRecord().getSharedRefs())
@@ -172,53 +157,6 @@ record Detacher(
             throw createFencedError();
         }
         return false;
-    }
-
-    private void copyRefs(RepositoryState source, RepositoryState copy, ProgressListener progress) {
-        List<RefCommand> commands = Stream.concat(
-                        source.getRefs().listAll(), copy.getRefs().listAll())
-                .map(RefEntry::name)
-                .distinct()
-                .map(name -> new RefCommand(
-                        name, copy.getRefs().getIdOrZero(name), source.getRefs().getIdOrZero(name)))
-                .filter(command -> !command.oldId().equals(command.newId()))
-                .toList();
-        FetchRequest fetch = new FetchRequest(
-                commands.stream()
-                        .filter(command -> !command.isDelete())
-                        .map(RefCommand::newId)
-                        .toList(),
-                copy.getRefs().listAll().map(RefEntry::getId).toList(),
-                List.of(),
-                new Deepen.None(),
-                ObjectFilter.NONE,
-                true,
-                true,
-                false);
-        try (FileChannel pack = source.getPool().getScratch().createFile()) {
-            OutputStream output = new BufferedOutputStream(Channels.newOutputStream(pack));
-            new FetchPlanner(source, fetch).planPack(trailers).writeTo(output);
-            output.flush();
-            PushOutcome outcome = pushes.forStoredPacks()
-                    .push(
-                            copy,
-                            copy,
-                            new PushRequest(
-                                    commands,
-                                    true,
-                                    /* isAdmin= */ true,
-                                    PushPolicy.ALLOW_ALL,
-                                    "",
-                                    Set.of(),
-                                    /* isImport= */ true),
-                            Channels.newInputStream(pack.position(0)),
-                            progress);
-            if (outcome.results().stream().anyMatch(RefResult.Rejected.class::isInstance)) {
-                throw new InvalidRequestException("the new pool rejected refs: " + Set.copyOf(outcome.results()));
-            }
-        } catch (IOException e) {
-            throw ScratchSpace.wrapFailure(e);
-        }
     }
 
     private void tryResolveOutcome(PoolId copyPool) {

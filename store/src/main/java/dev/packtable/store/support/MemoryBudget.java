@@ -78,10 +78,15 @@ public final class MemoryBudget {
         return Search.findFirst(MAX_OBJECT_COUNT, count -> Item.OBJECT.computeBytes(count + 1L) > getLimitBytes());
     }
 
+    /** Returns how many refs one push of a detach may have. They take half of the limit. */
+    public int getMaxRefCount() {
+        return Math.toIntExact(getLimitBytes() / 2 / Item.REF.computeBytes(1));
+    }
+
     /** Throws {@link PushTooLargeException} unless an idle process has the heap for {@code count} of {@code item}. */
     public void checkLimit(Item item, long count) {
         if (count > MAX_OBJECT_COUNT || item.computeBytes(count) > getLimitBytes()) {
-            throw createLimitError(count + (item == Item.REF ? " refs" : " objects"));
+            throw createLimitError(count + " objects");
         }
     }
 

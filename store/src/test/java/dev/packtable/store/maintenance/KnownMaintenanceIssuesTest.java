@@ -1,6 +1,5 @@
 package dev.packtable.store.maintenance;
 
-import static dev.packtable.store.MaintenanceTask.DETACH;
 import static dev.packtable.store.MaintenanceTask.GC;
 import static dev.packtable.store.MaintenanceTask.VERIFY;
 import static dev.packtable.store.StoreFixture.FORK;
@@ -126,14 +125,6 @@ class KnownMaintenanceIssuesTest {
 
         assertFixed(
                 "[unrepaired]", () -> assertThat(unrepaired).as("unrepaired").isEmpty());
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
-    void detachAcceptsManyRefs() throws IOException {
-        pushTags(2_000);
-
-        assertFixed("refs exceed the limit", () -> runWithSmallHeap(DETACH));
     }
 
     @Test

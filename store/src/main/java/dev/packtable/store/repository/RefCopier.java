@@ -1,0 +1,196 @@
+package dev.packtable.store.repository;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+
+import dev.packtable.store.Deepen;
+import dev.packtable.store.FetchRequest;
+import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.ObjectFilter;
+import dev.packtable.store.ProgressListener;
+import dev.packtable.store.PushPolicy;
+import dev.packtable.store.PushRequest;
+import dev.packtable.store.PushTooLargeException;
+import dev.packtable.store.RefCommand;
+import dev.packtable.store.RefResult;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.ingest.PushOutcome;
+import dev.packtable.store.ingest.PushProcessor;
+import dev.packtable.store.pack.FetchPlanner;
+import dev.packtable.store.pack.TrailerCache;
+import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.proto.RefRecord;
+import dev.packtable.store.refs.RefEntry;
+import dev.packtable.store.refs.RefSet;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.ScratchSpace;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.IntIterator;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Gives the copy of a detach the refs of one state of its source, in pushes that fit this process's memory. A history that is
+ * too large for one push is copied from its oldest commits on, under temporary refs. Not thread-safe.
+ */
+final class RefCopier {
+    private final RepositoryState source;
+    private final Supplier<RepositoryState> copyReader;
+    private final PushProcessor pushes;
+    private final TrailerCache trailers;
+    private final int maxRefCount;
+    private final ProgressListener progress;
+    private final Graph graph;
+    private final String temporaryPrefix;
+
+    /** What the temporary refs reach, by the numbers of the source's pool. */
+    private final RoaringBitmap stagedObjects = new RoaringBitmap();
+
+    private RepositoryState copy;
+
+    RefCopier(
+            RepositoryState source,
+            Supplier<RepositoryState> copyReader,
+            PushProcessor pushes,
+            TrailerCache trailers,
+            int maxRefCount,
+            ProgressListener progress) {
+        this.source = source;
+        this.copyReader = copyReader;
+        this.pushes = pushes;
+        this.trailers = trailers;
+        this.maxRefCount = maxRefCount;
+        this.progress = progress;
+        graph = new Graph(source.getPool());
+        copy = copyReader.get();
+        temporaryPrefix = "refs/detach-" + copy.getId().pool() + "/";
+    }
+
+    /** Returns the state of the copy afterwards. Deletions go first, since a new name may conflict with a deleted one. */
+    RepositoryState copyRefs() {
+        RefSet initialRefs = copy.getRefs();
+        pushInBatches(Stream.concat(
+                listDeletions(initialRefs.listAll()),
+                source.getRefs().listAll().filter(ref -> !ref.getId().equals(initialRefs.getIdOrZero(ref.name())))));
+        pushInBatches(listDeletions(copy.getRefs().list(temporaryPrefix, "")));
+        return copy;
+    }
+
+    private Stream<RefEntry> listDeletions(Stream<RefEntry> copiedRefs) {
+        return copiedRefs
+                .map(RefEntry::name)
+                .filter(name -> source.getRefs().find(name).isEmpty())
+                .map(RefEntry::ofDeletion);
+    }
+
+    private void pushInBatches(Stream<RefEntry> updates) {
+        updates.gather(Gatherers.windowFixed(maxRefCount)).forEach(this::pushInParts);
+    }
+
+    private void pushInParts(List<RefEntry> updates) {
+        while (true) {
+            try {
+                pushUpdates(updates);
+                return;
+            } catch (PushTooLargeException e) {
+                List<RefEntry> temporaryRefs = selectOlderHalf(updates);
+                if (!temporaryRefs.isEmpty()) {
+                    pushInParts(temporaryRefs);
+                    graph.addReachable(stagedObjects, listTargets(temporaryRefs));
+                } else if (updates.size() > 1) {
+                    pushInParts(updates.subList(0, updates.size() / 2));
+                    pushInParts(updates.subList(updates.size() / 2, updates.size()));
+                    return;
+                } else {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Returns temporary refs for about half of the commits that {@code updates} need, other than their targets. */
+    private List<RefEntry> selectOlderHalf(List<RefEntry> updates) {
+        List<NumberedObject> targets = listTargets(updates);
+        RoaringBitmap commits = source.getPool()
+                .filterByType(
+                        RoaringBitmap.andNot(graph.computeReachable(targets), stagedObjects),
+                        type -> type == OBJ_COMMIT);
+        targets.forEach(target -> commits.remove(target.number()));
+        List<RefEntry> refs = new ArrayList<>();
+        RoaringBitmap reached = new RoaringBitmap();
+        IntIterator numbers =
+                commits.limit(Math.ceilDiv(commits.getCardinality(), 2)).getReverseIntIterator();
+        while (numbers.hasNext() && refs.size() < maxRefCount) {
+            int number = numbers.next();
+            if (!reached.contains(number)) {
+                GraphNode commit = graph.getNode(number);
+                graph.addReachable(reached, commit);
+                refs.add(new RefEntry(
+                        temporaryPrefix + number,
+                        RefRecord.newBuilder()
+                                .setId(commit.getId())
+                                .setNumber(number)
+                                .setType(OBJ_COMMIT)
+                                .build()));
+            }
+        }
+        return refs;
+    }
+
+    private static List<NumberedObject> listTargets(List<RefEntry> updates) {
+        return updates.stream()
+                .filter(update -> !update.isDeletion())
+                .map(RefEntry::getTarget)
+                .toList();
+    }
+
+    private void pushUpdates(List<RefEntry> updates) {
+        RefSet refs = copy.getRefs();
+        List<RefCommand> commands = updates.stream()
+                .map(update -> new RefCommand(
+                        update.name(),
+                        refs.getIdOrZero(update.name()),
+                        update.isDeletion() ? ObjectId.zeroId() : update.getId()))
+                .toList();
+        FetchRequest fetch = new FetchRequest(
+                commands.stream()
+                        .filter(command -> !command.isDelete())
+                        .map(RefCommand::newId)
+                        .toList(),
+                Stream.concat(refs.list(temporaryPrefix, ""), refs.listAll())
+                        .map(RefEntry::getId)
+                        .distinct()
+                        .limit(2L * maxRefCount)
+                        .toList(),
+                List.of(),
+                new Deepen.None(),
+                ObjectFilter.NONE,
+                true,
+                true,
+                false);
+        PushRequest request = new PushRequest(
+                commands, true, /* isAdmin= */ true, PushPolicy.ALLOW_ALL, "", Set.of(), /* isImport= */ true);
+        try (FileChannel pack = source.getPool().getScratch().createFile()) {
+            OutputStream output = new BufferedOutputStream(Channels.newOutputStream(pack));
+            new FetchPlanner(source, fetch).planPack(trailers).writeTo(output);
+            output.flush();
+            PushOutcome outcome = pushes.push(copy, copy, request, Channels.newInputStream(pack.position(0)), progress);
+            if (outcome.results().stream().anyMatch(RefResult.Rejected.class::isInstance)) {
+                throw new InvalidRequestException("the new pool rejected refs: " + Set.copyOf(outcome.results()));
+            }
+        } catch (IOException e) {
+            throw ScratchSpace.wrapFailure(e);
+        }
+        copy = copyReader.get();
+    }
+}
