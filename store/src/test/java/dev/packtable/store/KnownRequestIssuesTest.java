@@ -1,5 +1,6 @@
 package dev.packtable.store;
 
+import java.util.ArrayList;
 import static dev.packtable.store.MaintenanceTask.DETACH;
 import static dev.packtable.store.StoreFixture.FORK;
 import static dev.packtable.store.StoreFixture.MAIN;
@@ -69,6 +70,27 @@ class KnownRequestIssuesTest {
 
         assertFixed(
                 "[pack size]", () -> assertThat(rightGuessBytes).as("pack size").isEqualTo(wrongGuessBytes));
+    }
+
+    /** Every entry has the same encoding, whoever pushed it first. */
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void packOrderHidesSiblingContent() throws IOException {
+        fixture.store.fork(UPSTREAM, FORK);
+        fixture.push(UPSTREAM, MAIN, history.createCommit(Map.of("settings", formatSettings(7391)), base));
+        TestPack expected = new TestPack();
+        List<ObjectId> guessIds = new ArrayList<>();
+        for (int guess = 7390; guess <= 7392; guess++) {
+            byte[] content = formatSettings(guess).getBytes(ISO_8859_1);
+            expected.addObject(OBJ_BLOB, content);
+            guessIds.add(TestPack.computeBlobId(content));
+            new TestPack().addObject(OBJ_BLOB, content).pushTag(fixture.store.open(FORK), guessIds.getLast());
+        }
+
+        byte[] pack = fetchPack(fixture.store.open(FORK), guessIds, List.of());
+
+        assertThat(pack).hasSameSizeAs(expected.toBytes());
+        assertFixed("[pack]", () -> assertThat(pack).as("pack").isEqualTo(expected.toBytes()));
     }
 
     @Test
