@@ -126,7 +126,7 @@ final class ChaosRun {
         for (int round = 0; round < options.roundCount; round++) {
             Collections.shuffle(faults, random);
             for (Fault fault : faults) {
-                Timing.sleep(FAULT_FREE_INTERVAL);
+                injector.runWithoutFault(FAULT_FREE_INTERVAL);
                 long startNanos = System.nanoTime();
                 injector.injectFault(fault);
                 double faultSeconds = Timing.getSecondsSince(startNanos);

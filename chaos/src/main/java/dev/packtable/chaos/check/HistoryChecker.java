@@ -22,12 +22,14 @@ public final class HistoryChecker {
     private final List<Operation> history;
     private final CommitGraph graph;
     private final RefWrites writes;
+    private final Renames renames;
     private final List<Violation> violations = new ArrayList<>();
 
     private HistoryChecker(List<Operation> history) {
         this.history = history;
         graph = new CommitGraph(history);
         writes = new RefWrites(history);
+        renames = new Renames(history);
     }
 
     /** Returns the violations, earliest first.  */
@@ -41,6 +43,7 @@ public final class HistoryChecker {
         for (List<Step> steps : SequentialModel.listSteps(history, checker.graph)) {
             checker.violations.addAll(new LinearizationSearch(steps).findViolations());
         }
+        checker.violations.addAll(new RefusalChecker(history, checker.graph).findViolations());
         checker.violations.addAll(FeedChecker.findViolations(history));
         for (RestoredSnapshot snapshot : RestoredSnapshot.listSnapshots(history)) {
             checker.violations.addAll(snapshot.findOmittedRepositories(history));
@@ -79,7 +82,6 @@ public final class HistoryChecker {
             case Request.ReadRefLog(String repository) when outcome == Outcome.OK -> checkRefLog(repository, operation);
             case Request.ListRepositories(String prefix) -> checkListingOrder(operation, prefix);
             case Request.LoseQuorum _ -> checkQuorumLoss(operation);
-            case Request.LoseOneReplica(List<String> frontendIds) -> checkAvailability(operation, frontendIds);
             default -> {}
         }
     }
@@ -115,20 +117,9 @@ public final class HistoryChecker {
                         Invariant.FAILURES_ARE_REFUSALS, "the request was answered without a quorum", operation));
     }
 
-    private void checkAvailability(Operation outage, List<String> frontendIds) {
-        streamRequestsWithin(outage)
-                .filter(operation -> operation.response().outcome().isUnavailable()
-                        && frontendIds.contains(operation.parseFrontendId()))
-                .forEach(operation -> addViolation(
-                        Invariant.ONE_REPLICA_FAILS_NO_REQUEST,
-                        "the request failed although a quorum existed",
-                        operation));
-    }
-
     private Stream<Operation> streamRequestsWithin(Operation interval) {
         return history.stream()
-                .filter(operation -> (operation.request() instanceof Request.OnRepository
-                                || operation.request() instanceof Request.ListRepositories)
+                .filter(operation -> operation.isClientRequest()
                         && operation.startNanos() > interval.startNanos()
                         && operation.endNanos() < interval.endNanos());
     }
@@ -140,18 +131,20 @@ public final class HistoryChecker {
         entries.forEach(entry -> unexplainedCounts.merge(entry, 1, Integer::sum));
         Map<List<RefChange>, Integer> unmatchedCounts = new HashMap<>(unexplainedCounts);
         for (Operation operation : history) {
+            // The log of a renamed repository also has the updates that were made under its earlier names.
             if (operation.request() instanceof Request.UpdateRefs update
-                    && update.repository().equals(repository)
+                    && renames.getOriginalName(update.repository()).equals(renames.getOriginalName(repository))
                     && operation.response().outcome().mayHaveEffect()) {
                 unexplainedCounts.computeIfPresent(update.changes(), (_, count) -> count == 1 ? null : count - 1);
-                if (operation.computeEffectDeadline() < read.startNanos()
+                if (update.repository().equals(repository)
+                        && operation.computeEffectDeadline() < read.startNanos()
                         && !writes.mayBeRemovedBetween(repository, operation, read)
                         && unmatchedCounts.merge(update.changes(), -1, Integer::sum) < 0) {
                     addViolation(Invariant.REF_LOG_COMPLETE, "the log lacks operation " + operation.index(), read);
                 }
             }
         }
-        if (!unexplainedCounts.isEmpty() && !isRenameTarget(repository)) {
+        if (!unexplainedCounts.isEmpty()) {
             addViolation(Invariant.REF_LOG_COMPLETE, "no update explains " + unexplainedCounts.keySet(), read);
         }
         Map<String, String> lastIds = new HashMap<>();
@@ -161,14 +154,6 @@ public final class HistoryChecker {
                 addViolation(Invariant.REF_LOG_COMPLETE, change + " follows an update to " + lastId, read);
             }
         }
-    }
-
-    /** The log of a renamed repository also has the updates that were made under its earlier names. */
-    private boolean isRenameTarget(String repository) {
-        return history.stream()
-                .anyMatch(operation -> operation.request() instanceof Request.CopyRepository copy
-                        && copy.removesSource()
-                        && copy.repository().equals(repository));
     }
 
     private void addViolation(Invariant invariant, String reason, Operation operation) {

@@ -52,7 +52,18 @@ public enum Fault {
     /** Returns whether the fault leaves every front end running, with two working replicas of each tablet. */
     boolean affectsOneReplica() {
         return switch (this) {
-            case KILL_NODE, PAUSE_NODE, CORRUPT_REPLIES, OLD_DISK, EMPTY_DISK, DEAD_NODE, LOSE_NODE, LOSE_ZONE -> true;
+            case KILL_NODE,
+                    PAUSE_NODE,
+                    CORRUPT_REPLIES,
+                    OLD_DISK,
+                    EMPTY_DISK,
+                    FLIP_CHUNK_BITS,
+                    FLIP_BITS,
+                    TRUNCATE_LOGS,
+                    SPLIT_TABLETS,
+                    DEAD_NODE,
+                    LOSE_NODE,
+                    LOSE_ZONE -> true;
             default -> false;
         };
     }

@@ -4,8 +4,10 @@ import dev.packtable.chaos.record.HistoryFile;
 import dev.packtable.chaos.record.Request;
 import dev.packtable.chaos.record.Response;
 import dev.packtable.chaos.workload.Probes;
+import dev.packtable.testkit.process.Timing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,6 +31,14 @@ public final class FaultInjector {
         this.probes = probes;
         this.history = history;
         this.seeds = seeds;
+    }
+
+    /** The cluster must have recovered from the previous fault. */
+    public void runWithoutFault(Duration duration) {
+        history.recordOperation("test", new Request.RunWithoutFault(cluster.listDefaultTimeoutFrontendIds()), () -> {
+            Timing.sleep(duration);
+            return Response.OK;
+        });
     }
 
     /** Injects {@code fault} and removes it again. On return every node has been started, but need not be ready. */

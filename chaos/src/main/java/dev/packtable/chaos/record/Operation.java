@@ -10,6 +10,10 @@ public record Operation(int index, long startNanos, long endNanos, String channe
         return channel.split(" ", 2)[0];
     }
 
+    public boolean isClientRequest() {
+        return request instanceof Request.OnRepository || request instanceof Request.ListRepositories;
+    }
+
     /** Returns the latest time at which the request can take effect. */
     public long computeEffectDeadline() {
         return response.hasSucceeded() || !response.outcome().mayHaveEffect() ? endNanos : Long.MAX_VALUE;

@@ -76,6 +76,9 @@ public sealed interface Request {
     /** An interval in which at most one replica of each tablet was faulty, so {@code frontendIds} had to serve. */
     record LoseOneReplica(List<String> frontendIds) implements Request {}
 
+    /** The interval between the recovery from one fault and the next fault, in which {@code frontendIds} had to serve. */
+    record RunWithoutFault(List<String> frontendIds) implements Request {}
+
     /** A step of the test, whose failure violates {@code invariant}. */
     record Assertion(Invariant invariant, String description) implements Request {}
 }

@@ -223,7 +223,6 @@ class HistoryCheckerTest {
         history.addOperation(10, 20, new Request.LoseOneReplica(List.of("test")), OK)
                 .addOperation(30, 40, new Request.LoseOneReplica(List.of("other")), OK)
                 .addFetch(9, 11, NAME, "a", outcome)
-                .addFetch(12, 13, NAME, "a", Outcome.PREEMPTED)
                 .addFetch(31, 32, NAME, "a", outcome)
                 .assertViolations();
         history.addFetch(14, 15, NAME, "a", outcome).assertViolations(Invariant.ONE_REPLICA_FAILS_NO_REQUEST);
@@ -247,6 +246,18 @@ class HistoryCheckerTest {
         history.addPush(10, 11, "a", "b", OK).addPush(12, 13, "b", "c", Outcome.REFUSED);
         history.addOperation(14, 15, new Request.ReadRefLog(NAME), Response.ofLog(entries));
         history.assertViolations(isValid ? new Invariant[0] : new Invariant[] {Invariant.REF_LOG_COMPLETE});
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, true", "b, false"})
+    void logOfRenamedRepositoryHasOnlyItsUpdates(String loggedId, boolean isValid) {
+        history.addOperation(10, 11, new Request.CopyRepository(COPY, NAME, true), OK)
+                .addOperation(
+                        12,
+                        13,
+                        new Request.ReadRefLog(COPY),
+                        Response.ofLog(List.of(List.of(new RefChange(MAIN, RefChange.ZERO_ID, loggedId)))))
+                .assertViolations(isValid ? new Invariant[0] : new Invariant[] {Invariant.REF_LOG_COMPLETE});
     }
 
     /** Widening the intervals of a sequential history, and losing its responses, cannot make it invalid. */
