@@ -59,3 +59,14 @@ as its entry, and so never got a number. The first guess, that a retried push sk
 each attempt's numbers showed a -1. Only an object with a number is now linked, and a missing number fails the push.
 
 The review of that fix found one more: after a salvage, an update from another member could revive a mapping to a removed copy.
+
+## Without copies
+
+A fix that stores nothing new would make an entry's bytes independent of its first writer, by compressing every pushed object
+again. `packOrderHidesSiblingContent` tests the best case of that: three guesses, pushed in the encoding that the sibling used.
+The response has exactly the expected size, and still differs from the guesses in pushed order, because entries are sent in stored
+order. So that fix would cost every push CPU and leave the leak, and it was not built.
+
+Without copies, a response would have to take its order, delta bases and compression from the repository's own objects alone.
+The store does not record which objects a private sibling also reached, so that applies to every response from a pool with a
+private member, which would then never copy a stored entry. It was not built or measured.
