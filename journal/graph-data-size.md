@@ -15,7 +15,7 @@ only after the node that filled it, and a node had no limit.
 
 A detach is never refused for its graph data. A page is now closed before a node that would overflow it.
 
-**A wrong first design.** It added a node without a span to the closure at once, and queued its parents. That loses objects: in a
+**A wrong first design**, which was not built. It added a node without a span to the closure at once, and queued its parents. That loses objects: in a
 criss-cross history, each merge's span can contain the other's queued parent, so both are skipped and nothing adds their common
 ancestor. GC would have removed it. The reader adds the parents first, so the closure is complete after every step.
 

@@ -16,11 +16,13 @@ import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.proto.PageRecord;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.DataLossException;
+import dev.packtable.table.KnownIssue;
 import dev.packtable.table.memory.InMemoryContentTable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
@@ -33,6 +35,7 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Selections from a segment of four locator pages, in which every third object is a tree. */
@@ -82,22 +85,35 @@ class SegmentTest {
 
     @Test
     void largeGraphNodeStartsANewPage() {
+        assertThat(writeGraphPages(createNode(1, 15_000), createNode(2, 255_000)))
+                .hasSize(2)
+                .allMatch(SegmentTest::fitsChunk);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void graphNodeOfAnySizeIsStoredInChunks() {
+        List<PageRecord> pages = writeGraphPages(createNode(1, 300_000));
+
+        KnownIssue.assertFixed("[pages]", () -> assertThat(pages).as("pages").allMatch(SegmentTest::fitsChunk));
+    }
+
+    private List<PageRecord> writeGraphPages(GraphNode... nodes) {
         SegmentWriter writer = new SegmentWriter(
                 chunks.createWriter(new WriteId(new PoolId(1), 1, 1)),
                 new ScratchSpace(Path.of("target", "scratch"), StoreFixture.RUNTIME),
                 0);
-
-        SegmentHeader header = writer.finish(List.of(createNode(1, 15_000), createNode(2, 255_000)));
-
-        assertThat(header.getGraphPagesList())
-                .hasSize(2)
-                .allMatch(page -> page.getPage().getSize() <= ChunkStore.MAX_CHUNK_BYTES);
+        return writer.finish(List.of(nodes)).getGraphPagesList();
     }
 
-    private static GraphNode createNode(int number, int spanBytes) {
+    private static boolean fitsChunk(PageRecord page) {
+        return page.getPage().getSize() <= ChunkStore.MAX_CHUNK_BYTES;
+    }
+
+    private static GraphNode createNode(int number, int introducedBytes) {
         return GraphNode.newBuilder()
                 .setNumber(number)
-                .setSpan(ByteString.copyFrom(new byte[spanBytes]))
+                .setIntroduced(ByteString.copyFrom(new byte[introducedBytes]))
                 .build();
     }
 
