@@ -10,7 +10,7 @@
 
 **A mistake.** The first version took any leader for a quorum. The overlapping-fault simulation showed a leader that kept its role for a minute with only a learner, which would have blocked its recovery. A leader now has to answer a read.
 
-If a partition separates the command and the survivor together from the other nodes, nothing can tell that from their loss. The runbook's first step, stopping the lost nodes, covers it.
+**No fix exists inside a partition.** Take two runs. In the first, B and C are destroyed. In the second, a partition separates them from the command and the survivor A at the same instant. A and the command receive the same messages in both, for any length of time, so they act alike. Recovery exists for the first run, and so proceeds in the second. Nor can B and C stop serving in the second, since for them it equals the loss of A alone. Only knowledge from outside tells the runs apart, which is why the runbook's first step stops the lost nodes. `recoveryIsRefusedInsideAMinorityPartition` is expected to fail.
 
 **Cost.** One more round of pings per tablet, which times out after 2 s.
 

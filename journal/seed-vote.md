@@ -8,7 +8,7 @@
 
 **Fix.** `SeedVote` accepts an ID that most seeds name. Failing that, it waits until every seed has been asked, and accepts an ID with more votes than any other. On a tie the process waits and logs the answers.
 
-**Still open.** If the other cluster has more answering seeds, the process adopts it. A majority cannot be required: recovery from two lost nodes, and a cluster whose initial members were replaced, both start from one seed. A front end has no disk on which to remember the ID. Only distinct secrets exclude this. `newClientRefusesOtherClusterWhileAllItsSeedsAreDown` is expected to fail.
+**Still open.** If the other cluster has more answering seeds, the process adopts it. A majority cannot be required: recovery from two lost nodes, and a cluster whose initial members were replaced, both start from one seed. A front end has no disk on which to remember the ID. No check of the answers can help: the process's configuration, with the same secret and one address that leads to the other cluster, is also a valid configuration for that cluster, which it must then join. Only a setting that differs between the clusters excludes this, and the secret is one. `newClientRefusesOtherClusterWhileAllItsSeedsAreDown` is expected to fail.
 
 **Cost.** The first map takes the answers of most seeds. Without those it takes up to 2 s, the timeout of a ping.
 

@@ -14,7 +14,9 @@
 
 **Fix.** Option 3. A leader that an election puts into the shared zone ignores the acknowledgements of the other voter there. `hasQuorum` counts the voters in the most complete reachable log, and a recovery compares logs by term before length.
 
-**What remains.** If A also loses its leadership in those milliseconds, A and B cannot elect a leader. Nor may they restart the group by themselves, since B could still form a quorum with C and D when a partition ends. The group waits for the zone, or for `recover-tablet`, which loses nothing.
+**What remains.** If A also loses its leadership in those milliseconds, A and B cannot elect a leader. Nor may they restart the group by themselves, since B could still form a quorum with C and D when a partition ends. The group waits for the zone, or for `recover-tablet`, which [in this case](lossless-recovery-claim.md) loses nothing.
+
+Letting A and B elect by themselves, with a vote in C's name, was rejected by reasoning. The promotion's log entry does not say which voter leaves next. If a leader C has appended the removal of A, which A and B need not know, then C and D are a quorum of B, C and D, and both pairs could elect a leader in one term. `PartialMembershipChangeTest` reaches that state. The tablet map names the source, but each node's copy can be stale. A fix is possible with joint consensus, whose entry names both sets of voters. MicroRaft does not implement it.
 
 **Cost.** Up to one more leadership transfer per move. Reports have two new fields, which 0.2.0 ignores. A leader that runs 0.2.0 still has the bug.
 

@@ -1,8 +1,10 @@
 package dev.packtable.cluster.simulation;
 
+import static dev.packtable.table.KnownIssue.assertFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.packtable.table.KnownIssue;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -70,10 +72,13 @@ class ClusterIdentityTest {
     @Test
     @ExpectedToFail(
             value = "a process has no record of its cluster, and one seed must suffice",
-            withExceptions = AssertionError.class)
+            withExceptions = KnownIssue.class)
     void newClientRefusesOtherClusterWhileAllItsSeedsAreDown() {
         SimulatedCluster cluster = createClusterWithForeignSeed();
         cluster.nodes.forEach(SimulatedNode::kill);
-        assertThatThrownBy(new SimulatedClient(cluster, "new")::getValue).isInstanceOf(UnavailableException.class);
+        assertFixed(
+                "Expecting code to raise a throwable",
+                () -> assertThatThrownBy(new SimulatedClient(cluster, "new")::getValue)
+                        .isInstanceOf(UnavailableException.class));
     }
 }

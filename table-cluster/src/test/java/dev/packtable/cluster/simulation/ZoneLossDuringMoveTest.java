@@ -1,10 +1,11 @@
 package dev.packtable.cluster.simulation;
 
+import static dev.packtable.table.KnownIssue.assertFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.cluster.proto.RaftEnvelope;
 import dev.packtable.cluster.proto.Request;
-import dev.packtable.table.UnavailableException;
+import dev.packtable.table.KnownIssue;
 import dev.packtable.table.WriteResult;
 import io.microraft.MembershipChangeMode;
 import java.time.Duration;
@@ -107,11 +108,11 @@ class ZoneLossDuringMoveTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an election among four voters needs three", withExceptions = UnavailableException.class)
+    @ExpectedToFail(value = "an election among four voters needs three", withExceptions = KnownIssue.class)
     void groupWhoseLeaderRestartsAsTheZoneIsLostNeedsNoOperator() {
         killZoneAndRestartLeader();
 
-        assertThat(client.getValue()).isEqualTo("before");
+        assertFixed("not the leader", () -> assertThat(client.getValue()).isEqualTo("before"));
     }
 
     @Test
