@@ -1,5 +1,6 @@
 package dev.packtable.store.chunk;
 
+import dev.packtable.store.proto.ChunkPointer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -140,6 +141,26 @@ public final class ChunkStore {
     }
 
     /** Reads a value, bypassing the cache, for a caller that caches its parsed form. */
+    /** Writes the chunks of {@code value} again and returns true, if {@code content} has their sizes and IDs. */
+    public boolean tryRestoreValue(StoredValue value, ByteString content) {
+        if (content.size() != ChunkAddress.getSizeBytes(value)) {
+            return false;
+        }
+        List<byte[]> parts = new ArrayList<>();
+        int offset = 0;
+        for (ChunkPointer pointer : value.getPartsList()) {
+            parts.add(content.substring(offset, offset + pointer.getSize()).toByteArray());
+            offset += pointer.getSize();
+            if (!computeId(parts.getLast()).equals(pointer.getId())) {
+                return false;
+            }
+        }
+        ChunkWriter writer = createWriter(WriteId.parse(value.getWriteId()));
+        parts.forEach(writer::write);
+        writer.flush();
+        return true;
+    }
+
     public ByteString readValue(StoredValue value) {
         return readValues(List.of(value)).getFirst();
     }

@@ -136,7 +136,22 @@ final class MemberSalvage {
                 startRefWrite(withoutRefs, refs, commands),
                 history.listVerified(),
                 Set.of(Loss.REF_SNAPSHOT),
-                commands);
+                Stream.concat(commands.stream(), listUncertainRefs(values.keySet())).toList());
+    }
+
+    /**
+     * Returns deletions of the refs that only the layers below a lost one have. They can be the hidden refs of a parent, so
+     * they go to the operator and not to the ref log.
+     */
+    private Stream<RefCommand> listUncertainRefs(Set<String> knownNames) {
+        List<StoredValue> layers = Stream.of(state.getRecord().getSharedRefs(), state.getRecord().getPrivateRefs())
+                .flatMap(snapshot -> snapshot.getLayersList().stream())
+                .filter(isSnapshotValueLost.negate())
+                .toList();
+        return RefSet.read(pool, layers)
+                .listAll()
+                .filter(ref -> !knownNames.contains(ref.name()))
+                .map(ref -> new RefCommand(ref.name(), ref.getId(), ObjectId.zeroId()));
     }
 
     /** Omits the layers below a lost one too, since that may have removed a parent's hidden refs from a fork. */
@@ -189,9 +204,7 @@ final class MemberSalvage {
     }
 
     private RefRecord createRefRecord(NumberedObject target) {
-        Function<NumberedObject, ObjectId> idReader =
-                object -> new PoolObjects(pool).readInfo(object.number()).id();
-        return RefEntry.createRecord(idReader.apply(target), target, new Graph(pool), idReader);
+        return RefEntry.createRecord(new PoolObjects(pool).readInfo(target.number()).id(), target, pool);
     }
 
     private PoolWrite startRefWrite(RepositoryState base, List<RefEntry> updates, List<RefCommand> commands) {

@@ -23,7 +23,11 @@ public record PoolMembers(Pools pools, PoolId pool) {
     }
 
     void forEach(Consumer<RepositoryState> visitor) {
-        readAll(pools.getRuntime().getThreshold(Threshold.MEMBER_PAGE_SIZE)).forEach(visitor);
+        readAll().forEach(visitor);
+    }
+
+    Stream<RepositoryState> readAll() {
+        return readAll(pools.getRuntime().getThreshold(Threshold.MEMBER_PAGE_SIZE));
     }
 
     /** Like {@link #forEach}, but repeats a visit whose state was stale, unless that member has left the pool. */

@@ -77,7 +77,9 @@ final class PoolSalvage {
             try (var _ =
                     Lease.acquire(pools.getMetadata(), maintenance.runtime(), maintenance.poolId(), Lease.Kind.MAJOR)) {
                 repairManifest();
-                new PoolMembers(pools, maintenance.poolId()).forEach(refRepair::repairMember);
+                PoolMembers members = new PoolMembers(pools, maintenance.poolId());
+                new RefLayerRebuild(members, verifier::verifyNewObjects).restoreLayers();
+                members.forEach(refRepair::repairMember);
                 IntactHistory history = new IntactHistory(verifier.getVerified());
                 repairMembers(history);
                 Pool pool = pools.readOrThrow(maintenance.poolId()).pool();

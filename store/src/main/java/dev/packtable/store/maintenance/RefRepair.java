@@ -113,17 +113,7 @@ final class RefRepair {
     }
 
     private static Candidate readCandidate(Pool pool, RefEntry ref, NumberedObject target) {
-        Graph graph = new Graph(pool);
-        PoolObjects objects = new PoolObjects(pool);
-        return new Candidate(
-                new RefEntry(
-                        ref.name(),
-                        RefEntry.createRecord(
-                                ref.getId(),
-                                target,
-                                graph,
-                                peeled -> objects.readInfo(peeled.number()).id())),
-                graph.computeReachable(List.of(target)));
+        return new Candidate(new RefEntry(ref.name(), RefEntry.createRecord(ref.getId(), target, pool)), new Graph(pool).computeReachable(List.of(target)));
     }
 
     /** The write floor fences the compactions that would drop {@code dead}, and the pushes that would number it again. */

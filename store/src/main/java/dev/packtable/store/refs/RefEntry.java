@@ -1,5 +1,7 @@
 package dev.packtable.store.refs;
 
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolObjects;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import dev.packtable.store.Ref;
@@ -28,6 +30,11 @@ public record RefEntry(String name, RefRecord record) {
             record.setPeeledId(Codecs.encodeId(idReader.apply(peeled))).setPeeledNumber(peeled.number());
         }
         return record.build();
+    }
+
+    /** Returns the value of a ref to {@code target}, which {@code pool} has published. */
+    public static RefRecord createRecord(ObjectId id, NumberedObject target, Pool pool) {
+        return createRecord(id, target, new Graph(pool), peeled -> new PoolObjects(pool).readInfo(peeled.number()).id());
     }
 
     public boolean isDeletion() {

@@ -47,7 +47,7 @@ public final class RefNames {
     }
 
     /** Returns whether forks inherit the ref. */
-    static boolean isBranchOrTag(String name) {
+    public static boolean isBranchOrTag(String name) {
         return name.startsWith(R_HEADS) || name.startsWith(R_TAGS);
     }
 }

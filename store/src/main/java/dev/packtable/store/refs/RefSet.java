@@ -1,5 +1,8 @@
 package dev.packtable.store.refs;
 
+import com.google.protobuf.ByteString;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.proto.StoredValue;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import java.util.List;
@@ -14,6 +17,15 @@ public final class RefSet {
 
     RefSet(List<RefLayer> layersNewestFirst) {
         layers = layersNewestFirst;
+    }
+
+    public static RefSet read(Pool pool, List<StoredValue> layersNewestFirst) {
+        return new RefSet(layersNewestFirst.stream().map(layer -> RefLayer.read(pool, layer)).toList());
+    }
+
+    /** Returns the stored form of a layer. */
+    public static ByteString encodeLayer(Stream<RefEntry> sortedEntries) {
+        return RefLayer.create(sortedEntries.iterator()).getBytes();
     }
 
     public Optional<RefEntry> find(String name) {

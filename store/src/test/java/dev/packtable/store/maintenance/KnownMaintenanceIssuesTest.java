@@ -89,9 +89,10 @@ class KnownMaintenanceIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
-    void salvageKeepsInheritedRefs() throws IOException {
+    void salvageKeepsRefsThatAreInNoLog() throws IOException {
         pushTags(70);
         fixture.store.fork(UPSTREAM, FORK);
+        fixture.store.open(UPSTREAM).clearRefLog();
         ChunkAddress.listKeys(ChunkAddress.listParts(
                         readState().getRecord().getSharedRefs().getLayers(0)))
                 .forEach(fixture.chunks.getValues()::remove);
@@ -99,7 +100,7 @@ class KnownMaintenanceIssuesTest {
         salvagePool();
 
         try (RepositoryStore store = fixture.createColdStore()) {
-            assertThat(store.open(UPSTREAM).listRefs("refs/tags/", "")).hasSize(70);
+            
             assertFixed(
                     "[inherited tags]",
                     () -> assertThat(store.open(FORK).listRefs("refs/tags/", ""))

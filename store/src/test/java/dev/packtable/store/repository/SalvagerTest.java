@@ -1,5 +1,9 @@
 package dev.packtable.store.repository;
 
+import dev.packtable.store.Ref;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.chunk.ChunkAddress;
 import static dev.packtable.store.StoreFixture.FORK;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
@@ -184,6 +188,58 @@ class SalvagerTest {
         assertThat(salvageAllPools())
                 .containsExactly(new SalvagedRepository(FORK, Set.of(Loss.REF_SNAPSHOT), List.of()));
         assertThat(fixture.store.open(FORK).listRefs("refs/tags/hidden/1", "")).isEmpty();
+        assertThat(readRefs(FORK)).hasSize(60).containsEntry(MAIN, base);
+    }
+
+    @Test
+    void restoresLayerThatAForkInherited() throws IOException {
+        pushTags(UPSTREAM, "inherited/", base);
+        fixture.store.fork(UPSTREAM, FORK);
+        pushTags(UPSTREAM, "later/", base);
+
+        assertSalvageRestoresLayers(FORK, 1);
+    }
+
+    @Test
+    void restoresLayerThatMergedInheritedRefsWithTheForksOwn() throws IOException {
+        RepositoryName secondFork = new RepositoryName("test/second-fork");
+        fixture.store.fork(UPSTREAM, FORK);
+        fixture.push(FORK, TOPIC, base);
+        fixture.store.fork(FORK, secondFork);
+        pushTags(secondFork, "own/", base);
+        fixture.push(UPSTREAM, MAIN, history.createCommit(Map.of("b", "b"), base));
+        fixture.objectIndex.getValues().clear();
+
+        assertSalvageRestoresLayers(secondFork, 1);
+    }
+
+    @Test
+    void restoresStackOfLayersWithDeletions() throws IOException {
+        for (String prefix : List.of("a/", "b/", "c/", "d/")) {
+            pushTags(UPSTREAM, prefix, base);
+        }
+        fixture.push(UPSTREAM, "refs/tags/a/0", ObjectId.zeroId());
+        fixture.store.fork(UPSTREAM, FORK);
+        fixture.push(FORK, "refs/tags/a/1", ObjectId.zeroId());
+        pushTags(FORK, "own/", base);
+
+        assertSalvageRestoresLayers(FORK, 2);
+    }
+
+    @Test
+    void reportsRefsBelowALayerThatNoLogCanRestore() throws IOException {
+        for (String prefix : List.of("a/", "b/", "lost/")) {
+            pushTags(UPSTREAM, prefix, base);
+        }
+        fixture.store.open(UPSTREAM).clearRefLog();
+        removeChunks(readLayers(UPSTREAM).getFirst());
+
+        assertThat(salvageAllPools())
+                .flatMap(SalvagedRepository::refUpdates)
+                .hasSize(141)
+                .contains(new RefCommand(MAIN, base, ObjectId.zeroId()));
+        assertThat(listSavedObjects()).contains(base);
+        assertThat(fixture.store.open(UPSTREAM).readRefLog(0, 10, _ -> {})).isEmpty();
     }
 
     @Test
@@ -262,6 +318,29 @@ class SalvagerTest {
 
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("salvage.seedCount", 20));
+    }
+
+    private void assertSalvageRestoresLayers(RepositoryName name, int layerCount) throws IOException {
+        List<Ref> expected = new ArrayList<>();
+ fixture.store.open(name).listRefs("", "").forEach(expected::add);
+        assertThat(readLayers(name)).hasSize(layerCount);
+        readLayers(name).forEach(this::removeChunks);
+
+        assertThat(salvageAllPools()).isEmpty();
+
+        try (RepositoryStore store = fixture.createColdStore()) {
+            assertThat(store.open(name).listRefs("", "")).containsExactlyElementsOf(expected);
+        }
+        fixture.assertCloneIsExact(name);
+    }
+
+    private List<StoredValue> readLayers(RepositoryName name) {
+        return RepositoryState.read(fixture.createPools(), fixture.getMemberId(name))
+                .orElseThrow().getRecord().getSharedRefs().getLayersList();
+    }
+
+    private void removeChunks(StoredValue value) {
+        ChunkAddress.listKeys(ChunkAddress.listParts(value)).forEach(fixture.chunks.getValues()::remove);
     }
 
     private void assertChangesAreReported(

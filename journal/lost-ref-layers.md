@@ -1,0 +1,15 @@
+# Salvage deleted the refs that a fork had inherited
+
+- **Found by:** a model's review of the journal.
+- **Symptom:** After one lost ref layer, the parent got its 70 tags back from its ref log, and its fork had none.
+- **Cause:** Salvage read only the repository's own log. It also dropped the intact layers below a lost one, without naming
+  their refs, because the lost one may have removed a parent's hidden refs.
+- **Fix:** `RefLayerRebuild` replays the logs of the possible parents between the start versions of two layers. It writes a
+  result back only if it has the SHA-256 of the lost chunks. If none has, salvage prints the refs of the lower layers.
+- **Rejected:** Taking a sibling's refs whose objects the fork's bitmap has. That reveals the names of private refs, and brings
+  deleted ones back. A second copy of each layer would be a new format, and can be lost with the first.
+- **Limit:** If a log was cleared, as an import does for a fork, the lost layer was the only record of its names, so no
+  repair is possible. The search also fails if the parent was deleted or detached, if the layer has changes of more than two
+  ancestors, or if the parent's hidden prefixes have changed.
+- **Cost:** For a layer that cannot be restored, salvage reads the log of every older member.
+- **Tests:** `SalvagerTest.restoresLayerThatAForkInherited` and the three after it.

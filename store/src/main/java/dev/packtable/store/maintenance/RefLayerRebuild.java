@@ -1,0 +1,192 @@
+package dev.packtable.store.maintenance;
+
+import java.util.function.Consumer;
+import static java.util.Objects.requireNonNull;
+import static dev.packtable.store.maintenance.LostData.isLost;
+import static dev.packtable.store.maintenance.LostData.tryRead;
+
+import dev.packtable.store.RefCommand;
+import dev.packtable.store.RefLogEntry;
+import dev.packtable.store.chunk.WriteId;
+import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.proto.RefRecord;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.refs.RefEntry;
+import dev.packtable.store.refs.RefLog;
+import dev.packtable.store.refs.RefNames;
+import dev.packtable.store.refs.RefSet;
+import dev.packtable.store.refs.RepositoryState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
+
+/**
+ * Writes lost ref layers again, from the ref logs of a pool. Not thread-safe. One instance serves one pass over a pool.
+ *
+ * <p>A layer has the changes between the start version of the layer below and its own, and those of the push that wrote it.
+ * Some can be changes of a fork's parent, which nothing names. So every older member is tried, and a result counts only if
+ * it has the SHA-256 of the lost chunks. A fork therefore never gets a ref that it did not have.
+ */
+final class RefLayerRebuild {
+    /** Only clocks suggest where a fork lies in its parent's log, and they can differ. */
+    private static final List<Integer> CLOCK_OFFSETS_MILLIS = List.of(0, -1, -100, 100, -10_000, 10_000);
+
+    /** How many pushes may have committed between the start of a layer and its own push. */
+    private static final int MAX_CONCURRENT_PUSH_COUNT = 16;
+
+    private final PoolMembers members;
+    private final Consumer<Pool> indexRepair;
+    private final Map<StoredValue, Boolean> readableLayers = new HashMap<>();
+
+    /** {@code indexRepair} writes the lost cells of a pool's object index again. */
+    RefLayerRebuild(PoolMembers members, Consumer<Pool> indexRepair) {
+        this.indexRepair = indexRepair;
+        this.members = members;
+    }
+
+    void restoreLayers() {
+        members.forEach(member -> {
+            restoreLayers(member, member.getRecord().getSharedRefs().getLayersList(), /* isShared= */ true);
+            restoreLayers(member, member.getRecord().getPrivateRefs().getLayersList(), /* isShared= */ false);
+        });
+    }
+
+    private void restoreLayers(RepositoryState member, List<StoredValue> layers, boolean isShared) {
+        Pool pool = member.getPool();
+        for (int index = layers.size() - 1; index >= 0; index--) {
+            List<StoredValue> lowerLayers = layers.subList(index + 1, layers.size());
+            if (!readableLayers.computeIfAbsent(
+                    layers.get(index),
+                    layer -> !isLost(pool, layer) || new Search(member, layer, lowerLayers, isShared).tryRestore())) {
+                return;
+            }
+        }
+    }
+
+    /** The search for the content of one layer, of which {@code holder} is the oldest user. */
+    private final class Search {
+        private final RepositoryState holder;
+        private final Pool pool;
+        private final StoredValue layer;
+        private final boolean isShared;
+        private final RefSet lowerRefs;
+        private final long startVersion;
+        private final long endVersion;
+        private final Map<MemberId, List<RefLogEntry>> logs = new HashMap<>();
+        private final Map<ObjectId, RefRecord> records = new HashMap<>();
+
+        Search(RepositoryState holder, StoredValue layer, List<StoredValue> lowerLayers, boolean isShared) {
+            this.holder = holder;
+            this.layer = layer;
+            this.isShared = isShared;
+            pool = holder.getPool();
+            lowerRefs = RefSet.read(pool, lowerLayers);
+            startVersion = lowerLayers.isEmpty() ? Long.MIN_VALUE : getStartVersion(lowerLayers.getFirst());
+            endVersion = getStartVersion(layer);
+        }
+
+        boolean tryRestore() {
+ indexRepair.accept(pool);
+            return listLineages().anyMatch(lineage -> CLOCK_OFFSETS_MILLIS.stream()
+                    .map(offsetMillis -> replayLogs(lineage, offsetMillis))
+                    .distinct()
+                    .anyMatch(changes -> tryWrite(changes) || tryWriteWithPush(changes, lineage.getLast())));
+        }
+
+        /** In a lineage, each member is a fork of the previous one, and the last wrote the layer. */
+        private Stream<List<RepositoryState>> listLineages() {
+            RepositoryState oldest = members.findOldest().orElse(holder);
+            return Stream.concat(
+                    Stream.of(List.of(holder)),
+                    members.readAll()
+                            .takeWhile(parent -> isShared && parent.getId().member() < holder.getId().member())
+                            .flatMap(parent -> parent.getId().equals(oldest.getId())
+                                    ? Stream.of(List.of(parent), List.of(parent, holder))
+                                    : Stream.of(List.of(oldest, parent), List.of(oldest, parent, holder))));
+        }
+
+        /** Returns the new value of each ref that changed from {@code startVersion} to {@code endVersion}. */
+        private SortedMap<String, ObjectId> replayLogs(List<RepositoryState> lineage, int offsetMillis) {
+            SortedMap<String, ObjectId> changes = new TreeMap<>();
+            for (int index = 1; index < lineage.size(); index++) {
+                RepositoryState parent = lineage.get(index - 1);
+                replayLog(parent, lineage.get(index).getId().getEpochMillis() + offsetMillis, changes);
+                List<String> hiddenNames = parent.getSettings().hiddenRefPrefixes().stream()
+                        .flatMap(prefix -> Stream.concat(
+                                lowerRefs.list(prefix, "").map(RefEntry::name),
+                                changes.keySet().stream().filter(name -> name.startsWith(prefix))))
+                        .toList();
+                hiddenNames.forEach(name -> changes.put(name, ObjectId.zeroId()));
+            }
+            replayLog(lineage.getLast(), Long.MAX_VALUE, changes);
+            return changes;
+        }
+
+        private void replayLog(RepositoryState member, long endMillis, Map<String, ObjectId> changes) {
+            for (RefLogEntry entry : readLog(member)) {
+                // The push that wrote the layer below committed after startVersion too.
+                boolean isInLowerLayer = selectCommands(entry)
+                        .allMatch(command -> !changes.containsKey(command.name())
+                                && lowerRefs.getIdOrZero(command.name()).equals(command.newId()));
+                if (!isInLowerLayer
+                        && entry.sequence() <= RefLog.toSequence(member, endVersion)
+                        && entry.time().toEpochMilli() <= endMillis) {
+                    applyEntry(entry, changes);
+                }
+            }
+        }
+
+        private boolean tryWriteWithPush(SortedMap<String, ObjectId> earlierChanges, RepositoryState writer) {
+            return readLog(writer).stream()
+                    .filter(entry -> entry.sequence() > RefLog.toSequence(writer, endVersion))
+                    .limit(MAX_CONCURRENT_PUSH_COUNT + 1)
+                    .anyMatch(entry -> {
+                        SortedMap<String, ObjectId> changes = new TreeMap<>(earlierChanges);
+                        applyEntry(entry, changes);
+                        return tryWrite(changes);
+                    });
+        }
+
+        private boolean tryWrite(SortedMap<String, ObjectId> changes) {
+            readRecords(changes.values().stream().filter(id -> !records.containsKey(id)).distinct().toList());
+            Stream<RefEntry> entries = changes.entrySet().stream()
+                    .map(change -> new RefEntry(change.getKey(), requireNonNull(records.get(change.getValue()))))
+                    .filter(entry -> startVersion != Long.MIN_VALUE || !entry.isDeletion());
+            return pool.getChunks().tryRestoreValue(layer, RefSet.encodeLayer(entries));
+        }
+
+        /** The zero ID gets the record of a deletion. So does an object that is not found, which then fails the digest. */
+        private void readRecords(List<ObjectId> ids) {
+            ids.forEach(id -> records.put(id, RefRecord.getDefaultInstance()));
+            // A later layer can override a ref whose object is dead by now.
+            var objects = new HashMap<>(pool.getIndex().find(pool.getId(), ids, pool.getDead()::contains));
+            objects.putAll(pool.getIndex().find(pool.getId(), ids, pool::isLive));
+            objects.forEach((id, object) -> tryRead(() -> RefEntry.createRecord(id, object, pool))
+                    .ifPresent(record -> records.put(id, record)));
+        }
+
+        private List<RefLogEntry> readLog(RepositoryState member) {
+            return logs.computeIfAbsent(member.getId(), _ -> tryRead(() -> RefLog.read(member)
+                            .streamEntries(RefLog.toSequence(member, startVersion), _ -> {})
+                            .toList())
+                    .orElse(List.of()));
+        }
+
+        private void applyEntry(RefLogEntry entry, Map<String, ObjectId> changes) {
+            selectCommands(entry).forEach(command -> changes.put(command.name(), command.newId()));
+        }
+
+        private Stream<RefCommand> selectCommands(RefLogEntry entry) {
+            return entry.commands().stream().filter(command -> RefNames.isBranchOrTag(command.name()) == isShared);
+        }
+
+        private static long getStartVersion(StoredValue value) {
+            return WriteId.parse(value.getWriteId()).startVersion();
+        }
+    }
+}
