@@ -853,3 +853,4 @@ components:
       properties:
         id: {type: string, readOnly: true}
         public_key: {type: string, description: The line of an OpenSSH .pub file.}
+        disabled: {type: boolean, readOnly: true, description: Present and true from a tablet recovery until the key's next update.}

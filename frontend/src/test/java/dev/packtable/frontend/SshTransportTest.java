@@ -1,6 +1,7 @@
 package dev.packtable.frontend;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import dev.packtable.table.memory.InMemoryMetadataTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,6 +55,20 @@ final class SshTransportTest extends TransportTestBase {
     @Override
     String getUrl(String repositoryName) {
         return "ssh://git@127.0.0.1:" + frontend.server.getSshPort().orElseThrow() + "/" + repositoryName + ".git";
+    }
+
+    @Test
+    void recoveryDisablesKeyUntilItIsUpdated() throws Exception {
+        String path = "/ssh-keys/" + keyId;
+        Runnable rollback = ((InMemoryMetadataTable) frontend.metadata).createRollback();
+        frontend.callApi("DELETE", path, "").assertStatus(204);
+        rollback.run();
+
+        assertThat(runFailingGit("ls-remote " + getUrl("acme/app"))).contains("Permission denied");
+        assertThat(frontend.callApi("GET", "/ssh-keys", "").getJson().at("/ssh_keys/0/disabled").asBoolean()).isTrue();
+
+        assertThat(frontend.callApi("PATCH", path, "{}").assertStatus(200).getJson().has("disabled")).isFalse();
+        runGit("ls-remote " + getUrl("acme/app"));
     }
 
     @ParameterizedTest

@@ -13,6 +13,12 @@ public record SalvagedRepository(RepositoryName name, Set<Loss> losses, List<Ref
     public enum Loss {
         /** No name led to the repository. It has one again. */
         NAME,
+        /** The latest changes of its settings, if there were any. */
+        SETTINGS,
+        /** It was public, and is now private because of {@link #SETTINGS}. */
+        PUBLIC_ACCESS,
+        /** It allowed force pushes, and now refuses them because of {@link #SETTINGS}. */
+        FORCE_PUSH,
         /** The object numbers of refs. They were found again, and those refs have kept their IDs. */
         OBJECT_NUMBERS,
         /** Stored refs. They were rebuilt from the ref log, which lacks the refs that a fork inherited. */

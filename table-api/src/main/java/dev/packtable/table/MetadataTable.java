@@ -14,8 +14,16 @@ public interface MetadataTable {
     /** The most bytes of keys and values in one write. A larger write is an {@link IllegalArgumentException}. */
     int MAX_WRITE_BYTES = 1 << 20;
 
-    /** When an operator recovers a partition from a replica that may lack writes, its versions skip this far ahead. */
+    /** When an operator recovers a partition from a replica that may lack writes, its versions skip at least this far. */
     long VERSIONS_PER_GENERATION = 1L << 40;
+
+    /** The skip after a recovery that is not known to be lossless, from cluster version 3. */
+    long VERSIONS_PER_LOSSY_RECOVERY = 64 * VERSIONS_PER_GENERATION;
+
+    /** Returns whether a lossy recovery before {@code readVersion} may have undone a change or deletion of {@code cell}. */
+    static boolean mayBeReverted(VersionedCell cell, long readVersion) {
+        return cell.version() / VERSIONS_PER_LOSSY_RECOVERY < readVersion / VERSIONS_PER_LOSSY_RECOVERY;
+    }
 
     /** Returns a number that differs for two versions if acknowledged writes may have been lost between them. */
     static long getGeneration(long version) {

@@ -41,6 +41,9 @@ record SalvagePrinter(PoolId pool, Path packDirectory, Set<RepositoryName> chang
     private static String describeLoss(SalvagedRepository.Loss loss) {
         return switch (loss) {
             case NAME -> "had lost its name, or its deletion was lost; restored as a private repository";
+            case SETTINGS -> "its settings may be older than they were; compare them with the forge's records";
+            case PUBLIC_ACCESS -> "was public; private until you update it with --public true";
+            case FORCE_PUSH -> "allowed force pushes; refuses them until you update it with --allow-force-push true";
             case OBJECT_NUMBERS -> "object numbers of refs repaired; those refs keep their IDs";
             case REF_SNAPSHOT -> "refs rebuilt from the ref log; those that it inherited as a fork may be gone";
             case REF_LOG -> "records of the ref log are lost";

@@ -66,7 +66,8 @@ final class SnapshotCreator {
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
         deletePartialFiles();
         // This fails at once for a token that could list only some of the repositories.
-        DataFile sshKeys = files.writeJson(jobs.runJob(api::listSshKeys));
+        // A restore would enable a disabled key.
+        DataFile sshKeys = files.writeJson(jobs.runJob(api::listSshKeys).stream().filter(key -> !key.has("disabled")).toList());
         String clusterId =
                 jobs.runJob(() -> ClusterIdentity.findOrCreateId(api)).orElse(Snapshot.NO_CLUSTER);
         Map<String, DataFile> previousManifests = readPreviousManifests();

@@ -1,5 +1,6 @@
 package dev.packtable.frontend.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.packtable.frontend.access.Grant;
@@ -25,10 +26,10 @@ final class SshKeyEndpoints {
             @Nullable Permission permission,
             @Nullable List<String> repositories) {}
 
-    record KeyJson(String id, String publicKey, String subject, Permission permission, List<String> repositories) {
-        static KeyJson from(SshKey key) {
+    record KeyJson(String id, String publicKey, String subject, Permission permission, List<String> repositories, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disabled) {
+ static KeyJson from(SshKey key) {
             Grant grant = key.grant();
-            return new KeyJson(key.id(), key.publicKey(), grant.subject(), grant.permission(), grant.repositories());
+            return new KeyJson(key.id(), key.publicKey(), grant.subject(), grant.permission(), grant.repositories(), key.isDisabled());
         }
     }
 

@@ -177,7 +177,7 @@ public final class GitSshServer implements AutoCloseable {
         String id = SshKey.computeId(key);
         session.setAttribute(KEY_ID, id);
         try {
-            return keys.findKey(id).isPresent();
+            return keys.findEnabledKey(id).isPresent();
         } catch (UnavailableException e) {
             // Each command reads the key again, and can report the outage. "Permission denied" would be wrong.
             return true;
@@ -185,7 +185,7 @@ public final class GitSshServer implements AutoCloseable {
     }
 
     private Grant readGrant(ChannelSession channel) {
-        return keys.findKey(channel.getSession().getAttribute(KEY_ID))
+        return keys.findEnabledKey(channel.getSession().getAttribute(KEY_ID))
                 .orElseThrow(() -> new ProblemException(Problem.UNAUTHORIZED, "the SSH key is not registered"))
                 .grant();
     }

@@ -18,8 +18,9 @@ import org.apache.sshd.common.digest.BuiltinDigests;
  *
  * @param id OpenSSH's SHA-256 fingerprint of the key, in the URL-safe Base64 alphabet and without {@code SHA256:}
  * @param publicKey the key type and the key, as in {@code authorized_keys}
+ * @param isDisabled whether a tablet recovery since the key's last update may have undone its change or deletion
  */
-public record SshKey(String id, String publicKey, Grant grant) {
+public record SshKey(String id, String publicKey, Grant grant, boolean isDisabled) {
     private static final Pattern SYNTAX = Pattern.compile(
             "(ssh-rsa|(sk-)?ssh-ed25519|(sk-)?ecdsa-sha2-nistp[0-9]+)(@openssh\\.com)? [A-Za-z0-9+/=]{1,4000}( .*)?");
     private static final int MIN_RSA_BITS = 2_048;
@@ -30,7 +31,7 @@ public record SshKey(String id, String publicKey, Grant grant) {
         if (key instanceof RSAPublicKey rsaKey && rsaKey.getModulus().bitLength() < MIN_RSA_BITS) {
             throw new InvalidRequestException("an RSA public_key must have at least " + MIN_RSA_BITS + " bits");
         }
-        return new SshKey(computeId(key), PublicKeyEntry.toString(key), grant);
+        return new SshKey(computeId(key), PublicKeyEntry.toString(key), grant, /* isDisabled= */ false);
     }
 
     static String computeId(PublicKey key) {

@@ -1,5 +1,6 @@
 package dev.packtable.frontend.ssh;
 
+import dev.packtable.table.ReadResult;
 import com.google.protobuf.ByteString;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
@@ -38,6 +39,8 @@ public final class SshKeyStore {
     /** A cell's value is the format version in one byte, and then this record as JSON. */
     record StoredKey(String publicKey, String subject, Permission permission, List<String> repositories) {}
 
+    private record KeyCell(VersionedCell cell, long readVersion) {}
+
     private final MetadataTable table;
 
     public SshKeyStore(MetadataTable table) {
@@ -53,12 +56,16 @@ public final class SshKeyStore {
         return readCell(id).map(SshKeyStore::decodeKey);
     }
 
-    /** Returns the changed key, or nothing if there is none. */
+    Optional<SshKey> findEnabledKey(String id) {
+        return findKey(id).filter(key -> !key.isDisabled());
+    }
+
+    /** Returns the changed key, which is enabled, or nothing if there is none. */
     public Optional<SshKey> updateGrant(String id, UnaryOperator<Grant> change) {
-        for (Optional<VersionedCell> cell = readCell(id); cell.isPresent(); cell = readCell(id)) {
+        for (Optional<KeyCell> cell = readCell(id); cell.isPresent(); cell = readCell(id)) {
             SshKey oldKey = decodeKey(cell.get());
-            SshKey newKey = new SshKey(id, oldKey.publicKey(), change.apply(oldKey.grant()));
-            if (writeKey(newKey, cell.get().version())) {
+            SshKey newKey = new SshKey(id, oldKey.publicKey(), change.apply(oldKey.grant()), /* isDisabled= */ false);
+            if (writeKey(newKey, cell.get().cell().version())) {
                 return Optional.of(newKey);
             }
         }
@@ -88,16 +95,20 @@ public final class SshKeyStore {
                 .map(SshKeyStore::decodeKey);
     }
 
-    private List<VersionedCell> readConcurrently(List<ByteString> partitions, RangeQuery query) {
+    private List<KeyCell> readConcurrently(List<ByteString> partitions, RangeQuery query) {
         return partitions.stream()
                 .gather(Gatherers.mapConcurrent(partitions.size(), partition -> table.read(partition, List.of(query))))
-                .flatMap(result -> result.cells().getFirst().stream())
+                .flatMap(SshKeyStore::listCells)
                 .toList();
     }
 
-    private Optional<VersionedCell> readCell(String id) {
+    private static Stream<KeyCell> listCells(ReadResult result) {
+        return result.cells().getFirst().stream().map(cell -> new KeyCell(cell, result.version()));
+    }
+
+    private Optional<KeyCell> readCell(String id) {
         return ID_SYNTAX.matcher(id).matches()
-                ? table.readCell(getPartition(id.charAt(0)), ByteString.copyFromUtf8(id))
+                ? listCells(table.read(getPartition(id.charAt(0)), List.of(RangeQuery.ofKey(ByteString.copyFromUtf8(id))))).findFirst()
                 : Optional.empty();
     }
 
@@ -132,7 +143,8 @@ public final class SshKeyStore {
         }
     }
 
-    private static SshKey decodeKey(VersionedCell cell) {
+    private static SshKey decodeKey(KeyCell keyCell) {
+ VersionedCell cell = keyCell.cell();
         try (InputStream value = cell.value().newInput()) {
             int formatVersion = value.read();
             if (formatVersion != FORMAT_VERSION) {
@@ -142,7 +154,7 @@ public final class SshKeyStore {
             return new SshKey(
                     cell.key().toStringUtf8(),
                     stored.publicKey(),
-                    new Grant(stored.subject(), stored.permission(), stored.repositories()));
+                    new Grant(stored.subject(), stored.permission(), stored.repositories()), MetadataTable.mayBeReverted(cell, keyCell.readVersion()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,5 +1,6 @@
 package dev.packtable.store.refs;
 
+import dev.packtable.table.MetadataTable;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
@@ -57,7 +58,10 @@ public final class RepositoryState {
         this.cell = cell;
         this.overlayCells = overlayCells;
         id = new MemberId(pool.getId(), PoolCell.parseMember(cell.key()));
-        record = PoolCell.REPOSITORY.decode(cell);
+        // Every writer starts from this record, so only a change of settings lifts these restrictions.
+        record = mayBeReverted()
+                ? getStoredRecord().toBuilder().clearIsPublic().clearAllowForcePush().build()
+                : getStoredRecord();
     }
 
     /** Reads a repository with one linearizable read. */
@@ -139,6 +143,16 @@ public final class RepositoryState {
 
     public RepositoryRecord getRecord() {
         return record;
+    }
+
+    /** Returns whether a tablet recovery may have undone a change of the record. */
+    public boolean mayBeReverted() {
+        return MetadataTable.mayBeReverted(cell, pool.getManifest().getVersion());
+    }
+
+    /** Like {@link #getRecord}, without the restrictions of a record that {@linkplain #mayBeReverted may be reverted}. */
+    public RepositoryRecord getStoredRecord() {
+        return PoolCell.REPOSITORY.decode(cell);
     }
 
     boolean isPushPaused() {

@@ -1,5 +1,7 @@
 package dev.packtable.store.repository;
 
+import java.util.EnumSet;
+import dev.packtable.store.SalvagedRepository.Loss;
 import dev.packtable.store.NameTakenException;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RepositoryName;
@@ -72,9 +74,37 @@ public final class Salvager {
                         .flatMap(id -> RepositoryState.read(pools, id).stream())
                         .noneMatch(names::isNamed);
         if (!members.isEmpty() && !isUnfinishedCopy) {
-            members.forEach(id -> restoreName(id, listener));
+            members.forEach(id -> storeRestrictedSettings(id, listener));
+ members.forEach(id -> restoreName(id, listener));
             maintenance.salvagePool(pool, progress, listener);
         }
+    }
+
+    /** The restrictions apply from the recovery on. Storing them gives them an event, and reports them only once. */
+    private void storeRestrictedSettings(MemberId id, SalvageListener listener) {
+        Optional<RepositoryState> reverted = readReverted(id);
+        reverted.ifPresent(state -> {
+            Set<Loss> losses = EnumSet.of(Loss.SETTINGS);
+            if (state.getStoredRecord().getIsPublic()) {
+                losses.add(Loss.PUBLIC_ACCESS);
+            }
+            if (state.getStoredRecord().getAllowForcePush()) {
+                losses.add(Loss.FORCE_PUSH);
+            }
+            // Reported first, because the write erases the former values.
+            listener.onChange(new SalvagedRepository(state.getSettings().name(), losses, List.of()));
+        });
+        Backoff backoff = new Backoff(runtime, "restricting settings");
+        while (!reverted.stream().allMatch(state -> SettingsChanges.addChange(
+                        state.startWrite(), state, state.getRecord(), SettingsChanges.Origin.REQUEST)
+                .tryCommit())) {
+            backoff.awaitRetry();
+            reverted = readReverted(id);
+        }
+    }
+
+    private Optional<RepositoryState> readReverted(MemberId id) {
+        return RepositoryState.read(pools, id).filter(state -> !state.hasMoved() && state.mayBeReverted());
     }
 
     private void restoreName(MemberId id, SalvageListener listener) {
@@ -95,7 +125,7 @@ public final class Salvager {
                     .require(reservation.requireUnfenced())
                     .tryCommit()) {
                 listener.onChange(
-                        new SalvagedRepository(reservation.name(), Set.of(SalvagedRepository.Loss.NAME), List.of()));
+                        new SalvagedRepository(reservation.name(), Set.of(Loss.NAME), List.of()));
                 return;
             }
         }

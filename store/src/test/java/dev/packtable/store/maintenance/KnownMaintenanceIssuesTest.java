@@ -75,16 +75,15 @@ class KnownMaintenanceIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
-    void recoveryKeepsRepositoryPrivate() {
-        setPublic(true);
+    void recoveryKeepsRefsHidden() {
         Runnable rollback = ((InMemoryMetadataTable) fixture.tables.metadata()).createRollback();
-        setPublic(false);
+        fixture.store.updateSettings(UPSTREAM, _ -> new RepositorySettings(UPSTREAM, "main", false, true, List.of(MAIN), List.of()));
         rollback.run();
         salvagePool();
 
-        boolean isPublic = fixture.store.open(UPSTREAM).getSettings().isPublic();
+        boolean isHidden = fixture.store.open(UPSTREAM).getSettings().isHidden(MAIN);
 
-        assertFixed("[is public]", () -> assertThat(isPublic).as("is public").isFalse());
+        assertFixed("[is hidden]", () -> assertThat(isHidden).as("is hidden").isTrue());
     }
 
     @Test
@@ -159,11 +158,6 @@ class KnownMaintenanceIssuesTest {
                 .toList();
         assertThat(StoreFixture.pushCommands(fixture.store.open(UPSTREAM), commands, null))
                 .allMatch(UPDATED::equals);
-    }
-
-    private void setPublic(boolean isPublic) {
-        fixture.store.updateSettings(
-                UPSTREAM, _ -> new RepositorySettings(UPSTREAM, "main", isPublic, true, List.of(), List.of()));
     }
 
     private RepositoryState readState() {

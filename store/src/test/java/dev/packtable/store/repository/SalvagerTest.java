@@ -269,6 +269,37 @@ class SalvagerTest {
     }
 
     @Test
+    void recoveryRestrictsSettingsUntilTheyAreUpdated() {
+        var permissive = new RepositorySettings(UPSTREAM, "main", true, true, List.of(), List.of());
+        var restricted = new RepositorySettings(UPSTREAM, "main", false, false, List.of(), List.of());
+        fixture.store.updateSettings(UPSTREAM, _ -> permissive);
+        Runnable rollback = ((InMemoryMetadataTable) fixture.tables.metadata()).createRollback();
+        fixture.store.updateSettings(UPSTREAM, _ -> restricted);
+        rollback.run();
+
+        assertThat(fixture.store.open(UPSTREAM).getSettings()).isEqualTo(restricted);
+        assertThat(salvageAllPools())
+                .containsExactly(new SalvagedRepository(UPSTREAM, Set.of(Loss.SETTINGS, Loss.PUBLIC_ACCESS, Loss.FORCE_PUSH), List.of()));
+        assertThat(salvageAllPools()).isEmpty();
+        assertThat(fixture.store.open(UPSTREAM).getSettings()).isEqualTo(restricted);
+        assertThat(fixture.store.updateSettings(UPSTREAM, _ -> permissive).getSettings()).isEqualTo(permissive);
+    }
+
+    @Test
+    void pushAndDetachAfterRecoveryKeepRepositoryPrivate() throws IOException {
+        fixture.store.fork(UPSTREAM, FORK);
+        for (RepositoryName name : List.of(UPSTREAM, FORK)) {
+            fixture.store.updateSettings(name, _ -> new RepositorySettings(name, "main", true, true, List.of(), List.of()));
+        }
+        ((InMemoryMetadataTable) fixture.tables.metadata()).createRollback().run();
+
+        pushTags(UPSTREAM, "v", base);
+        fixture.runMaintenance(FORK, MaintenanceTask.DETACH);
+
+        assertThat(fixture.store.list("", "", 10)).hasSize(2).noneMatch(repository -> repository.getSettings().isPublic());
+    }
+
+    @Test
     void metadataRollbackReusesNoObjectNumberAndNoCachedSegment() throws IOException {
         Runnable rollback = ((InMemoryMetadataTable) fixture.tables.metadata()).createRollback();
         ObjectId lost = history.createCommit(Map.of("b", "lost"), base);

@@ -84,7 +84,7 @@ public class InMemoryMetadataTable implements MetadataTable {
             synchronized (this) {
                 partitions.clear();
                 partitions.putAll(savedPartitions);
-                version += VERSIONS_PER_GENERATION;
+                version += VERSIONS_PER_LOSSY_RECOVERY;
             }
         };
     }

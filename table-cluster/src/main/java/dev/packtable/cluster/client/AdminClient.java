@@ -151,7 +151,7 @@ public final class AdminClient {
                 throw new IllegalArgumentException("recover " + placement + " first, since it has no quorum either");
             }
             RecoverTablet.Builder request =
-                    RecoverTablet.newBuilder().setTabletId(tabletId).setSurvivorId(recovery.survivorId());
+                    RecoverTablet.newBuilder().setTabletId(tabletId).setSurvivorId(recovery.survivorId()).setLossless(recovery.lossless());
             return updateMap(
                             scheduler,
                             Request.newBuilder()

@@ -343,7 +343,7 @@ public final class Node {
         }
         MapEditor editor = new MapEditor(content.getMap(), content.getMap().getEpoch() + RECOVERY_EPOCH_GAP);
         editor.setClusterIdIfAbsent(() -> clusterId);
-        editor.recoverTablet(TabletMap.PLACEMENT_GROUP_ID, nodeId);
+        editor.recoverTablet(TabletMap.PLACEMENT_GROUP_ID, nodeId, /* isLossless= */ false);
         installMap(editor.build());
     }
 

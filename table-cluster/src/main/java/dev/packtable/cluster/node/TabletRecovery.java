@@ -94,7 +94,7 @@ final class TabletRecovery {
         }
         return node.controller.updateMap(editor -> {
             checkUnchanged(tablet, editor.getBase());
-            editor.recoverTablet(tabletId, survivorId);
+            editor.recoverTablet(tabletId, survivorId, request.getRecoverTablet().getLossless());
         });
     }
 

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * it touches. A tablet may take part in one transition per epoch.
  */
 public final class MapEditor {
+    private static final int MIN_CLUSTER_VERSION_FOR_LOSSY_RECOVERY = 3;
+
     private final TabletMap base;
     private final long epoch;
     private final Map<String, NodeRecord> changedNodes = new LinkedHashMap<>();
@@ -167,12 +169,12 @@ public final class MapEditor {
     }
 
     /** Declares what {@code survivorId} holds to be the whole tablet. This can lose acknowledged writes. */
-    public void recoverTablet(long tabletId, String survivorId) {
+    public void recoverTablet(long tabletId, String survivorId, boolean isLossless) {
         Tablet tablet = base.getTablet(tabletId);
         if (!tablet.getHosts().contains(survivorId)) {
             throw new IllegalArgumentException("node '" + survivorId + "' has no replica of " + tablet);
         }
-        setReplicas(tablet, List.of(survivorId)).setRecoveryEpoch(epoch);
+        setReplicas(tablet, List.of(survivorId)).setRecoveryEpoch(epoch).setLossyRecovery(!isLossless && clusterVersion >= MIN_CLUSTER_VERSION_FOR_LOSSY_RECOVERY);
         if (!tablet.isContent() && tabletId != TabletMap.PLACEMENT_GROUP_ID) {
             // The recovered metadata can refer to former garbage. New epochs make replicas refuse the deletes in
             // flight.

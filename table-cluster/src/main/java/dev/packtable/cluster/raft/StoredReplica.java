@@ -129,14 +129,14 @@ record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, L
     }
 
     /** Returns this state, with its whole log taken as committed, as the only member of a new group. */
-    StoredReplica toSoleMember(ReplicaRecord newRecord, RaftLogStore log) throws InvalidProtocolBufferException {
+    StoredReplica toSoleMember(ReplicaRecord newRecord, RaftLogStore log, boolean isLossy) throws InvalidProtocolBufferException {
         MetadataState state = MetadataState.restore(
                 getSnapshotIndex(),
                 snapshot.stream().map(SnapshotChunkRecord::getState).toList());
         for (LogEntryRecord entry : entries) {
             state.apply(entry.getIndex(), MetadataMessages.parseWrite(log.readCommand(entry.getIndex())));
         }
-        state.skipLostVersions();
+        state.skipLostVersions(isLossy);
         List<ByteString> states = state.takeSnapshot();
         List<SnapshotChunkRecord> chunks = IntStream.range(0, states.size())
                 .mapToObj(index -> SnapshotChunkRecord.newBuilder()

@@ -1,5 +1,7 @@
 package dev.packtable.cluster.simulation;
 
+import dev.packtable.table.ReadResult;
+import dev.packtable.table.MetadataTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -101,6 +103,11 @@ final class SimulatedClient {
 
     void putValue(String value) {
         assertThat(await(startPut(value)).isApplied()).isTrue();
+    }
+
+    boolean mayValueBeReverted() {
+        ReadResult result = await(metadata.read(process, ByteString.EMPTY, List.of(RangeQuery.ofKey(KEY))));
+        return MetadataTable.mayBeReverted(result.findFirst(0).orElseThrow(), result.version());
     }
 
     String getValue() {

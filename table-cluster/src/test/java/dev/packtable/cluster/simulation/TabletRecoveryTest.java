@@ -37,6 +37,21 @@ class TabletRecoveryTest {
     }
 
     @Test
+    void lossyRecoveryMarksCellsUntilTheyAreWritten() {
+        client.putValue("before");
+        cluster.getNodesExcept(survivor).forEach(SimulatedNode::kill);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        for (long tabletId : client.collectNodeReports().listTabletsWithoutQuorum()) {
+            client.await(client.admin.recoverTablet(client.process, tabletId));
+        }
+
+        assertThat(client.mayValueBeReverted()).isTrue();
+        client.putValue("after");
+        assertThat(client.mayValueBeReverted()).isFalse();
+    }
+
+    @Test
     void tabletsThatOnlyTheOperatorCannotReachAreRefused() {
         TabletMap map = client.collectNodeReports().map();
         cluster.getNodesExcept(survivor).forEach(node -> cluster.network.cutBothWays(client.id, node.id));

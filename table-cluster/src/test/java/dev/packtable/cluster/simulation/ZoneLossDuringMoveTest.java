@@ -78,9 +78,9 @@ class ZoneLossDuringMoveTest {
         assertThat(tabletIds).contains(GROUP_ID);
         for (long tabletId : tabletIds) {
             assertThat(client.await(client.admin.recoverTablet(client.process, tabletId))
-                            .lossless())
-                    .isTrue();
-        }
+                            .lossless()).isTrue();
+ }
+ assertThat(client.mayValueBeReverted()).isFalse();
     }
 
     @ParameterizedTest
