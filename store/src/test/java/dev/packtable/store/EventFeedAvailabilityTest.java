@@ -1,5 +1,10 @@
 package dev.packtable.store;
 
+import java.util.Set;
+import java.util.stream.LongStream;
+import static dev.packtable.store.Event.Type.UPDATE;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.packtable.store.Event.Type.CREATE;
 import static dev.packtable.store.Event.Type.REF_UPDATE;
 import static dev.packtable.store.StoreFixture.MAIN;
@@ -56,15 +61,39 @@ final class EventFeedAvailabilityTest {
 
     @Test
     void pushNeedsNoShardOfTheFeed() throws IOException {
-        readHook = partition -> {
-            if (partition.toStringUtf8().startsWith("event_feed/")) {
-                throw new UnavailableException("no quorum");
-            }
-        };
+        readHook = EventFeedAvailabilityTest::failShardRead;
         pushCommit();
         readHook = _ -> {};
 
         assertThat(store.readEvents("", 10).events()).extracting(Event::type).containsExactly(CREATE, REF_UPDATE);
+    }
+
+    @Test
+    void settingsChangesNeedNoShardOfTheFeed() throws IOException {
+        readHook = EventFeedAvailabilityTest::failShardRead;
+        pushCommit();
+        store.updateSettings(UPSTREAM, _ -> RepositorySettings.createDefault(StoreFixture.FORK));
+        store.runMaintenance(StoreFixture.FORK, Set.of(MaintenanceTask.DETACH), ProgressListener.NONE);
+        store.updateSettings(StoreFixture.FORK, _ -> RepositorySettings.createDefault(UPSTREAM));
+
+        readHook = _ -> {};
+        assertThat(store.readEvents("", 10).events())
+                .extracting(Event::type, Event::name)
+                .containsExactly(tuple(CREATE, UPSTREAM), tuple(REF_UPDATE, UPSTREAM), tuple(UPDATE, StoreFixture.FORK), tuple(UPDATE, UPSTREAM));
+    }
+
+    @Test
+    void onlyUnpublishedSettingsChangesCountTowardTheLimit() {
+        readHook = EventFeedAvailabilityTest::failShardRead;
+        LongStream.rangeClosed(1, 256).forEach(this::setSizeLimit);
+        assertThatThrownBy(() -> setSizeLimit(257)).isInstanceOf(UnavailableException.class);
+
+        readHook = _ -> {};
+        store.readEvents("", 10);
+
+        readHook = EventFeedAvailabilityTest::failShardRead;
+        setSizeLimit(257);
+        assertThat(store.open(UPSTREAM).getSettings().maxSizeBytes()).isEqualTo(257);
     }
 
     /** The events of a restored repository wait for every tablet, since any can hold the deletion that freed its ID. */
@@ -92,6 +121,16 @@ final class EventFeedAvailabilityTest {
         } finally {
             recovery.complete(true);
         }
+    }
+
+    private static void failShardRead(ByteString partition) {
+        if (partition.toStringUtf8().startsWith("event_feed/")) {
+            throw new UnavailableException("no quorum");
+        }
+    }
+
+    private void setSizeLimit(long bytes) {
+        store.updateSettings(UPSTREAM, _ -> new RepositorySettings(UPSTREAM, null, false, false, List.of(), List.of(), bytes));
     }
 
     private void pushCommit() throws IOException {

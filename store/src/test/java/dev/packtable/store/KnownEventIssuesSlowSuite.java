@@ -21,7 +21,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class KnownEventIssuesSlowSuite {
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
-    void settingsChangeAfterLargePushExpiresNoCursor(@TempDir Path directory) throws IOException {
+    void deletionAfterLargePushExpiresNoCursor(@TempDir Path directory) throws IOException {
         StoreFixture fixture = new StoreFixture(directory);
         try (RepositoryStore store = fixture.store) {
             ObjectId tip = fixture.history.createCommit(Map.of("a", "a"));
@@ -34,7 +34,7 @@ class KnownEventIssuesSlowSuite {
             assertThat(StoreFixture.pushCommands(store.open(UPSTREAM), commands, null))
                     .allMatch(UPDATED::equals);
 
-            store.updateSettings(UPSTREAM, _ -> RepositorySettings.createDefault(UPSTREAM));
+            store.delete(UPSTREAM);
 
             assertFixed(
                     "the cursor has expired",

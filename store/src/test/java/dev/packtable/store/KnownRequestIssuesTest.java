@@ -101,7 +101,7 @@ class KnownRequestIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
-    void settingsChangeNeedsNoEventShard() {
+    void deletionNeedsNoEventShard() {
         InMemoryMetadataTable metadata = new InMemoryMetadataTable() {
             @Override
             public synchronized ReadResult read(ByteString partition, List<RangeQuery> queries) {
@@ -113,11 +113,10 @@ class KnownRequestIssuesTest {
         };
         try (RepositoryStore store = fixture.createStore(
                 new Tables(fixture.chunks, fixture.objectIndex, metadata), false, ObjectHasher.SHA_1)) {
-            store.create(new RepositorySettings(UPSTREAM, "main", /* isPublic= */ true, false, List.of(), List.of()));
+            store.create(RepositorySettings.createDefault(UPSTREAM));
 
             assertFixed(
-                    "the shard has no quorum",
-                    () -> store.updateSettings(UPSTREAM, _ -> RepositorySettings.createDefault(UPSTREAM)));
+                    "the shard has no quorum", () -> store.delete(UPSTREAM));
         }
     }
 

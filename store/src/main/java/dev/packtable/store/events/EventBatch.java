@@ -1,5 +1,6 @@
 package dev.packtable.store.events;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.Event;
 import dev.packtable.store.MemoryPool;
@@ -39,6 +40,7 @@ final class EventBatch {
     private final List<EventRecord> events = new ArrayList<>();
     private final Deque<SettingsChangeRecord> pendingChanges = new ArrayDeque<>();
     private int sizeBytes;
+    private @Nullable RepositoryState stateWithChanges;
 
     EventBatch(EventProgress progress, long epochMillis) {
         this.progress = progress.toBuilder();
@@ -62,7 +64,9 @@ final class EventBatch {
     void addChanges(RepositoryState state) {
         long endSequence =
                 RefLog.toSequence(state, state.getPool().getManifest().getVersion());
-        SettingsChanges.readChanges(state).stream()
+        List<SettingsChangeRecord> changes = SettingsChanges.readChanges(state);
+ stateWithChanges = changes.isEmpty() ? null : state;
+ changes.stream()
                 .filter(change -> change.getSequence() > progress.getSequence() && change.getSequence() <= endSequence)
                 .forEach(pendingChanges::add);
         boolean isFirstBatch = !progress.hasSource();
@@ -98,6 +102,13 @@ final class EventBatch {
         }
         if (!isFull()) {
             addSettingsChanges(state, endSequence);
+        }
+    }
+
+    /** Must follow the write of this batch. */
+    void removePublishedChanges() {
+        if (stateWithChanges != null) {
+            SettingsChanges.removeChanges(stateWithChanges, progress.getSequence());
         }
     }
 

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A repository and its shard of the feed are in different tablets, so no write covers both. A change therefore only
  * commits {@linkplain EventMarks a mark}, and readers {@linkplain EventPublisher publish} what is marked. A writer that is
- * about to erase a change, by replacing settings or deleting a ref log, publishes it first.
+ * about to erase a change, as by deleting a ref log, publishes it first.
  */
 public final class EventFeed {
     private static final int SHARD_COUNT = 16;

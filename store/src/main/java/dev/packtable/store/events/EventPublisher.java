@@ -56,7 +56,8 @@ record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outbox
                     EventProgress.parser(), cell.map(VersionedCell::value).orElse(ByteString.EMPTY));
             EventBatch batch = collectEvents(progress, mark);
             if (batch.getProgress().equals(progress)) {
-                return true;
+ batch.removePublishedChanges();
+ return true;
             }
             if (cell.isEmpty() && !mark.getIsDeleted() && hasRestoredId(source)) {
                 // The deletion that freed the ID must precede this creation.
@@ -66,7 +67,8 @@ record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outbox
                     key, cell.map(VersionedCell::version).orElse(0L));
             Mutation advance = new Mutation.Put(key, batch.getProgress().toByteString());
             if (shard.tryAppend(batch.getEvents(), isUnchanged, List.of(advance))) {
-                return !batch.isFull();
+                batch.removePublishedChanges();
+ return !batch.isFull();
             }
             backoff.awaitRetry();
         }

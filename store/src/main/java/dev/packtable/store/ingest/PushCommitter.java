@@ -54,7 +54,7 @@ record PushCommitter(RepositoryState state, StagedPush push, String subject) {
             write.requireNoneNewer(PoolCell.REF.getRange(state.getId().member()));
         }
         chooseDefaultBranch(refs == null ? state.getRecord() : refs.record())
-                .ifPresent(changed -> SettingsChanges.addChange(write, state, changed, SettingsChanges.Origin.PUSH));
+                .ifPresent(changed -> SettingsChanges.addChange(write, state, changed));
         RefLog.append(write, state, push.commands(), subject);
         push.segment().ifPresent(segment -> segment.addTo(write, pool));
         if (push.hasDroppedHistory()) {

@@ -79,7 +79,7 @@ public final class PoolCell<T> {
             RefLogArchive.parser(),
             archive -> archive.getPagesList().stream().map(RefLogArchive.Page::getRecords));
 
-    /** By member and origin: its last change of settings, which the event feed may not have published yet. */
+    /** By member and sequence of the replaced record: a change of settings, which the event feed may not have published yet. */
     public static final PoolCell<SettingsChangeRecord> SETTINGS_CHANGE =
             defineRecord('c', SettingsChangeRecord.parser(), null);
 

@@ -1,5 +1,6 @@
 package dev.packtable.store.refs;
 
+import dev.packtable.table.Mutation;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
@@ -13,28 +14,17 @@ import java.util.List;
 
 /**
  * Records where a change of a repository's settings lies among the records of its ref log, so that the event feed
- * publishes both in order. Only the last change of each {@link Origin} is kept.
+ * publishes both in order. A change is kept until it is published.
  */
 public final class SettingsChanges {
-    /** What changed the settings. */
-    public enum Origin {
-        /** A request, which first publishes the earlier changes. */
-        REQUEST(0),
-        /** The push that chose the default branch. There is no second one without a request in between. */
-        PUSH(1);
-
-        private final long keySuffix;
-
-        Origin(long keySuffix) {
-            this.keySuffix = keySuffix;
-        }
-    }
+    /** A detach copies all changes in one write. */
+    private static final int MAX_CHANGE_COUNT = 256;
 
     private SettingsChanges() {}
 
     /** Makes {@code write} replace the record of {@code state} with {@code newRecord}, and returns {@code write}. */
     public static PoolWrite addChange(
-            PoolWrite write, RepositoryState state, RepositoryRecord newRecord, Origin origin) {
+            PoolWrite write, RepositoryState state, RepositoryRecord newRecord) {
         ByteString formerDigest = digestSettings(state.getRecord());
         if (!formerDigest.equals(digestSettings(newRecord))
                 && state.getPool().getMetadata().writesEventMarks()) {
@@ -43,7 +33,7 @@ public final class SettingsChanges {
                     .setFormerName(state.getRecord().getName())
                     .setFormerDigest(formerDigest)
                     .build();
-            write.add(PoolCell.SETTINGS_CHANGE.createPut(change, state.getId().member(), origin.keySuffix));
+            write.add(PoolCell.SETTINGS_CHANGE.createPut(change, state.getId().member(), RefLog.toSequence(state, state.getRecordVersion())));
         }
         EventMarks.markChange(write, state);
         return write.add(state.replaceRecord(newRecord));
@@ -55,6 +45,22 @@ public final class SettingsChanges {
                 .map(cell -> decodeChange(state, cell))
                 .sorted(Comparator.comparingLong(SettingsChangeRecord::getSequence))
                 .toList();
+    }
+
+    /** Returns whether a request must publish the stored changes before it adds one. */
+    public static boolean isAtLimit(RepositoryState state) {
+        return readCells(state).size() >= MAX_CHANGE_COUNT;
+    }
+
+    /** Deletes the changes up to {@code publishedSequence}. */
+    public static void removeChanges(RepositoryState state, long publishedSequence) {
+        List<Mutation> deletions = readCells(state).stream()
+                .filter(cell -> decodeChange(state, cell).getSequence() <= publishedSequence)
+                .<Mutation>map(cell -> Mutation.deleteKey(cell.key()))
+                .toList();
+        if (!deletions.isEmpty()) {
+            state.getPool().getMetadata().write(state.getId().pool(), List.of(), deletions);
+        }
     }
 
     /** Makes {@code write} store the changes of {@code source} for its copy in another pool. */

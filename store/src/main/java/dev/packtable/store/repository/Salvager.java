@@ -96,7 +96,7 @@ public final class Salvager {
         });
         Backoff backoff = new Backoff(runtime, "restricting settings");
         while (!reverted.stream().allMatch(state -> SettingsChanges.addChange(
-                        state.startWrite(), state, state.getRecord(), SettingsChanges.Origin.REQUEST)
+                        state.startWrite(), state, state.getRecord())
                 .tryCommit())) {
             backoff.awaitRetry();
             reverted = readReverted(id);
@@ -121,7 +121,7 @@ public final class Salvager {
                     .setName(reservation.name().value())
                     .setIsPublic(false)
                     .build();
-            if (SettingsChanges.addChange(state.startWrite(), state, record, SettingsChanges.Origin.REQUEST)
+            if (SettingsChanges.addChange(state.startWrite(), state, record)
                     .require(reservation.requireUnfenced())
                     .tryCommit()) {
                 listener.onChange(

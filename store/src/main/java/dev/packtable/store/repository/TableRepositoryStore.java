@@ -213,13 +213,16 @@ public final class TableRepositoryStore implements RepositoryStore {
                 RepositoryState state = resolved.state();
                 RepositorySettings settings = change.apply(state.getSettings());
                 PoolWrite write = state.startWrite();
-                if (!pools.getMetadata().writesEventMarks()) {
+                boolean isChangeRecorded = pools.getMetadata().writesEventMarks();
+ if (!isChangeRecorded) {
                     // The feed cannot tell the position of this change, and puts it before all unpublished pushes.
                     RefLog.requireUnchanged(write, state);
                 }
                 RepositoryRecord record = applySettings(state.getRecord().toBuilder(), settings);
-                SettingsChanges.addChange(write, state, record, SettingsChanges.Origin.REQUEST);
-                events.publishChanges(state);
+                SettingsChanges.addChange(write, state, record);
+                if (!isChangeRecorded || SettingsChanges.isAtLimit(state)) {
+ events.publishChanges(state);
+ }
 
                 boolean isRenamed = !settings.name().equals(name);
                 if (isRenamed) {
