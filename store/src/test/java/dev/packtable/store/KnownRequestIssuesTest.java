@@ -90,8 +90,12 @@ class KnownRequestIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
-    void creationRefusesIdThatIsInUse() {
+    void creationRefusesIdThatWasDetachedBeforeVersion3() {
         String id = fixture.store.open(UPSTREAM).getId();
+        var metadata = (InMemoryMetadataTable) fixture.tables.metadata();
+        metadata.setClusterVersion(2);
+        fixture.runMaintenance(UPSTREAM, MaintenanceTask.DETACH);
+        metadata.setClusterVersion(3);
 
         assertFixed(
                 "Expecting code to raise a throwable",

@@ -1,5 +1,6 @@
 package dev.packtable.store;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.packtable.store.StoreFixture.FORK;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
@@ -42,6 +43,52 @@ class RepositoryIdentityTest {
         Repository restored = fixture.store.create(original.getSettings(), original.getId());
         assertThat(restored.getId()).isEqualTo(original.getId());
         assertThat(restored.getRefLogId()).isNotEqualTo(original.getRefLogId());
+    }
+
+    @Test
+    void idThatIsInUseIsRefused() {
+        String id = fixture.store.open(UPSTREAM).getId();
+        assertIdIsRefused(fixture.store, id);
+        detachAtEachStep(store -> assertIdIsRefused(store, id));
+        fixture.store.delete(UPSTREAM);
+        fixture.store.create(RepositorySettings.createDefault(UPSTREAM), id);
+
+        assertIdIsRefused(fixture.store, id);
+        assertThatThrownBy(() -> fixture.store.fork(UPSTREAM, FORK, _ -> {}, settings -> settings, id))
+                .hasMessageContaining(id);
+    }
+
+    @Test
+    void onlyOneOfTwoConcurrentRestoresGetsTheId() {
+        String id = "1".repeat(32);
+        boolean hasMoreSteps = true;
+        for (int step = 0; hasMoreSteps; step++) {
+            try (var first = new PausedOperation(fixture, step, store -> createUnlessTaken(store, FORK, id))) {
+                hasMoreSteps = first.wasPaused();
+                createUnlessTaken(fixture.store, NEW_NAME, id);
+                first.finish();
+            }
+
+            List<Repository> restored = fixture.store.list("", "", 10).stream()
+                    .filter(repository -> repository.getId().equals(id))
+                    .toList();
+            assertThat(restored).hasSize(1);
+            fixture.store.delete(restored.getFirst().getSettings().name());
+        }
+    }
+
+    private static void assertIdIsRefused(RepositoryStore store, String id) {
+        assertThatThrownBy(() -> store.create(RepositorySettings.createDefault(NEW_NAME), id))
+                .isInstanceOf(NameTakenException.class)
+                .hasMessageContaining(id);
+    }
+
+    private static void createUnlessTaken(RepositoryStore store, RepositoryName name, String id) {
+        try {
+            store.create(RepositorySettings.createDefault(name), id);
+        } catch (NameTakenException e) {
+            assertThat(e).hasMessageContaining(id);
+        }
     }
 
     @Test

@@ -47,7 +47,7 @@ record Detacher(
         MemoryBudget memory,
         PushProcessor pushes,
         TrailerCache trailers,
-        NameRegistry names,
+        NameRegistry names, IdRegistry ids,
         Maintenance maintenance) {
     private static final Logger LOG = LoggerFactory.getLogger(Detacher.class);
 
@@ -210,7 +210,7 @@ record Detacher(
     /** Points the name straight to the copy. Until that is done, readers follow the pointer. */
     private void removePointer(RepositoryState pointer) {
         MemberId sourceId = pointer.getId();
-        if (names.tryRedirect(pointer.getSettings().name())) {
+        if (names.tryRedirect(pointer.getSettings().name()) && ids.tryRedirect(pointer)) {
             pools.getMetadata()
                     .write(
                             sourceId.pool(),

@@ -78,6 +78,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     private final PushProcessor pushes;
     private final TrailerCache trailers;
     private final NameRegistry names;
+    private final IdRegistry ids;
     private final Maintenance maintenance;
     private final EventFeed events;
 
@@ -100,7 +101,8 @@ public final class TableRepositoryStore implements RepositoryStore {
         trailers = new TrailerCache(tables.metadata(), caches.derived(), runtime, options.gracePeriod());
         names = new NameRegistry(pools, tables.metadata(), caches.derived(), runtime);
         pushes = new PushProcessor(runtime, memory, options.maxPackBytes(), names::refreshState);
-        events = new EventFeed(tables.metadata(), pools, names::findState, runtime);
+        ids = new IdRegistry(pools, tables.metadata());
+ events = new EventFeed(tables.metadata(), pools, names::findState, runtime);
         maintenance = new Maintenance(
                 tables,
                 pools,
@@ -130,8 +132,9 @@ public final class TableRepositoryStore implements RepositoryStore {
         cells.add(PoolCell.REPOSITORY.createPut(record, id.member()));
         EventMarks.markCreation(pools, id, record).ifPresent(cells::add);
         for (Backoff backoff = new Backoff(runtime, "creating " + settings.name()); ; backoff.awaitRetry()) {
-            Condition reserved = names.reserve(settings.name(), id).requireUnfenced();
-            if (pools.getMetadata().write(id.pool(), List.of(reserved), cells).isApplied()) {
+            List<Condition> reserved = new ArrayList<>(ids.reserveId(restoredId, id));
+reserved.add(names.reserve(settings.name(), id).requireUnfenced());
+if (pools.getMetadata().write(id.pool(), reserved, cells).isApplied()) {
                 return openAfterWrite(id, settings.name(), id.toBytes(), notifier);
             }
         }
@@ -190,6 +193,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                         .add(PoolCell.REPOSITORY.createPut(record, id.member()));
                 EventMarks.markCreation(pools, id, record).ifPresent(write::add);
                 new RepositorySize(parent).addToFork(write, id);
+ ids.reserveId(restoredId, id).forEach(write::require);
                 for (RefEntry ref : refs.overlay()) {
                     write.put(
                             RepositoryState.getRefKey(id, ref.name()),
@@ -335,7 +339,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     Detacher createDetacher() {
-        return new Detacher(pools, runtime, memory, pushes, trailers, names, maintenance);
+        return new Detacher(pools, runtime, memory, pushes, trailers, names, ids, maintenance);
     }
 
     private Repository toRepository(RepositoryState state) {

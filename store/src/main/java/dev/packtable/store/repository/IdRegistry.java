@@ -1,0 +1,98 @@
+package dev.packtable.store.repository;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.NameTakenException;
+import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.Pools;
+import dev.packtable.store.proto.NameReservation;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.Condition;
+import dev.packtable.table.MetadataTable;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.VersionedCell;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the public IDs of repositories unique. Thread-safe.
+ *
+ * <p>An ID is the {@link MemberId} of its repository until a restore or a detach, which store a reservation for it. As in
+ * {@link NameRegistry}, that is only a pointer, and is fenced in its pool before it is replaced.
+ */
+record IdRegistry(Pools pools, MetadataTable metadata) {
+    private static final int MIN_CLUSTER_VERSION = 3;
+    private static final int PARTITION_COUNT = 16;
+
+    /** Points {@code restoredId}, if there is one, to {@code member}. Returns the conditions for creating that member. */
+    List<Condition> reserveId(@Nullable String restoredId, MemberId member) {
+        if (restoredId == null) {
+            return List.of();
+        }
+        for (Backoff backoff = new Backoff(pools.getRuntime(), "reserving the ID " + restoredId); ; backoff.awaitRetry()) {
+            Optional<VersionedCell> cell = readCell(restoredId);
+            Optional<NameReservation> previous =
+                    cell.map(found -> Codecs.parseRecord(NameReservation.parser(), found.value()));
+            MemberId holder = MemberId.parse(
+                    previous.map(NameReservation::getRepositoryId).orElse(ByteString.fromHex(restoredId)));
+            checkUnused(restoredId, holder);
+            if (metadata.getClusterVersion() < MIN_CLUSTER_VERSION) {
+                return List.of();
+            }
+            if (previous.isPresent()) {
+                Mutation fence = PoolCell.NAME_FENCE.createPut(ByteString.EMPTY, previous.get().getNonce());
+                pools.getMetadata().write(holder.pool(), List.of(), List.of(fence));
+                checkUnused(restoredId, holder);
+            }
+            long nonce = pools.getRuntime().getRandom().nextLong();
+            if (tryReplace(restoredId, cell, member, nonce)) {
+                return List.of(Condition.requireAbsent(PoolCell.NAME_FENCE.getKey(nonce)));
+            }
+        }
+    }
+
+    /** Makes the ID of a detached repository skip {@code pointer}. Returns whether it needs that pointer no more. */
+    boolean tryRedirect(RepositoryState pointer) {
+        return metadata.getClusterVersion() < MIN_CLUSTER_VERSION
+                || findRepository(pointer.getId()).map(RepositoryState::getPublicId).stream().allMatch(id -> {
+                    // If the repository exists after this read, the cell cannot be the reservation of a later restore.
+                    Optional<VersionedCell> cell = readCell(id);
+                    return findRepository(pointer.getId()).stream()
+                            .allMatch(copy -> tryReplace(id, cell, copy.getId(), /* nonce= */ 0));
+                });
+    }
+
+    private void checkUnused(String id, MemberId holder) {
+        findRepository(holder).filter(state -> state.getPublicId().equals(id)).ifPresent(state -> {
+            throw new NameTakenException(state.getSettings().name(), id);
+        });
+    }
+
+    private Optional<RepositoryState> findRepository(MemberId member) {
+        return RepositoryState.read(pools, member)
+                .flatMap(state -> state.hasMoved()
+                        ? findRepository(MemberId.parse(state.getRecord().getMovedTo()))
+                        : Optional.of(state));
+    }
+
+    private Optional<VersionedCell> readCell(String id) {
+        return metadata.readCell(getPartition(id), ByteString.fromHex(id));
+    }
+
+    private boolean tryReplace(String id, Optional<VersionedCell> expected, MemberId member, long nonce) {
+        ByteString key = ByteString.fromHex(id);
+        ByteString value = NameReservation.newBuilder().setRepositoryId(member.toBytes()).setNonce(nonce).build().toByteString();
+        return metadata.write(
+                        getPartition(id),
+                        List.of(new Condition.VersionEquals(key, expected.map(VersionedCell::version).orElse(0L))),
+                        List.of(new Mutation.Put(key, value)))
+                .isApplied();
+    }
+
+    private static ByteString getPartition(String id) {
+        return ByteString.copyFromUtf8("repository_id/" + Math.floorMod(id.hashCode(), PARTITION_COUNT));
+    }
+}
