@@ -10,7 +10,12 @@
   in between, in 16 of 16 rounds.
 - **Rejected:** `id:` patterns alone leave existing tokens open. Comparing `iat` with the repository's creation would refuse
   a token that is issued first and then creates and pushes.
-- **Limit:** A token without `iat` has no time to compare, and nor has an SSH key. Backups do not hold the history.
+- **SSH keys:** A key stores when its `repositories` were set. One without that time predates cluster version 3, and so every
+  recorded rename and deletion.
+- **Limit:** No fix is possible for a token without `iat`. A forge can sign the same bytes before and after the name is reused,
+  so refusing the old token also refuses the new one, which 0.2.0 documents as valid. Backups do not hold the history. A front
+  end whose clock is ahead records a future time, and no token for that exact name opens the next repository until then.
+  Lowering that time on a later read would let any slow clock reopen the name to old tokens.
 - **Cost:** A creation makes one more read. A rename or deletion makes two more writes with their reads, and leaves one cell
   for each name. A token for an exact name needs one more read after each change of the repository. It needs cluster version
   3.

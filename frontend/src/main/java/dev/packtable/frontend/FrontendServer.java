@@ -75,7 +75,7 @@ public final class FrontendServer implements AutoCloseable {
         LfsServer lfs = new LfsServer(config.forge().lfsUrl(), access, forge);
         GitProtocol protocol =
                 new GitProtocol(access, pushAuthorizer, admission, heartbeats, limits.advertisementCacheBytes());
-        SshKeyStore sshKeys = new SshKeyStore(services.metadata());
+        SshKeyStore sshKeys = new SshKeyStore(services.metadata(), names);
         RequestStatistics statistics = new RequestStatistics(services.registry());
 
         routes.addAll(new SmartHttpRoutes(authenticator, protocol).listRoutes());

@@ -57,6 +57,25 @@ final class SshTransportTest extends TransportTestBase {
         return "ssh://git@127.0.0.1:" + frontend.server.getSshPort().orElseThrow() + "/" + repositoryName + ".git";
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void keyOpensNextRepositoryOfANameOnlyAfterItIsGrantedAgain(int clusterVersionAtGrant) throws Exception {
+        var metadata = (InMemoryMetadataTable) frontend.metadata;
+        String path = "/ssh-keys/" + keyId;
+        metadata.setClusterVersion(clusterVersionAtGrant);
+        frontend.callApi("PATCH", path, "{'repositories':['acme/app']}").assertStatus(200);
+        metadata.setClusterVersion(3);
+        runGit("ls-remote " + getUrl("acme/app"));
+
+        frontend.callApi("DELETE", APP, "").assertStatus(204);
+        frontend.callApi("POST", "/repositories", "{'name':'acme/app'}").assertStatus(201);
+        frontend.callApi("PATCH", path, "{'permission':'read'}").assertStatus(200);
+
+        assertThat(runFailingGit("ls-remote " + getUrl("acme/app"))).contains("not found");
+        frontend.callApi("PATCH", path, "{'repositories':['acme/app']}").assertStatus(200);
+        runGit("ls-remote " + getUrl("acme/app"));
+    }
+
     @Test
     void recoveryDisablesKeyUntilItIsUpdated() throws Exception {
         String path = "/ssh-keys/" + keyId;

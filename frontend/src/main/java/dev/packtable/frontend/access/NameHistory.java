@@ -46,8 +46,7 @@ public final class NameHistory {
     record Assignment(
             String repositoryId, long startMicros, @Nullable Issuance creator, long endMicros, boolean isEndPending) {
         Assignment withCurrentEnd(boolean isPending) {
-            long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-            return new Assignment(repositoryId, startMicros, creator, Math.max(endMicros, nowMicros), isPending);
+            return new Assignment(repositoryId, startMicros, creator, Math.max(endMicros, getEpochMicros()), isPending);
         }
 
         boolean accepts(Issuance token) {
@@ -68,6 +67,20 @@ public final class NameHistory {
 
     public NameHistory(MetadataTable table) {
         this.table = table;
+    }
+
+    /** Returns the time to store with a new grant, or null if the cluster version is too low for that. */
+    public @Nullable Long findIssueMicros() {
+        return table.getClusterVersion() >= MIN_CLUSTER_VERSION ? Long.valueOf(getEpochMicros()) : null;
+    }
+
+    /** Returns {@code grant} without the repositories that took one of its exact names from another after {@code issueMicros}. */
+    public Grant bindNames(Grant grant, long issueMicros) {
+        return grant.bindNames(new Binding(this, new Issuance(grant.subject(), issueMicros)));
+    }
+
+    private static long getEpochMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 
     /** Must precede the rename or deletion of {@code repository}. It has no effect while the repository keeps its name. */

@@ -117,9 +117,7 @@ public final class TokenSigner {
                     claims.getStringClaim(QUARANTINE_CLAIM));
             return Optional.of(
                     payload.get("iat") instanceof Number seconds
-                            ? grant.bindNames(new NameHistory.Binding(
-                                    names,
-                                    new NameHistory.Issuance(grant.subject(), toEpochMicros(seconds.doubleValue()))))
+                            ? names.bindNames(grant, toEpochMicros(seconds.doubleValue()))
                             : grant);
         } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
             return Optional.empty();

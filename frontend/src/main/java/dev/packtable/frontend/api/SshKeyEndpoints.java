@@ -75,7 +75,7 @@ final class SshKeyEndpoints {
                 requireNonNullElse(body.subject(), grant.subject()),
                 requireNonNullElse(body.permission(), grant.permission()),
                 requireNonNullElse(body.repositories(), grant.repositories()));
-        call.sendJson(KeyJson.from(requireFound(keys.updateGrant(id, change))));
+        call.sendJson(KeyJson.from(requireFound(keys.updateGrant(id, change, body.repositories() != null))));
     }
 
     void deleteKey(ApiCall call) {

@@ -1,5 +1,9 @@
 package dev.packtable.frontend.ssh;
 
+import static java.util.Objects.requireNonNullElse;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+import dev.packtable.frontend.access.NameHistory;
 import dev.packtable.table.ReadResult;
 import com.google.protobuf.ByteString;
 import dev.packtable.frontend.access.Grant;
@@ -36,36 +40,47 @@ public final class SshKeyStore {
     private static final int MAX_CONCURRENT_READS = 16;
     private static final Pattern ID_SYNTAX = Pattern.compile("[A-Za-z0-9_-]{43}");
 
-    /** A cell's value is the format version in one byte, and then this record as JSON. */
-    record StoredKey(String publicKey, String subject, Permission permission, List<String> repositories) {}
+    /**
+     * A cell's value is the format version in one byte, and then this record as JSON.
+     *
+     * @param grantMicros when {@code repositories} was set; null if that was before names had a history
+     */
+    record StoredKey(String publicKey, String subject, Permission permission, List<String> repositories,
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long grantMicros) {}
 
     private record KeyCell(VersionedCell cell, long readVersion) {}
 
     private final MetadataTable table;
+    private final NameHistory names;
 
-    public SshKeyStore(MetadataTable table) {
+    public SshKeyStore(MetadataTable table, NameHistory names) {
+ this.names = names;
         this.table = table;
     }
 
     /** Returns false, and changes nothing, if the key is already registered. */
     public boolean addKey(SshKey key) {
-        return writeKey(key, 0);
+        return writeKey(key, names.findIssueMicros(), 0);
     }
 
     public Optional<SshKey> findKey(String id) {
-        return readCell(id).map(SshKeyStore::decodeKey);
+        return readCell(id).map(this::decodeKey);
     }
 
     Optional<SshKey> findEnabledKey(String id) {
         return findKey(id).filter(key -> !key.isDisabled());
     }
 
-    /** Returns the changed key, which is enabled, or nothing if there is none. */
-    public Optional<SshKey> updateGrant(String id, UnaryOperator<Grant> change) {
+    /**
+     * Returns the changed key, which is enabled, or nothing if there is none. With {@code setsRepositories}, its exact names
+     * match the repositories that have them now.
+     */
+    public Optional<SshKey> updateGrant(String id, UnaryOperator<Grant> change, boolean setsRepositories) {
         for (Optional<KeyCell> cell = readCell(id); cell.isPresent(); cell = readCell(id)) {
             SshKey oldKey = decodeKey(cell.get());
             SshKey newKey = new SshKey(id, oldKey.publicKey(), change.apply(oldKey.grant()), /* isDisabled= */ false);
-            if (writeKey(newKey, cell.get().cell().version())) {
+            Long grantMicros = setsRepositories ? names.findIssueMicros() : parseKey(cell.get().cell()).grantMicros();
+ if (writeKey(newKey, grantMicros, cell.get().cell().version())) {
                 return Optional.of(newKey);
             }
         }
@@ -92,7 +107,7 @@ public final class SshKeyStore {
                 .gather(Gatherers.windowFixed(MAX_CONCURRENT_READS))
                 .flatMap(partitions -> readConcurrently(partitions, query).stream())
                 .limit(limit)
-                .map(SshKeyStore::decodeKey);
+                .map(this::decodeKey);
     }
 
     private List<KeyCell> readConcurrently(List<ByteString> partitions, RangeQuery query) {
@@ -112,12 +127,12 @@ public final class SshKeyStore {
                 : Optional.empty();
     }
 
-    private boolean writeKey(SshKey key, long expectedVersion) {
+    private boolean writeKey(SshKey key, @Nullable Long grantMicros, long expectedVersion) {
         ByteString cellKey = ByteString.copyFromUtf8(key.id());
         return table.write(
                         getPartition(key.id().charAt(0)),
                         List.of(new Condition.VersionEquals(cellKey, expectedVersion)),
-                        List.of(new Mutation.Put(cellKey, encodeKey(key))))
+                        List.of(new Mutation.Put(cellKey, encodeKey(key, grantMicros))))
                 .isApplied();
     }
 
@@ -125,14 +140,15 @@ public final class SshKeyStore {
         return ByteString.copyFromUtf8("ssh-key/" + Character.toString(firstIdCharacter));
     }
 
-    private static ByteString encodeKey(SshKey key) {
+    private static ByteString encodeKey(SshKey key, @Nullable Long grantMicros) {
         Grant grant = key.grant();
         try (ByteString.Output value = ByteString.newOutput()) {
             value.write(FORMAT_VERSION);
             Json.writeLine(
-                    value, new StoredKey(key.publicKey(), grant.subject(), grant.permission(), grant.repositories()));
-            // A restore sends the whole record in one request.
-            if (value.size() > Json.MAX_DOCUMENT_BYTES) {
+                    value, new StoredKey(key.publicKey(), grant.subject(), grant.permission(), grant.repositories(), grantMicros));
+            // A restore sends the whole record, except its time, in one request.
+            int timeBytes = grantMicros == null ? 0 : (",\"grant_micros\":" + grantMicros).length();
+            if (value.size() - timeBytes > Json.MAX_DOCUMENT_BYTES) {
                 throw new ProblemException(
                         Problem.CONTENT_TOO_LARGE,
                         "the key and its grant exceed " + Json.MAX_DOCUMENT_BYTES + " bytes of JSON");
@@ -143,18 +159,23 @@ public final class SshKeyStore {
         }
     }
 
-    private static SshKey decodeKey(KeyCell keyCell) {
- VersionedCell cell = keyCell.cell();
+    private SshKey decodeKey(KeyCell keyCell) {
+        VersionedCell cell = keyCell.cell();
+        StoredKey stored = parseKey(cell);
+        return new SshKey(
+                cell.key().toStringUtf8(),
+                stored.publicKey(),
+                names.bindNames(new Grant(stored.subject(), stored.permission(), stored.repositories()), requireNonNullElse(stored.grantMicros(), 0L)),
+                MetadataTable.mayBeReverted(cell, keyCell.readVersion()));
+    }
+
+    private static StoredKey parseKey(VersionedCell cell) {
         try (InputStream value = cell.value().newInput()) {
             int formatVersion = value.read();
             if (formatVersion != FORMAT_VERSION) {
                 throw new IOException("unsupported SSH key format version " + formatVersion);
             }
-            StoredKey stored = Json.parseDocument(value.readAllBytes(), StoredKey.class);
-            return new SshKey(
-                    cell.key().toStringUtf8(),
-                    stored.publicKey(),
-                    new Grant(stored.subject(), stored.permission(), stored.repositories()), MetadataTable.mayBeReverted(cell, keyCell.readVersion()));
+            return Json.parseDocument(value.readAllBytes(), StoredKey.class);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
