@@ -6,7 +6,9 @@
 - **Cause:** Only that front end deletes the quarantine cell, and the lifetime of the token was unrelated to the timeout of
   the callback.
 - **Fix:** The token expires 10 to 11 s after the callback starts.
-- **Limit:** No other process sees an answer that is sent to a dead front end, so after a crash the token works until it
-  expires.
+- **A mistake:** An expired token then got 401, although one whose callback has ended gets 404. Both now get 404.
+- **Limit:** No fix is possible for the time until it expires. Take two runs in which the push's front end is cut off from the
+  cluster, and in only one of which the forge has answered. Every other process sees the same in both, but the token must work
+  in the one and fail in the other. Heartbeats would shorten the time, and refuse valid reads whenever that front end pauses.
 - **Cost:** A front end whose clock is ahead by N seconds accepts the token for N seconds less.
-- **Test:** `PreReceiveTest.objectTokenExpiresWithCallbackTimeout`.
+- **Tests:** `PreReceiveTest.objectTokenExpiresWithCallbackTimeout` and `expiredObjectTokenFindsNoRepository`.

@@ -1,5 +1,10 @@
 package dev.packtable.frontend;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.time.Duration;
+import dev.packtable.frontend.access.TokenSigner;
+import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.Permission;
 import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -194,6 +199,23 @@ final class PreReceiveTest extends FrontendTestBase {
                         .getExpirationTime()
                         .toInstant())
                 .isBefore(Instant.now().plus(ForgeClient.DEFAULT_TIMEOUT).plusSeconds(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3_600})
+    void expiredObjectTokenFindsNoRepository(int secondsSinceExpiry) throws Exception {
+        List<TestFrontend.Response> responses = new CopyOnWriteArrayList<>();
+        inspection = () -> {
+            String quarantineId = SignedJWT.parse(getObjectToken()).getJWTClaimsSet().getStringClaim("quarantine_id");
+            String token = new TokenSigner(TestFrontend.SIGNING_KEY)
+                    .createToken(new Grant("forge", Permission.READ, List.of(), quarantineId), Duration.ofSeconds(-secondsSinceExpiry));
+            responses.add(frontend.callApi(token, "GET", APP + "/-/objects/" + tipId, ""));
+            return null;
+        };
+
+        createTopicBranch().assertStatus(200);
+
+        responses.getFirst().assertStatus(404);
     }
 
     /** A front end whose writes fail leaves its quarantine behind, as a crashed one does. */

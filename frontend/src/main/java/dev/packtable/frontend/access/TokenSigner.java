@@ -1,5 +1,6 @@
 package dev.packtable.frontend.access;
 
+import com.nimbusds.jwt.proc.ExpiredJWTException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nimbusds.jose.JOSEException;
@@ -40,6 +41,9 @@ public final class TokenSigner {
     private static final String PERMISSION_CLAIM = "permission";
     private static final String REPOSITORIES_CLAIM = "repositories";
     private static final String QUARANTINE_CLAIM = "quarantine_id";
+
+    /** No quarantine has this ID, since an ID starts with its creation time. */
+    private static final String CLOSED_QUARANTINE_ID = "0".repeat(32);
 
     private final SecretKeySpec key;
     private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
@@ -100,15 +104,24 @@ public final class TokenSigner {
         return token;
     }
 
-    /** Returns nothing if {@code token} is malformed, wrongly signed, expired or not yet valid. */
+    /**
+     * Returns nothing if {@code token} is malformed, wrongly signed, expired or not yet valid. An expired object token is
+     * answered like one whose callback has ended.
+     */
     Optional<Grant> verifyToken(String token, NameHistory names) {
         try {
             SignedJWT jwt = SignedJWT.parse(token);
-            JWTClaimsSet claims = processor.process(jwt, null);
+            boolean isExpired = verifyAndCheckExpiry(jwt);
+            JWTClaimsSet claims = jwt.getJWTClaimsSet();
             Map<String, Object> payload = jwt.getPayload().toJSONObject();
             if (!payload.entrySet().stream().allMatch(TokenSigner::hasValidType)
-                    || !claims.getExpirationTime().toInstant().isAfter(Instant.now())) {
+                    ) {
                 return Optional.empty();
+            }
+            if (isExpired) {
+                return payload.containsKey(QUARANTINE_CLAIM)
+                        ? Optional.of(new Grant(claims.getSubject(), Permission.READ, List.of(), CLOSED_QUARANTINE_ID))
+                        : Optional.empty();
             }
             Grant grant = new Grant(
                     claims.getSubject(),
@@ -121,6 +134,15 @@ public final class TokenSigner {
                             : grant);
         } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
             return Optional.empty();
+        }
+    }
+
+    /** Returns whether {@code jwt} has expired. Nimbus checks that after the signature, the audience and the required claims. */
+    private boolean verifyAndCheckExpiry(SignedJWT jwt) throws BadJOSEException, JOSEException {
+        try {
+            return !processor.process(jwt, null).getExpirationTime().toInstant().isAfter(Instant.now());
+        } catch (ExpiredJWTException _) {
+            return true;
         }
     }
 
