@@ -36,6 +36,10 @@ the new floor, though, so the write now requires that the whole partition is unc
 can starve this one repair. The index cells are written again under a new owner, since a sweep may be about to delete the
 old ones.
 
+A tree that a ref names directly has no graph node, and its walk finds only live objects, so the first version did not restore
+it. Its closure now comes from the local indexes, with one scan per level, and an earlier write makes that live.
+`PoolRepairTest.restoresDeadTreeThatARefNames` shows it.
+
 ## Two numbers for one object
 
 Graph nodes are immutable, and every front end caches them by number.
@@ -70,5 +74,4 @@ has no ref log of its own. After a push of the lost commit, all 15 repositories 
 - A push into a damaged repository could link a new commit to a tree or blob under a number that was never published,
   because the bitmap and a stale index cell agreed on it. The wrong number is then in an immutable graph node. `verify` names
   the repository, and salvage moves the ref back.
-- The closure of a tree that a ref names directly comes from a walk over live objects, so a dead one is not restored.
 - Dead history of which compaction has dropped a part is not restored, even if that part was pushed again under other numbers.

@@ -119,6 +119,19 @@ class PoolRepairTest {
         fixture.assertCloneIsExact(FORK);
     }
 
+    @Test
+    void restoresDeadTreeThatARefNames() throws IOException {
+        fixture.push(FORK, "refs/tags/tree", history.getTree(history.createCommit(Map.of("other/d", "tree"), base)));
+        forkOnlyNumbers = RoaringBitmap.andNot(readState(FORK).getReachable(), readState(UPSTREAM).getReachable());
+        expectedRefs = readRefs(FORK);
+        damageFork(ObjectState.DEAD);
+
+        assertRepaired(fixture.runMaintenance(FORK, VERIFY), FORK);
+
+        assertThat(readRefs(FORK)).isEqualTo(expectedRefs);
+        fixture.assertCloneIsExact(FORK);
+    }
+
     @ParameterizedTest
     @EnumSource
     void repairsBeforeGcAndCompactionEvenWithoutIndexCells(ObjectState objectState) throws IOException {

@@ -160,7 +160,7 @@ public final class TreeWalker {
         }
     }
 
-    private List<ObjectId> readChildIds(int treeNumber) {
+    public List<ObjectId> readChildIds(int treeNumber) {
         List<ObjectId> ids = new ArrayList<>();
         byte[] tree = ScratchSpace.toArray(new PoolObjects(pool).readContent(treeNumber));
         for (TreeCursor cursor = new TreeCursor(tree); cursor.hasEntry(); cursor.advance()) {

@@ -1,5 +1,6 @@
 package dev.packtable.store.maintenance;
 
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 import static dev.packtable.store.maintenance.LostData.tryRead;
 import static java.util.Objects.requireNonNull;
 
@@ -50,6 +51,11 @@ final class RefRepair {
                     ;
                     backoff.awaitRetry(), state = state.refresh()) {
                 RepositoryState base = state;
+            Optional<PoolWrite> treeRestoration = tryRead(() -> planTreeRestoration(base)).orElse(Optional.empty());
+            if (treeRestoration.isPresent()) {
+                pause.tryCommitInPool(treeRestoration.get(), state.getPool());
+                continue;
+            }
                 Optional<PoolWrite> write = tryRead(() -> planWrite(base)).orElse(Optional.empty());
                 if (write.isEmpty()) {
                     return state;
@@ -75,6 +81,22 @@ final class RefRepair {
                                         member.getReachable(), member.getPool().listLiveNumbers())
                                 .isEmpty())
                 .orElse(false);
+    }
+
+    /** A tree has no graph node, and its walk finds only live objects. So those must be live before its ref is repaired. */
+    private Optional<PoolWrite> planTreeRestoration(RepositoryState member) {
+        Pool pool = member.getPool();
+        RoaringBitmap dead = new RoaringBitmap();
+        listDanglingRefs(member).stream()
+                .filter(ref -> ref.getTarget().type() == OBJ_TREE)
+                .flatMap(ref -> tryRead(() -> storedIds.findTreeClosure(pool, ref.getId())).orElse(Optional.empty()).stream())
+                .forEach(closure -> dead.or(RoaringBitmap.and(closure, pool.getDead())));
+        if (dead.isEmpty()) {
+            return Optional.empty();
+        }
+        PoolWrite write = member.startWrite();
+        restoreObjects(pool, dead, write);
+        return Optional.of(write);
     }
 
     private Optional<PoolWrite> planWrite(RepositoryState member) {

@@ -1,5 +1,11 @@
 package dev.packtable.store.maintenance;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Comparator;
+import static java.util.Objects.requireNonNull;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+import dev.packtable.store.graph.TreeWalker;
 import static dev.packtable.store.maintenance.LostData.tryRead;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
@@ -71,6 +77,27 @@ final class StoredIds {
             objectsById.putAll(found);
         }
         return objectsById;
+    }
+
+    /** Returns a tree and all below it, live or dead, or nothing unless all of that is stored. Each level costs one scan. */
+    Optional<RoaringBitmap> findTreeClosure(Pool pool, ObjectId treeId) {
+        RoaringBitmap closure = new RoaringBitmap();
+        for (Set<ObjectId> level = Set.of(treeId); !level.isEmpty(); ) {
+            Map<ObjectId, List<NumberedObject>> copies = findObjects(pool, level);
+            Set<ObjectId> nextLevel = new HashSet<>();
+            for (ObjectId id : level) {
+                Optional<NumberedObject> object = requireNonNull(copies.get(id)).stream()
+                        .max(Comparator.comparing(copy -> pool.isLive(copy.number())));
+                if (object.isEmpty()) {
+                    return Optional.empty();
+                }
+                if (closure.checkedAdd(object.get().number()) && object.get().type() == OBJ_TREE) {
+                    nextLevel.addAll(new TreeWalker(pool).readChildIds(object.get().number()));
+                }
+            }
+            level = nextLevel;
+        }
+        return Optional.of(closure);
     }
 
     private boolean isDangling(Pool pool, int number, ObjectId expectedId) {

@@ -1,5 +1,8 @@
 package dev.packtable.store.maintenance;
 
+import dev.packtable.table.Mutation;
+import dev.packtable.store.layout.TestPack;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static dev.packtable.store.MaintenanceTask.GC;
 import static dev.packtable.store.MaintenanceTask.VERIFY;
 import static dev.packtable.store.StoreFixture.FORK;
@@ -108,23 +111,25 @@ class KnownMaintenanceIssuesTest {
         }
     }
 
-    /** Release 0.1.0 could publish refs with wrong object numbers, after which GC declared their objects dead. */
+    /** Release 0.1.0 could publish refs with wrong object numbers, after which a compaction dropped their objects. */
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
-    void verifyRestoresStoredObjectsOfDamagedRef() throws IOException {
+    void verifyRepairsCommitWhoseFileHasANewNumber() throws IOException {
         RoaringBitmap baseNumbers = readState().getReachable();
-        fixture.push(UPSTREAM, "refs/tags/tree", history.getTree(history.createCommit(Map.of("directory/b", "b"))));
-        RoaringBitmap treeNumbers = RoaringBitmap.andNot(readState().getReachable(), baseNumbers);
+        fixture.store.fork(UPSTREAM, FORK);
+        ObjectId blob = history.createBlob("b");
+        fixture.push(UPSTREAM, "refs/tags/blob", blob);
+        var blobSegment = readState().getPool().getManifest().getSegments().getLast();
+        fixture.push(UPSTREAM, MAIN, history.createCommit(Map.of("b", "b"), base));
         RefDamage.replaceNumbers(readState(), number -> baseNumbers.contains(number) ? number : number + 1_000_000);
-        Pool pool = readState().getPool();
-        var epoch =
-                pool.getManifest().getEpoch().toBuilder().setDead(pool.writeValue(Codecs.encodeBitmap(treeNumbers)));
-        assertThat(readState().startWrite().putEpoch(epoch).tryCommit()).isTrue();
+        assertThat(readState().startWrite().add(Mutation.deleteKey(blobSegment.key())).tryCommit()).isTrue();
+        try (RepositoryStore store = fixture.createColdStore()) {
+            new TestPack().addObject(OBJ_BLOB, history.readObject(blob)).pushTag(store.open(FORK), blob);
 
-        var unrepaired = fixture.runMaintenance(UPSTREAM, VERIFY).affectedRepositories();
+            var unrepaired = store.runMaintenance(UPSTREAM, Set.of(VERIFY), ProgressListener.NONE).affectedRepositories();
 
-        assertFixed(
-                "[unrepaired]", () -> assertThat(unrepaired).as("unrepaired").isEmpty());
+            assertFixed("[unrepaired]", () -> assertThat(unrepaired).as("unrepaired").isEmpty());
+        }
     }
 
     @Test
