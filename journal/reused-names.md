@@ -10,6 +10,10 @@
   in between, in 16 of 16 rounds.
 - **Rejected:** `id:` patterns alone leave existing tokens open. Comparing `iat` with the repository's creation would refuse
   a token that is issued first and then creates and pushes.
+- **A mistake:** A model tester paused a deletion until its name had been reused. It then recorded a later release, which revoked
+  the next repository's tokens. The release now checks the name between its read and its conditional write.
+- **Open:** A name remembers one repository, so one that takes its name back from another loses its tokens. Keeping its old start
+  would admit the other's tokens, so a fix needs a list of intervals.
 - **SSH keys:** A key stores when its `repositories` were set. One without that time predates cluster version 3, and so every
   recorded rename and deletion.
 - **Limit:** No fix is possible for a token without `iat`. A forge can sign the same bytes before and after the name is reused,

@@ -1,5 +1,9 @@
 package dev.packtable.frontend;
 
+import dev.packtable.table.KnownIssue;
+import dev.packtable.store.Repository;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.frontend.access.NameHistory;
 import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
 import static dev.packtable.frontend.TestFrontend.createToken;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -86,6 +90,31 @@ final class NameReuseTest extends FrontendTestBase {
 
         assertReadStatus(createToken(Permission.READ, "acme/app"), 200);
         assertReadStatus(tokens.getFirst(), 404);
+    }
+
+    @Test
+    void lateReleaseKeepsTokensOfNextRepository() throws Exception {
+        Repository deleted = frontend.store.open(new RepositoryName("acme/app"));
+        frontend.callApi("DELETE", APP, "").assertStatus(204);
+        createRepository(ADMIN_TOKEN).assertStatus(201);
+        String newToken = createToken(Permission.READ, "acme/app");
+
+        new NameHistory(frontend.metadata).recordRelease(deleted, frontend.store);
+
+        assertReadStatus(newToken, 200);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void repositoryKeepsItsTokensAfterAnotherHadItsName() throws Exception {
+        frontend.callApi("PATCH", APP, "{'name':'acme/renamed'}").assertStatus(200);
+        createRepository(ADMIN_TOKEN).assertStatus(201);
+        frontend.callApi("DELETE", APP, "").assertStatus(204);
+        frontend.callApi("PATCH", "/repositories/acme/renamed", "{'name':'acme/app'}").assertStatus(200);
+
+        var response = frontend.callApi(oldToken, "GET", APP, "");
+
+        KnownIssue.assertFixed("but was: 404", () -> response.assertStatus(200));
     }
 
     @Test

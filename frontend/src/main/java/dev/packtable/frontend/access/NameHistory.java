@@ -1,5 +1,7 @@
 package dev.packtable.frontend.access;
 
+import java.util.function.BooleanSupplier;
+import dev.packtable.store.RepositoryStore;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
@@ -83,12 +85,15 @@ public final class NameHistory {
         return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 
-    /** Must precede the rename or deletion of {@code repository}. It has no effect while the repository keeps its name. */
-    public void recordRelease(Repository repository) {
+    /**
+     * Must precede the rename or deletion of {@code repository}. It has no effect while the repository keeps its name, or if
+     * {@code store} has given that to another one.
+     */
+    public void recordRelease(Repository repository, RepositoryStore store) {
         if (!isRecorded(repository.getSettings().name())) {
             return;
         }
-        updateAssignment(repository, current -> current.withCurrentEnd(/* isPending= */ true));
+        updateAssignment(repository, () -> store.open(repository.getSettings().name()).getId().equals(repository.getId()), current -> current.withCurrentEnd(/* isPending= */ true));
     }
 
     /** Follows each commit that gives up or takes {@code name}, so that a token from during its release counts as older. */
@@ -109,8 +114,7 @@ public final class NameHistory {
                 .orElse(null);
         if (token != null && !accepts(repository, token)) {
             updateAssignment(
-                    repository,
-                    current -> new Assignment(
+                    repository, () -> true, current -> new Assignment(
                             current.repositoryId(),
                             current.startMicros(),
                             token,
@@ -134,12 +138,13 @@ public final class NameHistory {
         return table.getClusterVersion() >= MIN_CLUSTER_VERSION && !name.isStaging();
     }
 
-    private void updateAssignment(Repository repository, UnaryOperator<Assignment> change) {
+    /** Checks {@code hasName} after each read of the cell, so that a later release fails the write. */
+ private void updateAssignment(Repository repository, BooleanSupplier hasName, UnaryOperator<Assignment> change) {
         RepositoryName name = repository.getSettings().name();
         Optional<VersionedCell> cell;
         do {
             cell = readConfirmedCell(name, repository.getId());
-        } while (!tryReplace(
+        } while (hasName.getAsBoolean() && !tryReplace(
                 name, cell.map(VersionedCell::version).orElse(0L), change.apply(decodeAssignment(cell, repository))));
     }
 

@@ -92,7 +92,7 @@ final class RepositoryEndpoints {
             RepositoryName newName =
                     name.isStaging() ? new RepositoryName(change.name()) : RepositoryName.parseNew(change.name());
             call.grant().requirePermission(Permission.ADMIN, newName);
-            permissionCheck = permissionCheck.andThen(names::recordRelease);
+            permissionCheck = permissionCheck.andThen(current -> names.recordRelease(current, store));
         }
         Repository repository =
                 store.updateSettings(name, permissionCheck.andThen(_ -> call.readCurrentGrant()), change::applyTo);
@@ -106,7 +106,7 @@ final class RepositoryEndpoints {
     void deleteRepository(ApiCall call) {
         store.delete(
                 call.getRepositoryName(),
-                call.createPermissionCheck(Permission.ADMIN).andThen(names::recordRelease));
+                call.createPermissionCheck(Permission.ADMIN).andThen(current -> names.recordRelease(current, store)));
         names.confirmRelease(call.getRepositoryName());
         call.exchange().setStatus(HttpResponseStatus.NO_CONTENT.code());
     }
