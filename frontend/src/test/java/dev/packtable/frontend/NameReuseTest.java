@@ -1,9 +1,5 @@
 package dev.packtable.frontend;
 
-import dev.packtable.table.KnownIssue;
-import dev.packtable.store.Repository;
-import dev.packtable.store.RepositoryName;
-import dev.packtable.frontend.access.NameHistory;
 import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
 import static dev.packtable.frontend.TestFrontend.createToken;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import dev.packtable.frontend.access.NameHistory;
 import dev.packtable.frontend.access.Permission;
+import dev.packtable.store.Repository;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.table.KnownIssue;
 import dev.packtable.table.UnavailableException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -110,7 +110,8 @@ final class NameReuseTest extends FrontendTestBase {
         frontend.callApi("PATCH", APP, "{'name':'acme/renamed'}").assertStatus(200);
         createRepository(ADMIN_TOKEN).assertStatus(201);
         frontend.callApi("DELETE", APP, "").assertStatus(204);
-        frontend.callApi("PATCH", "/repositories/acme/renamed", "{'name':'acme/app'}").assertStatus(200);
+        frontend.callApi("PATCH", "/repositories/acme/renamed", "{'name':'acme/app'}")
+                .assertStatus(200);
 
         var response = frontend.callApi(oldToken, "GET", APP, "");
 

@@ -1,10 +1,5 @@
 package dev.packtable.frontend;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.time.Duration;
-import dev.packtable.frontend.access.TokenSigner;
-import dev.packtable.frontend.access.Grant;
-import dev.packtable.frontend.access.Permission;
 import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -14,7 +9,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import dev.packtable.frontend.access.ForgeClient;
+import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.access.TokenSigner;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushPolicy;
 import dev.packtable.store.PushRequest;
@@ -25,6 +22,7 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
@@ -206,9 +204,12 @@ final class PreReceiveTest extends FrontendTestBase {
     void expiredObjectTokenFindsNoRepository(int secondsSinceExpiry) throws Exception {
         List<TestFrontend.Response> responses = new CopyOnWriteArrayList<>();
         inspection = () -> {
-            String quarantineId = SignedJWT.parse(getObjectToken()).getJWTClaimsSet().getStringClaim("quarantine_id");
+            String quarantineId =
+                    SignedJWT.parse(getObjectToken()).getJWTClaimsSet().getStringClaim("quarantine_id");
             String token = new TokenSigner(TestFrontend.SIGNING_KEY)
-                    .createToken(new Grant("forge", Permission.READ, List.of(), quarantineId), Duration.ofSeconds(-secondsSinceExpiry));
+                    .createToken(
+                            new Grant("forge", Permission.READ, List.of(), quarantineId),
+                            Duration.ofSeconds(-secondsSinceExpiry));
             responses.add(frontend.callApi(token, "GET", APP + "/-/objects/" + tipId, ""));
             return null;
         };

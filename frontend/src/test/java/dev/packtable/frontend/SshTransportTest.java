@@ -1,7 +1,6 @@
 package dev.packtable.frontend;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import dev.packtable.table.memory.InMemoryMetadataTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.ssh.HostKeys;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
+import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -84,9 +84,17 @@ final class SshTransportTest extends TransportTestBase {
         rollback.run();
 
         assertThat(runFailingGit("ls-remote " + getUrl("acme/app"))).contains("Permission denied");
-        assertThat(frontend.callApi("GET", "/ssh-keys", "").getJson().at("/ssh_keys/0/disabled").asBoolean()).isTrue();
+        assertThat(frontend.callApi("GET", "/ssh-keys", "")
+                        .getJson()
+                        .at("/ssh_keys/0/disabled")
+                        .asBoolean())
+                .isTrue();
 
-        assertThat(frontend.callApi("PATCH", path, "{}").assertStatus(200).getJson().has("disabled")).isFalse();
+        assertThat(frontend.callApi("PATCH", path, "{}")
+                        .assertStatus(200)
+                        .getJson()
+                        .has("disabled"))
+                .isFalse();
         runGit("ls-remote " + getUrl("acme/app"));
     }
 

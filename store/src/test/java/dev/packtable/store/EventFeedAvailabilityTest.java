@@ -1,16 +1,14 @@
 package dev.packtable.store;
 
-import java.util.Set;
-import java.util.stream.LongStream;
-import static dev.packtable.store.Event.Type.UPDATE;
-import static org.assertj.core.api.Assertions.tuple;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.packtable.store.Event.Type.CREATE;
 import static dev.packtable.store.Event.Type.REF_UPDATE;
+import static dev.packtable.store.Event.Type.UPDATE;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.format.ObjectHasher;
@@ -23,9 +21,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,7 +79,11 @@ final class EventFeedAvailabilityTest {
         readHook = _ -> {};
         assertThat(store.readEvents("", 10).events())
                 .extracting(Event::type, Event::name)
-                .containsExactly(tuple(CREATE, UPSTREAM), tuple(REF_UPDATE, UPSTREAM), tuple(UPDATE, StoreFixture.FORK), tuple(UPDATE, UPSTREAM));
+                .containsExactly(
+                        tuple(CREATE, UPSTREAM),
+                        tuple(REF_UPDATE, UPSTREAM),
+                        tuple(UPDATE, StoreFixture.FORK),
+                        tuple(UPDATE, UPSTREAM));
     }
 
     @Test
@@ -130,7 +134,8 @@ final class EventFeedAvailabilityTest {
     }
 
     private void setSizeLimit(long bytes) {
-        store.updateSettings(UPSTREAM, _ -> new RepositorySettings(UPSTREAM, null, false, false, List.of(), List.of(), bytes));
+        store.updateSettings(
+                UPSTREAM, _ -> new RepositorySettings(UPSTREAM, null, false, false, List.of(), List.of(), bytes));
     }
 
     private void pushCommit() throws IOException {

@@ -119,8 +119,7 @@ class KnownRequestIssuesTest {
                 new Tables(fixture.chunks, fixture.objectIndex, metadata), false, ObjectHasher.SHA_1)) {
             store.create(RepositorySettings.createDefault(UPSTREAM));
 
-            assertFixed(
-                    "the shard has no quorum", () -> store.delete(UPSTREAM));
+            assertFixed("the shard has no quorum", () -> store.delete(UPSTREAM));
         }
     }
 

@@ -122,7 +122,8 @@ class PoolRepairTest {
     @Test
     void restoresDeadTreeThatARefNames() throws IOException {
         fixture.push(FORK, "refs/tags/tree", history.getTree(history.createCommit(Map.of("other/d", "tree"), base)));
-        forkOnlyNumbers = RoaringBitmap.andNot(readState(FORK).getReachable(), readState(UPSTREAM).getReachable());
+        forkOnlyNumbers = RoaringBitmap.andNot(
+                readState(FORK).getReachable(), readState(UPSTREAM).getReachable());
         expectedRefs = readRefs(FORK);
         damageFork(ObjectState.DEAD);
 

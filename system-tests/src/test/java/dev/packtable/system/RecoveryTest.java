@@ -77,7 +77,9 @@ class RecoveryTest {
         cluster.killNode("storage-0");
         cluster.killNode("storage-1");
 
-        assertThat(recoverFromSurvivor()).contains("after log index", repository + ": its settings may be older", "Repositories changed: 1").doesNotContain("(was ", "ref log", "lost its name", "object numbers");
+        assertThat(recoverFromSurvivor())
+                .contains("after log index", repository + ": its settings may be older", "Repositories changed: 1")
+                .doesNotContain("(was ", "ref log", "lost its name", "object numbers");
 
         assertServesOnlyBase();
         pushRef(0, TOPIC, createChain("new", 100, base).getLast());

@@ -67,7 +67,9 @@ final class SnapshotCreator {
         deletePartialFiles();
         // This fails at once for a token that could list only some of the repositories.
         // A restore would enable a disabled key.
-        DataFile sshKeys = files.writeJson(jobs.runJob(api::listSshKeys).stream().filter(key -> !key.has("disabled")).toList());
+        DataFile sshKeys = files.writeJson(jobs.runJob(api::listSshKeys).stream()
+                .filter(key -> !key.has("disabled"))
+                .toList());
         String clusterId =
                 jobs.runJob(() -> ClusterIdentity.findOrCreateId(api)).orElse(Snapshot.NO_CLUSTER);
         Map<String, DataFile> previousManifests = readPreviousManifests();

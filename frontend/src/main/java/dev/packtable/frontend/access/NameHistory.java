@@ -1,13 +1,12 @@
 package dev.packtable.frontend.access;
 
-import java.util.function.BooleanSupplier;
-import dev.packtable.store.RepositoryStore;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.RepositoryVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
@@ -21,6 +20,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -93,7 +93,10 @@ public final class NameHistory {
         if (!isRecorded(repository.getSettings().name())) {
             return;
         }
-        updateAssignment(repository, () -> store.open(repository.getSettings().name()).getId().equals(repository.getId()), current -> current.withCurrentEnd(/* isPending= */ true));
+        updateAssignment(
+                repository,
+                () -> store.open(repository.getSettings().name()).getId().equals(repository.getId()),
+                current -> current.withCurrentEnd(/* isPending= */ true));
     }
 
     /** Follows each commit that gives up or takes {@code name}, so that a token from during its release counts as older. */
@@ -114,7 +117,9 @@ public final class NameHistory {
                 .orElse(null);
         if (token != null && !accepts(repository, token)) {
             updateAssignment(
-                    repository, () -> true, current -> new Assignment(
+                    repository,
+                    () -> true,
+                    current -> new Assignment(
                             current.repositoryId(),
                             current.startMicros(),
                             token,
@@ -139,13 +144,16 @@ public final class NameHistory {
     }
 
     /** Checks {@code hasName} after each read of the cell, so that a later release fails the write. */
- private void updateAssignment(Repository repository, BooleanSupplier hasName, UnaryOperator<Assignment> change) {
+    private void updateAssignment(Repository repository, BooleanSupplier hasName, UnaryOperator<Assignment> change) {
         RepositoryName name = repository.getSettings().name();
         Optional<VersionedCell> cell;
         do {
             cell = readConfirmedCell(name, repository.getId());
-        } while (hasName.getAsBoolean() && !tryReplace(
-                name, cell.map(VersionedCell::version).orElse(0L), change.apply(decodeAssignment(cell, repository))));
+        } while (hasName.getAsBoolean()
+                && !tryReplace(
+                        name,
+                        cell.map(VersionedCell::version).orElse(0L),
+                        change.apply(decodeAssignment(cell, repository))));
     }
 
     /** Ends a pending release first, unless it is that of {@code holderId}, which still has the name. */

@@ -1,6 +1,5 @@
 package dev.packtable.frontend.access;
 
-import com.nimbusds.jwt.proc.ExpiredJWTException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nimbusds.jose.JOSEException;
@@ -14,6 +13,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import com.nimbusds.jwt.proc.ExpiredJWTException;
 import dev.packtable.store.InvalidRequestException;
 import java.math.BigDecimal;
 import java.text.ParseException;
@@ -114,8 +114,7 @@ public final class TokenSigner {
             boolean isExpired = verifyAndCheckExpiry(jwt);
             JWTClaimsSet claims = jwt.getJWTClaimsSet();
             Map<String, Object> payload = jwt.getPayload().toJSONObject();
-            if (!payload.entrySet().stream().allMatch(TokenSigner::hasValidType)
-                    ) {
+            if (!payload.entrySet().stream().allMatch(TokenSigner::hasValidType)) {
                 return Optional.empty();
             }
             if (isExpired) {

@@ -1,8 +1,8 @@
 package dev.packtable.frontend.api;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.request.Json;
@@ -26,10 +26,22 @@ final class SshKeyEndpoints {
             @Nullable Permission permission,
             @Nullable List<String> repositories) {}
 
-    record KeyJson(String id, String publicKey, String subject, Permission permission, List<String> repositories, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disabled) {
- static KeyJson from(SshKey key) {
+    record KeyJson(
+            String id,
+            String publicKey,
+            String subject,
+            Permission permission,
+            List<String> repositories,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disabled) {
+        static KeyJson from(SshKey key) {
             Grant grant = key.grant();
-            return new KeyJson(key.id(), key.publicKey(), grant.subject(), grant.permission(), grant.repositories(), key.isDisabled());
+            return new KeyJson(
+                    key.id(),
+                    key.publicKey(),
+                    grant.subject(),
+                    grant.permission(),
+                    grant.repositories(),
+                    key.isDisabled());
         }
     }
 

@@ -1,12 +1,11 @@
 package dev.packtable.frontend.ssh;
 
 import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
-import org.jspecify.annotations.Nullable;
-import dev.packtable.frontend.access.NameHistory;
-import dev.packtable.table.ReadResult;
 import com.google.protobuf.ByteString;
 import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.NameHistory;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Problem;
@@ -16,6 +15,7 @@ import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
 import dev.packtable.table.VersionedCell;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,6 +26,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The users' public keys, one cell each in the metadata table. Nothing is cached, so a deleted key is refused at once on
@@ -45,8 +46,14 @@ public final class SshKeyStore {
      *
      * @param grantMicros when {@code repositories} was set; null if that was before names had a history
      */
-    record StoredKey(String publicKey, String subject, Permission permission, List<String> repositories,
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long grantMicros) {}
+    record StoredKey(
+            String publicKey,
+            String subject,
+            Permission permission,
+            List<String> repositories,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long grantMicros) {}
 
     private record KeyCell(VersionedCell cell, long readVersion) {}
 
@@ -54,7 +61,7 @@ public final class SshKeyStore {
     private final NameHistory names;
 
     public SshKeyStore(MetadataTable table, NameHistory names) {
- this.names = names;
+        this.names = names;
         this.table = table;
     }
 
@@ -79,8 +86,10 @@ public final class SshKeyStore {
         for (Optional<KeyCell> cell = readCell(id); cell.isPresent(); cell = readCell(id)) {
             SshKey oldKey = decodeKey(cell.get());
             SshKey newKey = new SshKey(id, oldKey.publicKey(), change.apply(oldKey.grant()), /* isDisabled= */ false);
-            Long grantMicros = setsRepositories ? names.findIssueMicros() : parseKey(cell.get().cell()).grantMicros();
- if (writeKey(newKey, grantMicros, cell.get().cell().version())) {
+            Long grantMicros = setsRepositories
+                    ? names.findIssueMicros()
+                    : parseKey(cell.get().cell()).grantMicros();
+            if (writeKey(newKey, grantMicros, cell.get().cell().version())) {
                 return Optional.of(newKey);
             }
         }
@@ -123,7 +132,9 @@ public final class SshKeyStore {
 
     private Optional<KeyCell> readCell(String id) {
         return ID_SYNTAX.matcher(id).matches()
-                ? listCells(table.read(getPartition(id.charAt(0)), List.of(RangeQuery.ofKey(ByteString.copyFromUtf8(id))))).findFirst()
+                ? listCells(table.read(
+                                getPartition(id.charAt(0)), List.of(RangeQuery.ofKey(ByteString.copyFromUtf8(id)))))
+                        .findFirst()
                 : Optional.empty();
     }
 
@@ -145,7 +156,9 @@ public final class SshKeyStore {
         try (ByteString.Output value = ByteString.newOutput()) {
             value.write(FORMAT_VERSION);
             Json.writeLine(
-                    value, new StoredKey(key.publicKey(), grant.subject(), grant.permission(), grant.repositories(), grantMicros));
+                    value,
+                    new StoredKey(
+                            key.publicKey(), grant.subject(), grant.permission(), grant.repositories(), grantMicros));
             // A restore sends the whole record, except its time, in one request.
             int timeBytes = grantMicros == null ? 0 : (",\"grant_micros\":" + grantMicros).length();
             if (value.size() - timeBytes > Json.MAX_DOCUMENT_BYTES) {
@@ -165,7 +178,9 @@ public final class SshKeyStore {
         return new SshKey(
                 cell.key().toStringUtf8(),
                 stored.publicKey(),
-                names.bindNames(new Grant(stored.subject(), stored.permission(), stored.repositories()), requireNonNullElse(stored.grantMicros(), 0L)),
+                names.bindNames(
+                        new Grant(stored.subject(), stored.permission(), stored.repositories()),
+                        requireNonNullElse(stored.grantMicros(), 0L)),
                 MetadataTable.mayBeReverted(cell, keyCell.readVersion()));
     }
 

@@ -1,11 +1,11 @@
 package dev.packtable.store.chunk;
 
-import dev.packtable.store.proto.ChunkPointer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.StaleSnapshotException;
+import dev.packtable.store.proto.ChunkPointer;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;

@@ -1,6 +1,5 @@
 package dev.packtable.store.events;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.Event;
 import dev.packtable.store.MemoryPool;
@@ -23,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The events of one write, which take a repository's published progress toward its current state. Not thread-safe. */
@@ -65,8 +65,8 @@ final class EventBatch {
         long endSequence =
                 RefLog.toSequence(state, state.getPool().getManifest().getVersion());
         List<SettingsChangeRecord> changes = SettingsChanges.readChanges(state);
- stateWithChanges = changes.isEmpty() ? null : state;
- changes.stream()
+        stateWithChanges = changes.isEmpty() ? null : state;
+        changes.stream()
                 .filter(change -> change.getSequence() > progress.getSequence() && change.getSequence() <= endSequence)
                 .forEach(pendingChanges::add);
         boolean isFirstBatch = !progress.hasSource();

@@ -56,8 +56,8 @@ record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outbox
                     EventProgress.parser(), cell.map(VersionedCell::value).orElse(ByteString.EMPTY));
             EventBatch batch = collectEvents(progress, mark);
             if (batch.getProgress().equals(progress)) {
- batch.removePublishedChanges();
- return true;
+                batch.removePublishedChanges();
+                return true;
             }
             if (cell.isEmpty() && !mark.getIsDeleted() && hasRestoredId(source)) {
                 // The deletion that freed the ID must precede this creation.
@@ -68,7 +68,7 @@ record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outbox
             Mutation advance = new Mutation.Put(key, batch.getProgress().toByteString());
             if (shard.tryAppend(batch.getEvents(), isUnchanged, List.of(advance))) {
                 batch.removePublishedChanges();
- return !batch.isFull();
+                return !batch.isFull();
             }
             backoff.awaitRetry();
         }

@@ -136,7 +136,8 @@ final class MemberSalvage {
                 startRefWrite(withoutRefs, refs, commands),
                 history.listVerified(),
                 Set.of(Loss.REF_SNAPSHOT),
-                Stream.concat(commands.stream(), listUncertainRefs(values.keySet())).toList());
+                Stream.concat(commands.stream(), listUncertainRefs(values.keySet()))
+                        .toList());
     }
 
     /**
@@ -144,7 +145,8 @@ final class MemberSalvage {
      * they go to the operator and not to the ref log.
      */
     private Stream<RefCommand> listUncertainRefs(Set<String> knownNames) {
-        List<StoredValue> layers = Stream.of(state.getRecord().getSharedRefs(), state.getRecord().getPrivateRefs())
+        List<StoredValue> layers = Stream.of(
+                        state.getRecord().getSharedRefs(), state.getRecord().getPrivateRefs())
                 .flatMap(snapshot -> snapshot.getLayersList().stream())
                 .filter(isSnapshotValueLost.negate())
                 .toList();
@@ -204,7 +206,8 @@ final class MemberSalvage {
     }
 
     private RefRecord createRefRecord(NumberedObject target) {
-        return RefEntry.createRecord(new PoolObjects(pool).readInfo(target.number()).id(), target, pool);
+        return RefEntry.createRecord(
+                new PoolObjects(pool).readInfo(target.number()).id(), target, pool);
     }
 
     private PoolWrite startRefWrite(RepositoryState base, List<RefEntry> updates, List<RefCommand> commands) {

@@ -1,9 +1,8 @@
 package dev.packtable.store.maintenance;
 
-import java.util.function.Consumer;
-import static java.util.Objects.requireNonNull;
 import static dev.packtable.store.maintenance.LostData.isLost;
 import static dev.packtable.store.maintenance.LostData.tryRead;
+import static java.util.Objects.requireNonNull;
 
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 
@@ -91,11 +91,12 @@ final class RefLayerRebuild {
         }
 
         boolean tryRestore() {
- indexRepair.accept(pool);
-            return listLineages().anyMatch(lineage -> CLOCK_OFFSETS_MILLIS.stream()
-                    .map(offsetMillis -> replayLogs(lineage, offsetMillis))
-                    .distinct()
-                    .anyMatch(changes -> tryWrite(changes) || tryWriteWithPush(changes, lineage.getLast())));
+            indexRepair.accept(pool);
+            return listLineages()
+                    .anyMatch(lineage -> CLOCK_OFFSETS_MILLIS.stream()
+                            .map(offsetMillis -> replayLogs(lineage, offsetMillis))
+                            .distinct()
+                            .anyMatch(changes -> tryWrite(changes) || tryWriteWithPush(changes, lineage.getLast())));
         }
 
         /** In a lineage, each member is a fork of the previous one, and the last wrote the layer. */
@@ -104,7 +105,8 @@ final class RefLayerRebuild {
             return Stream.concat(
                     Stream.of(List.of(holder)),
                     members.readAll()
-                            .takeWhile(parent -> isShared && parent.getId().member() < holder.getId().member())
+                            .takeWhile(parent -> isShared
+                                    && parent.getId().member() < holder.getId().member())
                             .flatMap(parent -> parent.getId().equals(oldest.getId())
                                     ? Stream.of(List.of(parent), List.of(parent, holder))
                                     : Stream.of(List.of(oldest, parent), List.of(oldest, parent, holder))));
@@ -153,7 +155,10 @@ final class RefLayerRebuild {
         }
 
         private boolean tryWrite(SortedMap<String, ObjectId> changes) {
-            readRecords(changes.values().stream().filter(id -> !records.containsKey(id)).distinct().toList());
+            readRecords(changes.values().stream()
+                    .filter(id -> !records.containsKey(id))
+                    .distinct()
+                    .toList());
             Stream<RefEntry> entries = changes.entrySet().stream()
                     .map(change -> new RefEntry(change.getKey(), requireNonNull(records.get(change.getValue()))))
                     .filter(entry -> startVersion != Long.MIN_VALUE || !entry.isDeletion());
@@ -171,10 +176,12 @@ final class RefLayerRebuild {
         }
 
         private List<RefLogEntry> readLog(RepositoryState member) {
-            return logs.computeIfAbsent(member.getId(), _ -> tryRead(() -> RefLog.read(member)
-                            .streamEntries(RefLog.toSequence(member, startVersion), _ -> {})
-                            .toList())
-                    .orElse(List.of()));
+            return logs.computeIfAbsent(
+                    member.getId(),
+                    _ -> tryRead(() -> RefLog.read(member)
+                                    .streamEntries(RefLog.toSequence(member, startVersion), _ -> {})
+                                    .toList())
+                            .orElse(List.of()));
         }
 
         private void applyEntry(RefLogEntry entry, Map<String, ObjectId> changes) {

@@ -1,8 +1,8 @@
 package dev.packtable.store.maintenance;
 
-import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 import static dev.packtable.store.maintenance.LostData.tryRead;
 import static java.util.Objects.requireNonNull;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.graph.Graph;
@@ -51,11 +51,12 @@ final class RefRepair {
                     ;
                     backoff.awaitRetry(), state = state.refresh()) {
                 RepositoryState base = state;
-            Optional<PoolWrite> treeRestoration = tryRead(() -> planTreeRestoration(base)).orElse(Optional.empty());
-            if (treeRestoration.isPresent()) {
-                pause.tryCommitInPool(treeRestoration.get(), state.getPool());
-                continue;
-            }
+                Optional<PoolWrite> treeRestoration =
+                        tryRead(() -> planTreeRestoration(base)).orElse(Optional.empty());
+                if (treeRestoration.isPresent()) {
+                    pause.tryCommitInPool(treeRestoration.get(), state.getPool());
+                    continue;
+                }
                 Optional<PoolWrite> write = tryRead(() -> planWrite(base)).orElse(Optional.empty());
                 if (write.isEmpty()) {
                     return state;
@@ -89,7 +90,8 @@ final class RefRepair {
         RoaringBitmap dead = new RoaringBitmap();
         listDanglingRefs(member).stream()
                 .filter(ref -> ref.getTarget().type() == OBJ_TREE)
-                .flatMap(ref -> tryRead(() -> storedIds.findTreeClosure(pool, ref.getId())).orElse(Optional.empty()).stream())
+                .flatMap(ref ->
+                        tryRead(() -> storedIds.findTreeClosure(pool, ref.getId())).orElse(Optional.empty()).stream())
                 .forEach(closure -> dead.or(RoaringBitmap.and(closure, pool.getDead())));
         if (dead.isEmpty()) {
             return Optional.empty();
@@ -135,7 +137,9 @@ final class RefRepair {
     }
 
     private static Candidate readCandidate(Pool pool, RefEntry ref, NumberedObject target) {
-        return new Candidate(new RefEntry(ref.name(), RefEntry.createRecord(ref.getId(), target, pool)), new Graph(pool).computeReachable(List.of(target)));
+        return new Candidate(
+                new RefEntry(ref.name(), RefEntry.createRecord(ref.getId(), target, pool)),
+                new Graph(pool).computeReachable(List.of(target)));
     }
 
     /** The write floor fences the compactions that would drop {@code dead}, and the pushes that would number it again. */

@@ -1,14 +1,11 @@
 package dev.packtable.store.maintenance;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Comparator;
-import static java.util.Objects.requireNonNull;
-import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
-import dev.packtable.store.graph.TreeWalker;
 import static dev.packtable.store.maintenance.LostData.tryRead;
+import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import dev.packtable.store.graph.TreeWalker;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolObjects;
@@ -19,10 +16,13 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
@@ -92,7 +92,8 @@ final class StoredIds {
                     return Optional.empty();
                 }
                 if (closure.checkedAdd(object.get().number()) && object.get().type() == OBJ_TREE) {
-                    nextLevel.addAll(new TreeWalker(pool).readChildIds(object.get().number()));
+                    nextLevel.addAll(
+                            new TreeWalker(pool).readChildIds(object.get().number()));
                 }
             }
             level = nextLevel;

@@ -16,9 +16,12 @@ public record MemberId(PoolId pool, long member) {
     public MemberId createSibling(StoreRuntime runtime) {
         long nowMillis = runtime.getEpochMillis();
         long lagMillis = getEpochMillis() - nowMillis;
-        // Even with a wrong clock, a fork sorts after its parent. If all forks shared one millisecond until the clock caught
+        // Even with a wrong clock, a fork sorts after its parent. If all forks shared one millisecond until the clock
+        // caught
         // up, one could repeat the ID of a deleted one.
-        long spreadMillis = lagMillis > MAX_ORDINARY_LAG_MILLIS ? runtime.getRandom().nextLong(Math.min(lagMillis, MAX_SPREAD_MILLIS)) : 0;
+        long spreadMillis = lagMillis > MAX_ORDINARY_LAG_MILLIS
+                ? runtime.getRandom().nextLong(Math.min(lagMillis, MAX_SPREAD_MILLIS))
+                : 0;
         return create(pool, Math.max(nowMillis, getEpochMillis() + 1) + spreadMillis, runtime);
     }
 

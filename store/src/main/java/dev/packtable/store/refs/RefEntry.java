@@ -1,12 +1,12 @@
 package dev.packtable.store.refs;
 
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import dev.packtable.store.Ref;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.support.Codecs;
 import java.util.function.Function;
@@ -34,7 +34,11 @@ public record RefEntry(String name, RefRecord record) {
 
     /** Returns the value of a ref to {@code target}, which {@code pool} has published. */
     public static RefRecord createRecord(ObjectId id, NumberedObject target, Pool pool) {
-        return createRecord(id, target, new Graph(pool), peeled -> new PoolObjects(pool).readInfo(peeled.number()).id());
+        return createRecord(
+                id,
+                target,
+                new Graph(pool),
+                peeled -> new PoolObjects(pool).readInfo(peeled.number()).id());
     }
 
     public boolean isDeletion() {

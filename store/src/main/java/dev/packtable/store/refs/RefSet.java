@@ -1,10 +1,10 @@
 package dev.packtable.store.refs;
 
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+
 import com.google.protobuf.ByteString;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.StoredValue;
-import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
-
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -20,7 +20,9 @@ public final class RefSet {
     }
 
     public static RefSet read(Pool pool, List<StoredValue> layersNewestFirst) {
-        return new RefSet(layersNewestFirst.stream().map(layer -> RefLayer.read(pool, layer)).toList());
+        return new RefSet(layersNewestFirst.stream()
+                .map(layer -> RefLayer.read(pool, layer))
+                .toList());
     }
 
     /** Returns the stored form of a layer. */

@@ -1,6 +1,5 @@
 package dev.packtable.store.refs;
 
-import dev.packtable.table.MetadataTable;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
@@ -21,6 +20,7 @@ import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.Condition;
+import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.VersionedCell;
@@ -60,7 +60,10 @@ public final class RepositoryState {
         id = new MemberId(pool.getId(), PoolCell.parseMember(cell.key()));
         // Every writer starts from this record, so only a change of settings lifts these restrictions.
         record = mayBeReverted()
-                ? getStoredRecord().toBuilder().clearIsPublic().clearAllowForcePush().build()
+                ? getStoredRecord().toBuilder()
+                        .clearIsPublic()
+                        .clearAllowForcePush()
+                        .build()
                 : getStoredRecord();
     }
 

@@ -1,6 +1,5 @@
 package dev.packtable.store.refs;
 
-import dev.packtable.table.Mutation;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
@@ -8,6 +7,7 @@ import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.SettingsChangeRecord;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.table.Mutation;
 import dev.packtable.table.VersionedCell;
 import java.util.Comparator;
 import java.util.List;
@@ -23,8 +23,7 @@ public final class SettingsChanges {
     private SettingsChanges() {}
 
     /** Makes {@code write} replace the record of {@code state} with {@code newRecord}, and returns {@code write}. */
-    public static PoolWrite addChange(
-            PoolWrite write, RepositoryState state, RepositoryRecord newRecord) {
+    public static PoolWrite addChange(PoolWrite write, RepositoryState state, RepositoryRecord newRecord) {
         ByteString formerDigest = digestSettings(state.getRecord());
         if (!formerDigest.equals(digestSettings(newRecord))
                 && state.getPool().getMetadata().writesEventMarks()) {
@@ -33,7 +32,8 @@ public final class SettingsChanges {
                     .setFormerName(state.getRecord().getName())
                     .setFormerDigest(formerDigest)
                     .build();
-            write.add(PoolCell.SETTINGS_CHANGE.createPut(change, state.getId().member(), RefLog.toSequence(state, state.getRecordVersion())));
+            write.add(PoolCell.SETTINGS_CHANGE.createPut(
+                    change, state.getId().member(), RefLog.toSequence(state, state.getRecordVersion())));
         }
         EventMarks.markChange(write, state);
         return write.add(state.replaceRecord(newRecord));

@@ -47,7 +47,8 @@ record Detacher(
         MemoryBudget memory,
         PushProcessor pushes,
         TrailerCache trailers,
-        NameRegistry names, IdRegistry ids,
+        NameRegistry names,
+        IdRegistry ids,
         Maintenance maintenance) {
     private static final Logger LOG = LoggerFactory.getLogger(Detacher.class);
 

@@ -32,7 +32,9 @@ record IdRegistry(Pools pools, MetadataTable metadata) {
         if (restoredId == null) {
             return List.of();
         }
-        for (Backoff backoff = new Backoff(pools.getRuntime(), "reserving the ID " + restoredId); ; backoff.awaitRetry()) {
+        for (Backoff backoff = new Backoff(pools.getRuntime(), "reserving the ID " + restoredId);
+                ;
+                backoff.awaitRetry()) {
             Optional<VersionedCell> cell = readCell(restoredId);
             Optional<NameReservation> previous =
                     cell.map(found -> Codecs.parseRecord(NameReservation.parser(), found.value()));
@@ -43,7 +45,8 @@ record IdRegistry(Pools pools, MetadataTable metadata) {
                 return List.of();
             }
             if (previous.isPresent()) {
-                Mutation fence = PoolCell.NAME_FENCE.createPut(ByteString.EMPTY, previous.get().getNonce());
+                Mutation fence = PoolCell.NAME_FENCE.createPut(
+                        ByteString.EMPTY, previous.get().getNonce());
                 pools.getMetadata().write(holder.pool(), List.of(), List.of(fence));
                 checkUnused(restoredId, holder);
             }
@@ -57,12 +60,14 @@ record IdRegistry(Pools pools, MetadataTable metadata) {
     /** Makes the ID of a detached repository skip {@code pointer}. Returns whether it needs that pointer no more. */
     boolean tryRedirect(RepositoryState pointer) {
         return metadata.getClusterVersion() < MIN_CLUSTER_VERSION
-                || findRepository(pointer.getId()).map(RepositoryState::getPublicId).stream().allMatch(id -> {
-                    // If the repository exists after this read, the cell cannot be the reservation of a later restore.
-                    Optional<VersionedCell> cell = readCell(id);
-                    return findRepository(pointer.getId()).stream()
-                            .allMatch(copy -> tryReplace(id, cell, copy.getId(), /* nonce= */ 0));
-                });
+                || findRepository(pointer.getId()).map(RepositoryState::getPublicId).stream()
+                        .allMatch(id -> {
+                            // If the repository exists after this read, the cell cannot be the reservation of a later
+                            // restore.
+                            Optional<VersionedCell> cell = readCell(id);
+                            return findRepository(pointer.getId()).stream()
+                                    .allMatch(copy -> tryReplace(id, cell, copy.getId(), /* nonce= */ 0));
+                        });
     }
 
     private void checkUnused(String id, MemberId holder) {
@@ -84,10 +89,15 @@ record IdRegistry(Pools pools, MetadataTable metadata) {
 
     private boolean tryReplace(String id, Optional<VersionedCell> expected, MemberId member, long nonce) {
         ByteString key = ByteString.fromHex(id);
-        ByteString value = NameReservation.newBuilder().setRepositoryId(member.toBytes()).setNonce(nonce).build().toByteString();
+        ByteString value = NameReservation.newBuilder()
+                .setRepositoryId(member.toBytes())
+                .setNonce(nonce)
+                .build()
+                .toByteString();
         return metadata.write(
                         getPartition(id),
-                        List.of(new Condition.VersionEquals(key, expected.map(VersionedCell::version).orElse(0L))),
+                        List.of(new Condition.VersionEquals(
+                                key, expected.map(VersionedCell::version).orElse(0L))),
                         List.of(new Mutation.Put(key, value)))
                 .isApplied();
     }

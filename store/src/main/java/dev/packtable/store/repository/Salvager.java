@@ -1,12 +1,11 @@
 package dev.packtable.store.repository;
 
-import java.util.EnumSet;
-import dev.packtable.store.SalvagedRepository.Loss;
 import dev.packtable.store.NameTakenException;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.SalvageListener;
 import dev.packtable.store.SalvagedRepository;
+import dev.packtable.store.SalvagedRepository.Loss;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.maintenance.Maintenance;
@@ -20,6 +19,7 @@ import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.KeyScan;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -75,7 +75,7 @@ public final class Salvager {
                         .noneMatch(names::isNamed);
         if (!members.isEmpty() && !isUnfinishedCopy) {
             members.forEach(id -> storeRestrictedSettings(id, listener));
- members.forEach(id -> restoreName(id, listener));
+            members.forEach(id -> restoreName(id, listener));
             maintenance.salvagePool(pool, progress, listener);
         }
     }
@@ -95,9 +95,9 @@ public final class Salvager {
             listener.onChange(new SalvagedRepository(state.getSettings().name(), losses, List.of()));
         });
         Backoff backoff = new Backoff(runtime, "restricting settings");
-        while (!reverted.stream().allMatch(state -> SettingsChanges.addChange(
-                        state.startWrite(), state, state.getRecord())
-                .tryCommit())) {
+        while (!reverted.stream()
+                .allMatch(state -> SettingsChanges.addChange(state.startWrite(), state, state.getRecord())
+                        .tryCommit())) {
             backoff.awaitRetry();
             reverted = readReverted(id);
         }
@@ -124,8 +124,7 @@ public final class Salvager {
             if (SettingsChanges.addChange(state.startWrite(), state, record)
                     .require(reservation.requireUnfenced())
                     .tryCommit()) {
-                listener.onChange(
-                        new SalvagedRepository(reservation.name(), Set.of(Loss.NAME), List.of()));
+                listener.onChange(new SalvagedRepository(reservation.name(), Set.of(Loss.NAME), List.of()));
                 return;
             }
         }

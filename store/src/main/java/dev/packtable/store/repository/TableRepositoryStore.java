@@ -102,7 +102,7 @@ public final class TableRepositoryStore implements RepositoryStore {
         names = new NameRegistry(pools, tables.metadata(), caches.derived(), runtime);
         pushes = new PushProcessor(runtime, memory, options.maxPackBytes(), names::refreshState);
         ids = new IdRegistry(pools, tables.metadata());
- events = new EventFeed(tables.metadata(), pools, names::findState, runtime);
+        events = new EventFeed(tables.metadata(), pools, names::findState, runtime);
         maintenance = new Maintenance(
                 tables,
                 pools,
@@ -133,8 +133,8 @@ public final class TableRepositoryStore implements RepositoryStore {
         EventMarks.markCreation(pools, id, record).ifPresent(cells::add);
         for (Backoff backoff = new Backoff(runtime, "creating " + settings.name()); ; backoff.awaitRetry()) {
             List<Condition> reserved = new ArrayList<>(ids.reserveId(restoredId, id));
-reserved.add(names.reserve(settings.name(), id).requireUnfenced());
-if (pools.getMetadata().write(id.pool(), reserved, cells).isApplied()) {
+            reserved.add(names.reserve(settings.name(), id).requireUnfenced());
+            if (pools.getMetadata().write(id.pool(), reserved, cells).isApplied()) {
                 return openAfterWrite(id, settings.name(), id.toBytes(), notifier);
             }
         }
@@ -193,7 +193,7 @@ if (pools.getMetadata().write(id.pool(), reserved, cells).isApplied()) {
                         .add(PoolCell.REPOSITORY.createPut(record, id.member()));
                 EventMarks.markCreation(pools, id, record).ifPresent(write::add);
                 new RepositorySize(parent).addToFork(write, id);
- ids.reserveId(restoredId, id).forEach(write::require);
+                ids.reserveId(restoredId, id).forEach(write::require);
                 for (RefEntry ref : refs.overlay()) {
                     write.put(
                             RepositoryState.getRefKey(id, ref.name()),
@@ -218,15 +218,15 @@ if (pools.getMetadata().write(id.pool(), reserved, cells).isApplied()) {
                 RepositorySettings settings = change.apply(state.getSettings());
                 PoolWrite write = state.startWrite();
                 boolean isChangeRecorded = pools.getMetadata().writesEventMarks();
- if (!isChangeRecorded) {
+                if (!isChangeRecorded) {
                     // The feed cannot tell the position of this change, and puts it before all unpublished pushes.
                     RefLog.requireUnchanged(write, state);
                 }
                 RepositoryRecord record = applySettings(state.getRecord().toBuilder(), settings);
                 SettingsChanges.addChange(write, state, record);
                 if (!isChangeRecorded || SettingsChanges.isAtLimit(state)) {
- events.publishChanges(state);
- }
+                    events.publishChanges(state);
+                }
 
                 boolean isRenamed = !settings.name().equals(name);
                 if (isRenamed) {

@@ -1,8 +1,5 @@
 package dev.packtable.store.maintenance;
 
-import dev.packtable.table.Mutation;
-import dev.packtable.store.layout.TestPack;
-import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static dev.packtable.store.MaintenanceTask.GC;
 import static dev.packtable.store.MaintenanceTask.VERIFY;
 import static dev.packtable.store.StoreFixture.FORK;
@@ -11,6 +8,7 @@ import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static dev.packtable.table.KnownIssue.assertFixed;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
@@ -25,15 +23,15 @@ import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.chunk.ChunkAddress;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.layout.TestPack;
 import dev.packtable.store.refs.RefDamage;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.store.runtime.Tasks;
-import dev.packtable.store.support.Codecs;
 import dev.packtable.table.KnownIssue;
+import dev.packtable.table.Mutation;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -80,7 +78,8 @@ class KnownMaintenanceIssuesTest {
     @ExpectedToFail(withExceptions = KnownIssue.class)
     void recoveryKeepsRefsHidden() {
         Runnable rollback = ((InMemoryMetadataTable) fixture.tables.metadata()).createRollback();
-        fixture.store.updateSettings(UPSTREAM, _ -> new RepositorySettings(UPSTREAM, "main", false, true, List.of(MAIN), List.of()));
+        fixture.store.updateSettings(
+                UPSTREAM, _ -> new RepositorySettings(UPSTREAM, "main", false, true, List.of(MAIN), List.of()));
         rollback.run();
         salvagePool();
 
@@ -102,7 +101,7 @@ class KnownMaintenanceIssuesTest {
         salvagePool();
 
         try (RepositoryStore store = fixture.createColdStore()) {
-            
+
             assertFixed(
                     "[inherited tags]",
                     () -> assertThat(store.open(FORK).listRefs("refs/tags/", ""))
@@ -122,13 +121,20 @@ class KnownMaintenanceIssuesTest {
         var blobSegment = readState().getPool().getManifest().getSegments().getLast();
         fixture.push(UPSTREAM, MAIN, history.createCommit(Map.of("b", "b"), base));
         RefDamage.replaceNumbers(readState(), number -> baseNumbers.contains(number) ? number : number + 1_000_000);
-        assertThat(readState().startWrite().add(Mutation.deleteKey(blobSegment.key())).tryCommit()).isTrue();
+        assertThat(readState()
+                        .startWrite()
+                        .add(Mutation.deleteKey(blobSegment.key()))
+                        .tryCommit())
+                .isTrue();
         try (RepositoryStore store = fixture.createColdStore()) {
             new TestPack().addObject(OBJ_BLOB, history.readObject(blob)).pushTag(store.open(FORK), blob);
 
-            var unrepaired = store.runMaintenance(UPSTREAM, Set.of(VERIFY), ProgressListener.NONE).affectedRepositories();
+            var unrepaired = store.runMaintenance(UPSTREAM, Set.of(VERIFY), ProgressListener.NONE)
+                    .affectedRepositories();
 
-            assertFixed("[unrepaired]", () -> assertThat(unrepaired).as("unrepaired").isEmpty());
+            assertFixed(
+                    "[unrepaired]",
+                    () -> assertThat(unrepaired).as("unrepaired").isEmpty());
         }
     }
 

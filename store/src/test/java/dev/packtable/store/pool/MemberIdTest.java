@@ -15,7 +15,9 @@ class MemberIdTest {
         long futureMillis = RUNTIME.getEpochMillis() + Duration.ofDays(365).toMillis();
         MemberId parent = new MemberId(new PoolId(1), futureMillis << 20);
 
-        List<Long> members = Stream.generate(() -> parent.createSibling(RUNTIME).member()).limit(5_000).toList();
+        List<Long> members = Stream.generate(() -> parent.createSibling(RUNTIME).member())
+                .limit(5_000)
+                .toList();
 
         assertThat(members.stream().distinct().count()).isEqualTo(5_000);
         assertThat(members).allMatch(member -> member > parent.member());

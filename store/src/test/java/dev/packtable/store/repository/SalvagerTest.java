@@ -1,9 +1,5 @@
 package dev.packtable.store.repository;
 
-import dev.packtable.store.Ref;
-import dev.packtable.store.proto.StoredValue;
-import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.chunk.ChunkAddress;
 import static dev.packtable.store.StoreFixture.FORK;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
@@ -17,6 +13,7 @@ import static org.eclipse.jgit.lib.Constants.R_TAGS;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.Ref;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
@@ -27,6 +24,9 @@ import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.SalvagedRepository.Loss;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
+import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
@@ -279,24 +279,29 @@ class SalvagerTest {
 
         assertThat(fixture.store.open(UPSTREAM).getSettings()).isEqualTo(restricted);
         assertThat(salvageAllPools())
-                .containsExactly(new SalvagedRepository(UPSTREAM, Set.of(Loss.SETTINGS, Loss.PUBLIC_ACCESS, Loss.FORCE_PUSH), List.of()));
+                .containsExactly(new SalvagedRepository(
+                        UPSTREAM, Set.of(Loss.SETTINGS, Loss.PUBLIC_ACCESS, Loss.FORCE_PUSH), List.of()));
         assertThat(salvageAllPools()).isEmpty();
         assertThat(fixture.store.open(UPSTREAM).getSettings()).isEqualTo(restricted);
-        assertThat(fixture.store.updateSettings(UPSTREAM, _ -> permissive).getSettings()).isEqualTo(permissive);
+        assertThat(fixture.store.updateSettings(UPSTREAM, _ -> permissive).getSettings())
+                .isEqualTo(permissive);
     }
 
     @Test
     void pushAndDetachAfterRecoveryKeepRepositoryPrivate() throws IOException {
         fixture.store.fork(UPSTREAM, FORK);
         for (RepositoryName name : List.of(UPSTREAM, FORK)) {
-            fixture.store.updateSettings(name, _ -> new RepositorySettings(name, "main", true, true, List.of(), List.of()));
+            fixture.store.updateSettings(
+                    name, _ -> new RepositorySettings(name, "main", true, true, List.of(), List.of()));
         }
         ((InMemoryMetadataTable) fixture.tables.metadata()).createRollback().run();
 
         pushTags(UPSTREAM, "v", base);
         fixture.runMaintenance(FORK, MaintenanceTask.DETACH);
 
-        assertThat(fixture.store.list("", "", 10)).hasSize(2).noneMatch(repository -> repository.getSettings().isPublic());
+        assertThat(fixture.store.list("", "", 10))
+                .hasSize(2)
+                .noneMatch(repository -> repository.getSettings().isPublic());
     }
 
     @Test
@@ -353,7 +358,7 @@ class SalvagerTest {
 
     private void assertSalvageRestoresLayers(RepositoryName name, int layerCount) throws IOException {
         List<Ref> expected = new ArrayList<>();
- fixture.store.open(name).listRefs("", "").forEach(expected::add);
+        fixture.store.open(name).listRefs("", "").forEach(expected::add);
         assertThat(readLayers(name)).hasSize(layerCount);
         readLayers(name).forEach(this::removeChunks);
 
@@ -367,7 +372,10 @@ class SalvagerTest {
 
     private List<StoredValue> readLayers(RepositoryName name) {
         return RepositoryState.read(fixture.createPools(), fixture.getMemberId(name))
-                .orElseThrow().getRecord().getSharedRefs().getLayersList();
+                .orElseThrow()
+                .getRecord()
+                .getSharedRefs()
+                .getLayersList();
     }
 
     private void removeChunks(StoredValue value) {

@@ -150,8 +150,10 @@ public final class AdminClient {
             if (tabletId != placement.getId() && !snapshot.reports().hasQuorum(placement)) {
                 throw new IllegalArgumentException("recover " + placement + " first, since it has no quorum either");
             }
-            RecoverTablet.Builder request =
-                    RecoverTablet.newBuilder().setTabletId(tabletId).setSurvivorId(recovery.survivorId()).setLossless(recovery.lossless());
+            RecoverTablet.Builder request = RecoverTablet.newBuilder()
+                    .setTabletId(tabletId)
+                    .setSurvivorId(recovery.survivorId())
+                    .setLossless(recovery.lossless());
             return updateMap(
                             scheduler,
                             Request.newBuilder()

@@ -81,7 +81,7 @@ public final class MetadataState {
 
     /** Raises the version above that of any write that this replica may have missed, so that none is used twice. */
     public void skipLostVersions(boolean isLossy) {
- versionOffset += isLossy ? MetadataTable.VERSIONS_PER_LOSSY_RECOVERY : MetadataTable.VERSIONS_PER_GENERATION;
+        versionOffset += isLossy ? MetadataTable.VERSIONS_PER_LOSSY_RECOVERY : MetadataTable.VERSIONS_PER_GENERATION;
         expiredVersion = getVersion();
         halted = false;
     }

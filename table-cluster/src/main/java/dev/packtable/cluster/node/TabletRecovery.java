@@ -94,7 +94,8 @@ final class TabletRecovery {
         }
         return node.controller.updateMap(editor -> {
             checkUnchanged(tablet, editor.getBase());
-            editor.recoverTablet(tabletId, survivorId, request.getRecoverTablet().getLossless());
+            editor.recoverTablet(
+                    tabletId, survivorId, request.getRecoverTablet().getLossless());
         });
     }
 

@@ -174,7 +174,9 @@ public final class MapEditor {
         if (!tablet.getHosts().contains(survivorId)) {
             throw new IllegalArgumentException("node '" + survivorId + "' has no replica of " + tablet);
         }
-        setReplicas(tablet, List.of(survivorId)).setRecoveryEpoch(epoch).setLossyRecovery(!isLossless && clusterVersion >= MIN_CLUSTER_VERSION_FOR_LOSSY_RECOVERY);
+        setReplicas(tablet, List.of(survivorId))
+                .setRecoveryEpoch(epoch)
+                .setLossyRecovery(!isLossless && clusterVersion >= MIN_CLUSTER_VERSION_FOR_LOSSY_RECOVERY);
         if (!tablet.isContent() && tabletId != TabletMap.PLACEMENT_GROUP_ID) {
             // The recovered metadata can refer to former garbage. New epochs make replicas refuse the deletes in
             // flight.

@@ -129,7 +129,8 @@ record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, L
     }
 
     /** Returns this state, with its whole log taken as committed, as the only member of a new group. */
-    StoredReplica toSoleMember(ReplicaRecord newRecord, RaftLogStore log, boolean isLossy) throws InvalidProtocolBufferException {
+    StoredReplica toSoleMember(ReplicaRecord newRecord, RaftLogStore log, boolean isLossy)
+            throws InvalidProtocolBufferException {
         MetadataState state = MetadataState.restore(
                 getSnapshotIndex(),
                 snapshot.stream().map(SnapshotChunkRecord::getState).toList());

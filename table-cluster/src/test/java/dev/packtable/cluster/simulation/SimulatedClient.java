@@ -1,7 +1,5 @@
 package dev.packtable.cluster.simulation;
 
-import dev.packtable.table.ReadResult;
-import dev.packtable.table.MetadataTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -14,8 +12,10 @@ import dev.packtable.cluster.proto.ClientRecord;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.CellVerifier;
+import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
 import dev.packtable.table.TestCells;
 import dev.packtable.table.WriteResult;
 import java.time.Duration;

@@ -78,9 +78,10 @@ class ZoneLossDuringMoveTest {
         assertThat(tabletIds).contains(GROUP_ID);
         for (long tabletId : tabletIds) {
             assertThat(client.await(client.admin.recoverTablet(client.process, tabletId))
-                            .lossless()).isTrue();
- }
- assertThat(client.mayValueBeReverted()).isFalse();
+                            .lossless())
+                    .isTrue();
+        }
+        assertThat(client.mayValueBeReverted()).isFalse();
     }
 
     @ParameterizedTest
