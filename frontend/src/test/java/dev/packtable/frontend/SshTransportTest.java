@@ -77,6 +77,17 @@ final class SshTransportTest extends TransportTestBase {
     }
 
     @Test
+    void idPatternNeedsClusterVersion3() throws Exception {
+        var metadata = (InMemoryMetadataTable) frontend.metadata;
+        String body = "{'repositories':['id:" + "1".repeat(32) + "']}";
+
+        metadata.setClusterVersion(2);
+        frontend.callApi("PATCH", "/ssh-keys/" + keyId, body).assertStatus(400);
+        metadata.setClusterVersion(3);
+        frontend.callApi("PATCH", "/ssh-keys/" + keyId, body).assertStatus(200);
+    }
+
+    @Test
     void recoveryDisablesKeyUntilItIsUpdated() throws Exception {
         String path = "/ssh-keys/" + keyId;
         Runnable rollback = ((InMemoryMetadataTable) frontend.metadata).createRollback();

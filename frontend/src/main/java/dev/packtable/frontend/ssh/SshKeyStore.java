@@ -10,6 +10,7 @@ import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.store.InvalidRequestException;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SshKeyStore {
     private static final int FORMAT_VERSION = 1;
+    private static final int MIN_CLUSTER_VERSION_FOR_ID_PATTERNS = 3;
     /** A key's partition is the first character of its ID, which spreads logins over the Raft groups. In key order. */
     private static final String PARTITION_CHARACTERS =
             "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
@@ -139,6 +141,11 @@ public final class SshKeyStore {
     }
 
     private boolean writeKey(SshKey key, @Nullable Long grantMicros, long expectedVersion) {
+        // Release 0.2.0 can neither list nor delete such a key.
+        if (!key.grant().listNamePatterns().equals(key.grant().repositories())
+                && table.getClusterVersion() < MIN_CLUSTER_VERSION_FOR_ID_PATTERNS) {
+            throw new InvalidRequestException("an SSH key can have an id:ID pattern only after finalize-upgrade");
+        }
         ByteString cellKey = ByteString.copyFromUtf8(key.id());
         return table.write(
                         getPartition(key.id().charAt(0)),
