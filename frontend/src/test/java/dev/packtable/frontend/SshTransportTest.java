@@ -129,7 +129,7 @@ final class SshTransportTest extends TransportTestBase {
     @Test
     void reportsOutageAndServesNobodyWhileKeysCannotBeRead() throws Exception {
         generateKey("ecdsa", 256);
-        frontend.interceptor.injectFailure("readCell", new UnavailableException("no quorum"));
+        frontend.interceptor.injectFailure("read", new UnavailableException("no quorum"));
 
         assertThat(runFailingGit("ls-remote " + getUrl("acme/app"))).contains("retry later: no quorum");
         assertThat(frontend.interceptor.openCount).hasValue(0);
@@ -139,7 +139,7 @@ final class SshTransportTest extends TransportTestBase {
     void loginsThatWaitForTheirKeysDelayNoOtherConnection() throws Exception {
         CountDownLatch waitingLogins = new CountDownLatch(8);
         CompletableFuture<Object> keyRead = new CompletableFuture<>();
-        frontend.interceptor.replacements.put("readCell", () -> {
+        frontend.interceptor.replacements.put("read", () -> {
             waitingLogins.countDown();
             return keyRead.get();
         });
