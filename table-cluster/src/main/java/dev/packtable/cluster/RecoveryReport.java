@@ -6,7 +6,7 @@ import dev.packtable.cluster.placement.Tablet;
 import java.util.List;
 
 /**
- * The result of {@link TableClient#recoverTablet}.
+ * The result of {@link TableClient#recoverTablets}.
  *
  * @param possibleLoss a sentence for the operator that says which acknowledged writes may be gone
  */

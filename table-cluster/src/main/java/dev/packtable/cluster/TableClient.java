@@ -14,8 +14,11 @@ import dev.packtable.table.MetadataTable;
 import dev.packtable.table.UnavailableException;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.security.SecureRandom;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A process's access to the replicated table. Thread-safe. It connects to a node when it first needs that node. */
@@ -72,7 +75,7 @@ public final class TableClient implements AutoCloseable {
         return ClusterStatus.fromSnapshot(await(admin::collectNodeReports));
     }
 
-    /** Returns the IDs of the tablets that {@link #recoverTablet} accepts, in the order in which to recover them. */
+    /** Returns the IDs of the tablets that {@link #recoverTablets} accepts, in the order in which to recover them. */
     public List<Long> listTabletsWithoutQuorum() {
         return await(admin::collectNodeReports).listTabletsWithoutQuorum();
     }
@@ -92,13 +95,18 @@ public final class TableClient implements AutoCloseable {
     }
 
     /**
-     * Restores a tablet whose other replicas are lost for good from the one that is left. This can lose acknowledged
+     * Restores each tablet whose other replicas are lost for good from the one that is left. This can lose acknowledged
      * writes. The abandoned replicas must not be running.
      *
      * @throws IllegalArgumentException if there is no such tablet, or it has a quorum
+     * @throws UnavailableException if a node that has answered during this call does not report on its replica
      */
-    public RecoveryReport recoverTablet(long tabletId) {
-        return RecoveryReport.fromRecovery(await(scheduler -> admin.recoverTablet(scheduler, tabletId)));
+    public void recoverTablets(List<Long> tabletIds, Consumer<RecoveryReport> reportConsumer) {
+        Set<String> answeredNodeIds = new HashSet<>();
+        for (long tabletId : tabletIds) {
+            reportConsumer.accept(RecoveryReport.fromRecovery(
+                    await(scheduler -> admin.recoverTablet(scheduler, tabletId, answeredNodeIds))));
+        }
     }
 
     /**

@@ -99,10 +99,10 @@ class ClusterContractTest {
         assertThatThrownBy(() -> client.removeNode("node-9"))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessage("there is no node 'node-9'");
-        assertThatThrownBy(() -> client.recoverTablet(1))
+        assertThatThrownBy(() -> client.recoverTablets(List.of(1L), _ -> {}))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining("has a quorum");
-        assertThatThrownBy(() -> client.recoverTablet(9999))
+        assertThatThrownBy(() -> client.recoverTablets(List.of(9999L), _ -> {}))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessage("there is no tablet 9999");
     }

@@ -43,7 +43,7 @@ final class RecoverTabletCommand implements Callable<Integer> {
                     + " abandons their other replicas, and can lose acknowledged pushes");
             boolean isSalvaged = false;
             try {
-                tabletIds.forEach(tabletId -> recoverTablet(client, tabletId));
+                client.recoverTablets(tabletIds, RecoverTabletCommand::printReport);
                 System.out.println(
                         "Recovered tablets have one replica until you add storage nodes and remove the lost ones.");
                 List<Long> remainingIds = client.listTabletsWithoutQuorum();
@@ -63,10 +63,9 @@ final class RecoverTabletCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static void recoverTablet(TableClient client, long tabletId) {
-        RecoveryReport report = client.recoverTablet(tabletId);
+    private static void printReport(RecoveryReport report) {
         System.out.printf(
                 "Recovered tablet %d (%s) from %s. %s%n",
-                tabletId, report.table(), report.survivor(), report.possibleLoss());
+                report.tabletId(), report.table(), report.survivor(), report.possibleLoss());
     }
 }

@@ -17,9 +17,12 @@ import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -144,24 +147,59 @@ public final class AdminClient {
 
     /** Makes the best reachable replica the only one. Refuses a tablet that still has a quorum. */
     public CompletableFuture<Recovery> recoverTablet(Scheduler scheduler, long tabletId) {
+        return recoverTablet(scheduler, tabletId, new HashSet<>());
+    }
+
+    /**
+     * Recovers one of several tablets, whose calls share {@code answeredNodeIds}. Each call adds the nodes that it reaches,
+     * and abandons none of them without its report, so a node that pauses or restarts is not treated as lost.
+     */
+    public CompletableFuture<Recovery> recoverTablet(Scheduler scheduler, long tabletId, Set<String> answeredNodeIds) {
+        return recoverWhenReported(cluster.startDeadline(scheduler), tabletId, answeredNodeIds);
+    }
+
+    private CompletableFuture<Recovery> recoverWhenReported(
+            Deadline deadline, long tabletId, Set<String> answeredNodeIds) {
+        Scheduler scheduler = deadline.getScheduler();
         return collectNodeReports(scheduler).thenCompose(snapshot -> {
-            Recovery recovery = selectSurvivor(snapshot.map().getTablet(tabletId), snapshot);
-            Tablet placement = snapshot.map().getTablet(TabletMap.PLACEMENT_GROUP_ID);
-            if (tabletId != placement.getId() && !snapshot.reports().hasQuorum(placement)) {
-                throw new IllegalArgumentException("recover " + placement + " first, since it has no quorum either");
+            snapshot.map().getNodes().stream()
+                    .map(NodeRecord::getId)
+                    .filter(snapshot.reports()::isReachable)
+                    .forEach(answeredNodeIds::add);
+            Tablet tablet = snapshot.map().getTablet(tabletId);
+            Recovery recovery = selectSurvivor(tablet, snapshot);
+            Optional<String> error = snapshot.reports()
+                    .findUnknownReplicaError(tablet, recovery.survivorId(), answeredNodeIds::contains);
+            if (error.isEmpty()) {
+                return requestRecovery(scheduler, snapshot, recovery);
             }
-            RecoverTablet.Builder request = RecoverTablet.newBuilder()
-                    .setTabletId(tabletId)
-                    .setSurvivorId(recovery.survivorId())
-                    .setLossless(recovery.lossless());
-            return updateMap(
-                            scheduler,
-                            Request.newBuilder()
-                                    .setTabletEpoch(snapshot.map().getEpoch())
-                                    .setRecoverTablet(request))
-                    .thenCompose(_ -> awaitReplica(cluster.startDeadline(scheduler), tabletId))
-                    .thenApply(_ -> recovery);
+            if (deadline.isExpired()) {
+                throw new UnavailableException(error.get());
+            }
+            return scheduler
+                    .sleep(POLL_PERIOD)
+                    .thenCompose(_ -> recoverWhenReported(deadline, tabletId, answeredNodeIds));
         });
+    }
+
+    private CompletableFuture<Recovery> requestRecovery(
+            Scheduler scheduler, ClusterSnapshot snapshot, Recovery recovery) {
+        long tabletId = recovery.tablet().getId();
+        Tablet placement = snapshot.map().getTablet(TabletMap.PLACEMENT_GROUP_ID);
+        if (tabletId != placement.getId() && !snapshot.reports().hasQuorum(placement)) {
+            throw new IllegalArgumentException("recover " + placement + " first, since it has no quorum either");
+        }
+        RecoverTablet.Builder request = RecoverTablet.newBuilder()
+                .setTabletId(tabletId)
+                .setSurvivorId(recovery.survivorId())
+                .setLossless(recovery.lossless());
+        return updateMap(
+                        scheduler,
+                        Request.newBuilder()
+                                .setTabletEpoch(snapshot.map().getEpoch())
+                                .setRecoverTablet(request))
+                .thenCompose(_ -> awaitReplica(cluster.startDeadline(scheduler), tabletId))
+                .thenApply(_ -> recovery);
     }
 
     private CompletableFuture<Done> awaitReplica(Deadline deadline, long tabletId) {

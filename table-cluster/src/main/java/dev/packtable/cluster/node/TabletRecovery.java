@@ -131,5 +131,9 @@ final class TabletRecovery {
                                 .formatted(nodeId, tablet, survivorId));
             }
         }
+        reports.findUnknownReplicaError(tablet, survivorId, reports::isReachable)
+                .ifPresent(error -> {
+                    throw RpcException.ofRefusal(error);
+                });
     }
 }

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -98,6 +99,28 @@ public final class ClusterReports {
         return report.getCaughtUp() || report.getVoting();
     }
 
+    /** The report of a node that is unreachable, is not admitted or has another epoch looks like an empty replica's. */
+    private boolean isUnknown(Tablet tablet, String nodeId) {
+        return getReplicaReport(tablet, nodeId).getTabletEpoch() != tablet.getEpoch()
+                || !getNodeReport(nodeId).getAdmitted();
+    }
+
+    /**
+     * Returns an error message if a recovery from {@code survivorId} would discard a replica whose state is unknown, on a
+     * node for which {@code hasAnswered} is true.
+     */
+    public Optional<String> findUnknownReplicaError(Tablet tablet, String survivorId, Predicate<String> hasAnswered) {
+        return tablet.getHostsExcept(survivorId).stream()
+                .filter(nodeId -> hasAnswered.test(nodeId) && isUnknown(tablet, nodeId))
+                .findFirst()
+                .map(nodeId -> "node %s may have more of %s than node %s, but ".formatted(nodeId, tablet, survivorId)
+                        + (isReachable(nodeId)
+                                ? "is starting or has another tablet map; let it reach its peers, or stop the nodes"
+                                        + " that lost their data, and repeat the command"
+                                : "has stopped answering; unless its data is lost, wait until it answers before you"
+                                        + " repeat the command"));
+    }
+
     /** A halted group has none. A node that is starting, or has not seen the latest map, is assumed to be intact. */
     public boolean hasQuorum(Tablet tablet) {
         List<String> intactIds = new ArrayList<>();
@@ -107,8 +130,7 @@ public final class ClusterReports {
             if (report.getHalted()) {
                 return false;
             }
-            boolean unknown = report.getTabletEpoch() != tablet.getEpoch()
-                    || !getNodeReport(nodeId).getAdmitted();
+            boolean unknown = isUnknown(tablet, nodeId);
             if (isReachable(nodeId) && (isIntact(report) || unknown)) {
                 intactIds.add(nodeId);
                 hasUnknownReplica |= unknown;
