@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.ssh.HostKeys;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.ReadResult;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
@@ -19,7 +20,6 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -153,7 +153,7 @@ final class SshTransportTest extends TransportTestBase {
                 frontend.interceptor.replacements.clear();
                 runGit("ls-remote " + getUrl("acme/app"));
             } finally {
-                keyRead.complete(Optional.empty());
+                keyRead.complete(new ReadResult(0, List.of(List.of())));
             }
             assertThat(outputs).allSatisfy(output -> assertThat(output.get()).contains("Permission denied"));
         }
