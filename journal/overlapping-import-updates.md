@@ -30,5 +30,5 @@ stored format. Not timed.
 **Failed attempt:** The command reverted a late push if the record matched the refs without it. A model tester showed that this
 also reverts a user's acknowledged push of the same commit (`slowUpdateKeepsUsersPushOfTheSameCommit`).
 
-**Not covered:** A first `--adopt` has no record to mark. Its change of settings is checked against the version, but a later update
+**Not covered:** A first `--adopt` has no record to mark before it changes settings. That change is checked against the version, but a later update
 does not rewrite the settings for it. That matters only if the front end pauses between the check and the commit.

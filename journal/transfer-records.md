@@ -25,4 +25,3 @@ after a successful listing lacks the repository.
 ## Known gaps
 
 - After a killed restore, the cluster counts as being restored until a restore reaches its end or a repository is deleted.
-- An update's change of settings is not conditional. Only the refs and the repository's ID are compared by the server.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.packtable.cli.Main;
+import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.PendingPush;
 import dev.packtable.store.PushPolicy;
 import dev.packtable.store.PushRequest;
@@ -370,6 +371,57 @@ class ProvenanceTest extends TransferTestBase {
         assertUpdateFails(cluster, "it has taken pushes other than imports");
 
         assertThat(cluster.listRefs("a/app")).containsEntry(MAIN, history.get(2).getId());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--overwrite", "--adopt"})
+    void failedReplacementDoesNotLetAnUpdateDiscardPushes(String option) throws Exception {
+        source.run("push", cluster.getGitUrl("a/app"), "next:main");
+        source.run("config", "--add", "receive.hideRefs", "refs/other");
+        if (option.equals("--adopt")) {
+            sourceDirectory = Files.move(sourceDirectory, directory.resolve("moved"));
+        }
+        for (String failingMethod : List.of("updateSettings", "push")) {
+            cluster.runBefore(failingMethod, () -> {
+                throw new InvalidRequestException("injected refusal");
+            });
+            cluster.execute("import", sourceDirectory, option).expectFailure();
+
+            assertUpdateFails(cluster, option);
+
+            assertThat(cluster.listRefs("a/app"))
+                    .containsEntry(MAIN, history.get(2).getId());
+        }
+        cluster.run("import", sourceDirectory, option);
+        assertThat(cluster.listRefs("a/app")).containsEntry(MAIN, history.get(1).getId());
+    }
+
+    @Test
+    void revivesNoRepositoryThatWasRenamedAndThenDeleted() throws Exception {
+        cluster.updateRepository("a/app", Map.of("name", "a/second"));
+        cluster.deleteRepository("a/second");
+        Path manifest =
+                Files.writeString(directory.resolve("manifest"), "{\"path\": \"a/app.git\", \"name\": \"a/second\"}");
+
+        Execution update = cluster.execute("import", sourceDirectory, "--update", "--manifest", manifest);
+
+        assertThat(update.output()).contains("deleted after its import");
+        assertThat(cluster.listNames()).isEmpty();
+    }
+
+    @Test
+    void reuseOfANameKeepsTheRecordOfTheRenamedRepository() throws Exception {
+        cluster.updateRepository("a/app", Map.of("name", "a/second"));
+        createSource("b/new", Map.of(MAIN, history.get(0)));
+        Path manifest =
+                Files.writeString(directory.resolve("manifest"), "{\"path\": \"b/new.git\", \"name\": \"a/app\"}");
+        cluster.run("import", sourceDirectory, "--update", "--manifest", manifest);
+        source.setRef(MAIN, history.get(3));
+        Files.writeString(manifest, "{\"path\": \"a/app.git\", \"name\": \"a/second\"}");
+
+        cluster.run("import", sourceDirectory, "--update", "--manifest", manifest);
+
+        source.assertMirroredBy(cluster.getGitUrl("a/second"));
     }
 
     @Test

@@ -103,20 +103,27 @@ public final class PoolImporter {
         return result.summary();
     }
 
-    /** Throws if {@code member}, whose name is unused, has been imported under that name before. */
+    /** Throws if {@code member}, whose name is unused, has been imported under that name before, or was deleted under any. */
     private void refuseRevival(SourceRepository member) throws IOException, InterruptedException {
-        Optional<Provenance> previous = Provenance.read(api, member.name()).findValue();
         // A new repository can reuse the name. A source that has only moved keeps the name of its directory.
-        if (previous.isEmpty()
-                || (policy != ConflictPolicy.ADOPT
-                        && !FilenameUtils.getName(previous.get().origin())
-                                .equals(FilenameUtils.getName(member.origin())))) {
-            return;
+        Optional<Provenance> ofName = Provenance.read(api, member.name())
+                .findValue()
+                .filter(found -> policy == ConflictPolicy.ADOPT
+                        || FilenameUtils.getName(found.origin()).equals(FilenameUtils.getName(member.origin())));
+        List<Provenance> records = ofName.isPresent()
+                ? List.of(ofName.get())
+                : updater.listAllProvenance().stream()
+                        .filter(found -> found.origin().equals(member.origin()))
+                        .toList();
+        for (Provenance record : records) {
+            RepositoryName liveName = getLive().nameById().get(record.repositoryId());
+            if (liveName != null && ofName.isPresent()) {
+                throw createRenameError(liveName);
+            } else if (liveName != null) {
+                return;
+            }
         }
-        RepositoryName liveName = getLive().nameById().get(previous.get().repositoryId());
-        if (liveName != null) {
-            throw createRenameError(liveName);
-        } else if (previous.get().published()) {
+        if (records.stream().anyMatch(Provenance::published)) {
             throw new CommandException("it was deleted after its import; remove it from the source, or import it again"
                     + " with --only and without --update");
         }

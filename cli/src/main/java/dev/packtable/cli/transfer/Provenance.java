@@ -16,7 +16,7 @@ import org.apache.commons.codec.digest.DigestUtils;
  * What an import last wrote under one name. It outlives a rename or deletion of the repository.
  *
  * @param origin as in {@link SourceRepository}
- * @param published whether the repository is known to have received its name
+ * @param published whether the repository is known to have received its name, or the refs of an adoption
  * @param refDigests the digest of its refs; while a push or a change of settings is in flight, those before and after it
  * @param settings the source's settings
  * @param updateCount grows with each update, so that even one without changes fails a slower one's compare-and-swap
@@ -39,6 +39,19 @@ public record Provenance(
         return TransferRecord.read(api, getKey(name), Provenance.class);
     }
 
+    /** Keeps the value of {@code record} under another key if it describes an earlier repository of the name than {@code nextId}. */
+    static void copyBeforeReplacement(ApiClient api, TransferRecord<Provenance> record, String nextId)
+            throws IOException, InterruptedException {
+        Provenance earlier = record.findValue().orElse(null);
+        if (earlier != null && earlier.published && !earlier.repositoryId.equals(nextId)) {
+            TransferRecord<Provenance> copy =
+                    TransferRecord.read(api, KEY_PREFIX + earlier.repositoryId, Provenance.class);
+            if (copy.findValue().map(Provenance::updateCount).orElse(0L) <= earlier.updateCount) {
+                copy.writeValue(earlier);
+            }
+        }
+    }
+
     static String computeDigest(Map<String, String> refs) {
         MessageDigest digest = DigestUtils.getSha256Digest();
         new TreeMap<>(refs).forEach((name, id) -> DigestUtils.updateDigest(digest, id + " " + name + "\n"));
@@ -51,6 +64,10 @@ public record Provenance(
 
     boolean hasWriteInFlight() {
         return refDigests.size() > 1;
+    }
+
+    boolean isUnfinishedAdoption() {
+        return !published && hasWriteInFlight();
     }
 
     boolean linksSourceTo(SourceRepository source, String liveId) {

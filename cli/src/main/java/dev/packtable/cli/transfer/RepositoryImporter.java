@@ -76,6 +76,7 @@ public final class RepositoryImporter {
             }
             if (record != null) {
                 Provenance provenance = source.createProvenance(ApiClient.getId(created), content);
+                Provenance.copyBeforeReplacement(api, record, provenance.repositoryId());
                 record.writeValue(provenance);
                 api.updateRepository(stagingName, settings);
                 record.writeValue(provenance.markPublished());

@@ -11,6 +11,7 @@ import dev.packtable.cli.support.Json;
 import dev.packtable.frontend.request.Problem;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +70,9 @@ final class RepositoryUpdater {
         } else if (policy == ConflictPolicy.FAIL) {
             throw new CommandException("it already exists with different refs, and was left unchanged; see --update");
         }
-        Provenance previous = findProvenance(record, source, liveId, liveRefs).orElse(null);
+        Provenance previous = findProvenance(record, source, liveId, liveRefs)
+                .filter(found -> !found.isUnfinishedAdoption() || found.hasRefs(liveRefs))
+                .orElse(null);
         if (previous == null && policy != ConflictPolicy.ADOPT) {
             throw new CommandException("the repository of its name has no record of an import from " + source.origin()
                     + ", and was left unchanged; --adopt replaces its refs");
@@ -104,22 +107,31 @@ final class RepositoryUpdater {
             changes.putAll(branch.toFields());
         }
         long updateCount = previous == null ? 0 : previous.updateCount() + 1;
+        // If the record accepted refs that --overwrite or --adopt is about to discard, a plain update could discard
+        // them too.
+        boolean hasImportedRefs = previous != null && previous.hasRefs(liveRefs);
         if (!changes.isEmpty()) {
             if (previous != null) {
-                record.writeValue(previous.withRefs(List.of(liveRefs, liveRefs)).withUpdateCount(updateCount));
+                record.writeValue(previous.withRefs(Collections.nCopies(2, hasImportedRefs ? liveRefs : refs))
+                        .withUpdateCount(updateCount));
             }
             record.addFence(restrictedApi).updateRepository(source.name(), changes);
         }
-        Provenance next =
-                source.createProvenance(liveId, content).markPublished().withUpdateCount(updateCount);
+        Provenance next = source.createProvenance(liveId, content).withUpdateCount(updateCount);
+        Provenance inFlight = previous == null ? next : next.markPublished();
         try {
-            pushAndRecord(
-                    source,
-                    target,
-                    new RefChange(content.git(), liveRefs, refs),
-                    record,
-                    next,
-                    selectPartRefPrefix(changes, live));
+            Provenance.copyBeforeReplacement(api, record, liveId);
+            if (!hasEqualRefs) {
+                MirrorPush mirrorPush = new MirrorPush(
+                        content.git(),
+                        target,
+                        selectPartRefPrefix(changes, live),
+                        () -> record.addFence(restrictedApi),
+                        push -> record.writeValue(inFlight.withRefs(
+                                hasImportedRefs ? List.of(push.oldRefs(), push.newRefs()) : List.of(refs, refs))));
+                source.printWarnings(pushRefs(mirrorPush, liveRefs, refs, record));
+            }
+            record.writeValue(next.markPublished());
         } finally {
             if (deletesDefaultBranch
                     && DefaultBranch.parse(restrictedApi.getRepository(source.name()))
@@ -165,30 +177,19 @@ final class RepositoryUpdater {
                 .orElse(Constants.R_REFS);
     }
 
-    private void pushAndRecord(
-            SourceRepository source,
-            GitTransport target,
-            RefChange change,
-            TransferRecord<Provenance> record,
-            Provenance next,
-            String partRefPrefix)
+    private static List<String> pushRefs(
+            MirrorPush push,
+            Map<String, String> oldRefs,
+            Map<String, String> newRefs,
+            TransferRecord<Provenance> record)
             throws IOException, InterruptedException {
-        if (!change.oldRefs().equals(change.newRefs())) {
-            try {
-                source.printWarnings(new MirrorPush(
-                                change.source(),
-                                target,
-                                partRefPrefix,
-                                () -> record.addFence(target.api()),
-                                push -> record.writeValue(next.withRefs(List.of(push.oldRefs(), push.newRefs()))))
-                        .pushRefs(change.oldRefs(), change.newRefs()));
-            } catch (CommandException e) {
-                // Git's protocol has no status that distinguishes a cancelled push.
-                record.requireUnchanged();
-                throw e;
-            }
+        try {
+            return push.pushRefs(oldRefs, newRefs);
+        } catch (CommandException e) {
+            // Git's protocol has no status that distinguishes a cancelled push.
+            record.requireUnchanged();
+            throw e;
         }
-        record.writeValue(next);
     }
 
     private Optional<Provenance> findProvenance(
@@ -207,7 +208,7 @@ final class RepositoryUpdater {
                 .max(Comparator.comparingLong(Provenance::updateCount));
     }
 
-    private synchronized Collection<Provenance> listAllProvenance() throws IOException, InterruptedException {
+    synchronized Collection<Provenance> listAllProvenance() throws IOException, InterruptedException {
         if (allProvenance == null) {
             allProvenance = TransferRecord.readAll(api, Provenance.class, Provenance.KEY_PREFIX)
                     .values();
