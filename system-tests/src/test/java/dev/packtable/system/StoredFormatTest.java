@@ -4,8 +4,10 @@ import static dev.packtable.system.GitObjects.createBlob;
 import static dev.packtable.system.GitObjects.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.cli.client.TransferRecord;
 import dev.packtable.cli.launcher.LaunchOptions;
 import dev.packtable.cli.launcher.LocalCluster;
+import dev.packtable.cli.transfer.Provenance;
 import dev.packtable.store.RepositoryName;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +23,7 @@ class StoredFormatTest {
     private static final int BASE_PORT = 17_900;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3})
     void readsAndExtendsStoredCluster(int formatVersion, @TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.createEmpty()) {
             LocalCluster.prepare(
@@ -40,7 +42,8 @@ class StoredFormatTest {
             cluster.start();
             GitClient git = GitClient.initBare(directory.resolve("empty.git"), Protocol.V2);
 
-            for (String name : List.of("upstream", "fork")) {
+            boolean hasImport = formatVersion >= 3;
+            for (String name : hasImport ? List.of("upstream", "fork", "imported") : List.of("upstream", "fork")) {
                 String url = cluster.getFrontend(0).getGitUrl(new RepositoryName("fixture/" + name));
                 GitClient mirror = git.cloneFrom(url, "--mirror");
                 mirror.run("fsck", "--strict");
@@ -52,7 +55,12 @@ class StoredFormatTest {
                 mirror.run("push");
                 mirror.assertMirroredBy(url);
             }
-            assertThat(cluster.run("verify")).contains("0 objects lost", "Pools checked: 1.");
+            assertThat(cluster.run("verify")).contains("0 objects lost", "Pools checked: " + (hasImport ? 2 : 1) + ".");
+            if (hasImport) {
+                assertThat(TransferRecord.readAll(
+                                cluster.getFrontend(0).getApi(), Provenance.class, Provenance.KEY_PREFIX))
+                        .containsOnlyKeys(Provenance.getKey(new RepositoryName("fixture/former")));
+            }
             if (formatVersion >= 2) {
                 Packtable.execute("backup", "verify", cluster.getDirectory().resolve("expected", "backup"))
                         .expectSuccess();
