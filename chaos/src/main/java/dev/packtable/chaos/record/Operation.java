@@ -1,5 +1,7 @@
 package dev.packtable.chaos.record;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+
 /**
  * A request and its response. All times of a history come from one monotonic clock.
  *
@@ -10,6 +12,7 @@ public record Operation(int index, long startNanos, long endNanos, String channe
         return channel.split(" ", 2)[0];
     }
 
+    @JsonIgnore
     public boolean isClientRequest() {
         return request instanceof Request.OnRepository || request instanceof Request.ListRepositories;
     }
