@@ -6,6 +6,7 @@ import dev.packtable.cli.support.CommandException;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -140,7 +140,6 @@ public final class ChunkStore {
         return resolveAll(addresses, this::readCells);
     }
 
-    /** Reads a value, bypassing the cache, for a caller that caches its parsed form. */
     /** Writes the chunks of {@code value} again and returns true, if {@code content} has their sizes and IDs. */
     public boolean tryRestoreValue(StoredValue value, ByteString content) {
         if (content.size() != ChunkAddress.getSizeBytes(value)) {
