@@ -22,9 +22,15 @@ final class RefusalChecker {
     private static final Duration MIN_GRACE_PERIOD = Duration.ofSeconds(5);
 
     /** An interval in which {@code frontendIds} had to serve every request. */
-    private record ServingInterval(long startNanos, long endNanos, List<String> frontendIds) {
+    private record ServingInterval(long startNanos, long endNanos, List<String> frontendIds, boolean spansFaults) {
         boolean contains(Operation operation) {
-            return operation.startNanos() > startNanos
+            // Maintenance waits for the pool's other maintenance without a deadline, so the client can give up on a
+            // running request.
+            boolean isAbandoned = spansFaults
+                    && operation.request() instanceof Request.RunMaintenance
+                    && operation.response().detail().contains("SocketTimeoutException");
+            return !isAbandoned
+                    && operation.startNanos() > startNanos
                     && operation.endNanos() < endNanos
                     && frontendIds.contains(operation.parseFrontendId());
         }
@@ -65,9 +71,11 @@ final class RefusalChecker {
         List<ServingInterval> intervals = new ArrayList<>();
         for (Operation operation : history) {
             if (operation.request() instanceof Request.LoseOneReplica(List<String> frontendIds)) {
-                intervals.add(new ServingInterval(operation.startNanos(), operation.endNanos(), frontendIds));
+                intervals.add(new ServingInterval(
+                        operation.startNanos(), operation.endNanos(), frontendIds, /* spansFaults= */ false));
             } else if (operation.request() instanceof Request.RunWithoutFault(List<String> frontendIds)) {
-                intervals.add(new ServingInterval(operation.startNanos(), findServingEnd(operation), frontendIds));
+                intervals.add(new ServingInterval(
+                        operation.startNanos(), findServingEnd(operation), frontendIds, /* spansFaults= */ true));
             }
         }
         return intervals;
