@@ -9,19 +9,22 @@ only after the node that filled it, and a node had no limit.
 
 | Option | Decision |
 | --- | --- |
-| Refuse the push | Only for introduced objects. Pushes to many forks scatter a pool's numbers, so a few ordinary merges of the default branch into old branches would be refused for their spans. |
+| Refuse the push | No. Pushes to many forks scatter a pool's numbers, so a few ordinary merges of the default branch into old branches would be refused for their spans. |
 | Omit large spans, and follow the parents there | Built, from cluster version 3 |
 | Omit introduced objects too | No. Every reader would need tree walks. |
 
-A detach is never refused for its graph data. A page is now closed before a node that would overflow it.
+A page is now closed before a node that would overflow it.
 
 **A wrong first design**, which was not built. It added a node without a span to the closure at once, and queued its parents. That loses objects: in a
 criss-cross history, each merge's span can contain the other's queued parent, so both are skipped and nothing adds their common
 ancestor. GC would have removed it. The reader adds the parents first, so the closure is complete after every step.
 
+**An undone refusal.** A push whose introduced objects exceeded two thirds of the limit was refused. A model tester showed that this refuses
+60 branches that each rename a directory of 22,000 files. By calculation, it also refuses one commit that moves over 350,000
+scattered objects, which no user or restore can split. That is worse than the stored bytes.
+
 **What remains.** A commit with over about 130,000 scattered introduced objects still has a page of over 256 KiB, which readers
-accept. Introduced objects and deltas that are stored whole have separate budgets, so a push that exhausts both can store about
-1.6 times its limit.
+accept. Introduced objects are not counted (`rootCommitsDoNotExpandInStorage` is expected to fail).
 
 **Cost.** A new field of `GraphNode`. Reachability reads the parents of each omitted span, so it takes time linear in the number of
 such commits, where it was logarithmic in the history. A compaction does not add omitted spans.

@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
-import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
-import dev.packtable.store.PushTooLargeException;
 import dev.packtable.store.graph.GraphBuilder;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.EntryEncoding;
@@ -45,7 +43,6 @@ final class NumberedHistory {
     private final int[] supersedingEntries;
     private final List<PushedNode> order;
     private final GraphBuilder graph;
-    private long introducedBytes;
 
     /**
      * Numbers what {@code tipIds} reach.
@@ -130,14 +127,6 @@ final class NumberedHistory {
         return peeled.equals(getObject(handle))
                 ? history.getReferences().getId(handle)
                 : new PoolObjects(state.getPool()).readInfo(peeled.number()).id();
-    }
-
-    /** Throws if the lists of introduced objects, which cannot be omitted, are far larger than the pack. */
-    void checkGraphSize() {
-        if (!new ExpansionBudget(pack).tryCharge(introducedBytes)) {
-            throw new PushTooLargeException("the commits' lists of changed objects exceed the limit for a pack of "
-                    + pack.getSpool().getSize() + " bytes");
-        }
     }
 
     /** Returns what to store, or nothing if the pool has every object. */
@@ -231,9 +220,6 @@ final class NumberedHistory {
         RoaringBitmap introduced = toBitmap(node.introduced);
         introduced.add(builder.getNumber());
         graph.addNode(builder, introduced);
-        if (node.type != OBJ_TREE) {
-            introducedBytes += builder.getIntroduced().size();
-        }
     }
 
     private RoaringBitmap toBitmap(int[] handles) {

@@ -29,9 +29,6 @@ record SegmentStager(NumberAllocator numbers, boolean isStoredPack) {
                 push.history(),
                 push.tipIds(),
                 count -> numbers.allocate(pool, count));
-        if (!isStoredPack) {
-            history.checkGraphSize();
-        }
         List<RefEntry> updates = push.commands().stream()
                 .map(command -> command.isDelete()
                         ? RefEntry.ofDeletion(command.name())

@@ -4,14 +4,13 @@ import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.MaintenanceTask;
-import dev.packtable.store.PushTooLargeException;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.layout.TestPack;
+import dev.packtable.table.KnownIssue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -24,6 +23,7 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Small commits that each add many objects with scattered numbers. */
 class GraphSizeTest {
@@ -44,7 +44,7 @@ class GraphSizeTest {
     @Test
     void mergeCommitsDoNotExpandInStorage() throws IOException {
         TestPack pack = new TestPack();
-        ObjectId tip = addCommits(pack, 0, 2_000, base, List.of(base, everyOtherFile));
+        ObjectId tip = addCommits(pack, 2_000, base, List.of(base, everyOtherFile));
         long maxBytes = getStoredBytes() + 10L * pack.toBytes().length + (1 << 20);
 
         pack.pushTag(fixture.store.open(UPSTREAM), tip);
@@ -56,21 +56,33 @@ class GraphSizeTest {
     }
 
     @Test
-    void rootCommitsMustBePushedInPartsAndCanBeDetached() throws IOException {
-        assertThatThrownBy(() -> pushRootCommits(0, 300)).isInstanceOf(PushTooLargeException.class);
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void rootCommitsDoNotExpandInStorage() throws IOException {
+        long formerBytes = getStoredBytes();
 
-        pushRootCommits(0, 150);
-        pushRootCommits(150, 300);
+        long packBytes = pushRootCommits();
+
+        KnownIssue.assertFixed(
+                "[added bytes]",
+                () -> assertThat(getStoredBytes() - formerBytes)
+                        .as("added bytes")
+                        .isLessThanOrEqualTo(10 * packBytes + (1 << 20)));
+    }
+
+    @Test
+    void commitsThatIntroduceManyStoredObjectsCanBePushedAndDetached() throws IOException {
+        pushRootCommits();
 
         long objectCount = fixture.getObjectCount(UPSTREAM);
         fixture.runMaintenance(UPSTREAM, MaintenanceTask.DETACH);
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(objectCount);
     }
 
-    private void pushRootCommits(int startIndex, int endIndex) throws IOException {
+    /** Returns the size of the pack. */
+    private long pushRootCommits() throws IOException {
         TestPack pack = new TestPack();
-        ObjectId tip = addCommits(pack, startIndex, endIndex, everyOtherFile, List.of());
-        pack.pushTag(fixture.store.open(UPSTREAM), tip);
+        pack.pushTag(fixture.store.open(UPSTREAM), addCommits(pack, 300, everyOtherFile, List.of()));
+        return pack.toBytes().length;
     }
 
     private ObjectId createCommit(IntStream fileIndexes) throws IOException {
@@ -79,11 +91,10 @@ class GraphSizeTest {
     }
 
     /** Adds commits with the tree of {@code treeSource}, and returns a merge of all of them. */
-    private ObjectId addCommits(
-            TestPack pack, int startIndex, int endIndex, ObjectId treeSource, List<ObjectId> parents)
+    private ObjectId addCommits(TestPack pack, int commitCount, ObjectId treeSource, List<ObjectId> parents)
             throws IOException {
         List<ObjectId> commits = new ArrayList<>();
-        for (int index = startIndex; index < endIndex; index++) {
+        for (int index = 0; index < commitCount; index++) {
             commits.add(addCommit(pack, treeSource, parents, index));
         }
         return addCommit(pack, treeSource, commits, 0);
