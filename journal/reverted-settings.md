@@ -11,7 +11,9 @@
   Using the existing skip would also restrict after lossless recoveries, and after those of earlier releases.
 - **Limit:** Names and ref prefixes are only reported. Their closed state would be to hide every ref, which takes all of the
   tablet's repositories out of service. A request that reads a record before the lost write, and rewrites it after the
-  recovery, keeps the old settings. The fix needs cluster version 3.
+  recovery, keeps the old settings. The fix needs cluster version 3. A model tester found two more gaps, for which no fix has
+  been tried. Salvage omits a repository whose record was rewritten first, as by a push of many refs. And a lost `name_history` cell
+  reads as "never reused", so an older token opens the name's next repository.
 - **Cost:** The operator confirms each public repository and each key of the tablet. Every 64th other recovery of one tablet
   counts as lossy. `TabletRecord` and `RecoverTablet` have one more field each.
 - **Tests:** `SalvagerTest.recoveryRestrictsSettingsUntilTheyAreUpdated`, `SshTransportTest.recoveryDisablesKeyUntilItIsUpdated`

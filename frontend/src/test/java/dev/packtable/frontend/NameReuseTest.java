@@ -4,6 +4,7 @@ import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
 import static dev.packtable.frontend.TestFrontend.createToken;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
@@ -11,8 +12,11 @@ import dev.packtable.frontend.access.NameHistory;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.table.KeyRange;
 import dev.packtable.table.KnownIssue;
+import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
+import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
@@ -116,6 +120,25 @@ final class NameReuseTest extends FrontendTestBase {
         var response = frontend.callApi(oldToken, "GET", APP, "");
 
         KnownIssue.assertFixed("but was: 404", () -> response.assertStatus(200));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void oldTokenDoesNotOpenNextRepositoryAfterTheHistoryIsLost() throws Exception {
+        frontend.callApi("DELETE", APP, "").assertStatus(204);
+        createRepository(ADMIN_TOKEN).assertStatus(201);
+        assertReadStatus(oldToken, 404);
+        for (int index = 0; index < 16; index++) {
+            frontend.metadata.write(
+                    ByteString.copyFromUtf8("name_history/" + index),
+                    List.of(),
+                    List.of(Mutation.deleteRange(KeyRange.ALL)));
+        }
+        ((InMemoryMetadataTable) frontend.metadata).createRollback().run();
+
+        var response = frontend.callApi(oldToken, "GET", APP, "");
+
+        KnownIssue.assertFixed("but was: 200", () -> response.assertStatus(404));
     }
 
     @Test

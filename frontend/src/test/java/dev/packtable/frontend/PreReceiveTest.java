@@ -236,6 +236,22 @@ final class PreReceiveTest extends FrontendTestBase {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void objectTokenSurvivesDetach() throws Exception {
+        List<String> answers = new CopyOnWriteArrayList<>();
+        inspection = () -> {
+            answers.add(readFile(getObjectToken(), tipId, "README"));
+            frontend.callApi("POST", APP + "/-/maintenance", "{'tasks':['detach']}")
+                    .assertStatus(200);
+            return answers.add(readFile(getObjectToken(), tipId, "README"));
+        };
+
+        createTopicBranch().assertStatus(200);
+
+        KnownIssue.assertFixed("404", () -> assertThat(answers.getLast()).isEqualTo(answers.getFirst()));
+    }
+
+    @Test
     void storageFailureDuringCallbackIsNotRejection() throws Exception {
         for (RuntimeException failure :
                 List.of(new UnavailableException("no quorum"), new UnknownOutcomeException("no answer", null))) {
