@@ -81,7 +81,7 @@ class GraphSizeTest {
     /** Returns the size of the pack. */
     private long pushRootCommits() throws IOException {
         TestPack pack = new TestPack();
-        pack.pushTag(fixture.store.open(UPSTREAM), addCommits(pack, 300, everyOtherFile, List.of()));
+        pack.pushTag(fixture.store.open(UPSTREAM), addCommits(pack, 600, everyOtherFile, List.of()));
         return pack.toBytes().length;
     }
 
