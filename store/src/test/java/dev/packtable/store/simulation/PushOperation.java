@@ -7,6 +7,7 @@ import dev.packtable.store.GitObject;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.PendingPush;
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.PushPolicy;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
@@ -183,7 +184,18 @@ final class PushOperation extends Operation {
                 commands,
                 random.nextBoolean(0.3),
                 isValid || random.nextBoolean(0.7),
-                push -> applyPolicy(store, push),
+                new PushPolicy() {
+                    @Override
+                    public Map<String, String> findRejections(PendingPush push) {
+                        return applyPolicy(store, push);
+                    }
+
+                    /** A client that could open a private source has a grant. */
+                    @Override
+                    public boolean canReadPrivateSource() {
+                        return !source.settings().isPublic();
+                    }
+                },
                 getLabel(),
                 isValid || random.nextBoolean() ? Set.copyOf(refNames) : Set.of(),
                 /* isImport= */ false);
