@@ -24,7 +24,7 @@ public interface RepositoryStore extends AutoCloseable {
         return create(settings, null);
     }
 
-    /** Creates a repository. A {@code restoredId} becomes its ID, and the caller ensures that no other has that. */
+    /** Creates a repository. A {@code restoredId} becomes its ID, unless another repository has that. */
     Repository create(RepositorySettings settings, @Nullable String restoredId);
 
     /** Creates a private repository in the pool of {@code parent}, with its branches, tags and default branch. */

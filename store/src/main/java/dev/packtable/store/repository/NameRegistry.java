@@ -75,8 +75,8 @@ final class NameRegistry {
     RepositoryState refreshState(RepositoryState state) {
         return findState(state.getSettings().name(), state.getId())
                 .filter(current -> current.getCreatedAs().equals(state.getCreatedAs()))
-                .orElseThrow(() -> new StaleSnapshotException(
-                        "repository " + state.getRecord().getName() + " was renamed or deleted during the request"));
+                .orElseThrow(() -> new StaleSnapshotException("repository "
+                        + state.getRecord().getName() + " was renamed, detached or deleted during the request"));
     }
 
     /** Returns whether the name in the record of {@code state} leads to that repository. */
