@@ -190,7 +190,7 @@ final class PushOperation extends Operation {
                         return applyPolicy(store, push);
                     }
 
-                    /** A client that could open a private source has a grant. */
+                    // A client that could open a private source has a grant.
                     @Override
                     public boolean canReadPrivateSource() {
                         return !source.settings().isPublic();
