@@ -246,6 +246,21 @@ class BackupFaultTest extends BackupTestBase {
         assertThat(listSnapshotIds()).containsExactly(newestId);
     }
 
+    @Test
+    void pruneKeepsLastCopyOfRepositoryThatMovedIntoSkippedPool() throws Exception {
+        createSnapshot();
+        String completeId = createSnapshot();
+        detachFork();
+        createSnapshot("--skip-pool", cluster.getPoolId("b/app"));
+        String partialId = createSnapshot("--skip-pool", cluster.getPoolId("b/app"));
+
+        executeBackup("prune", "--keep=1").expectSuccess();
+
+        assertThat(listSnapshotIds()).containsExactly(completeId, partialId);
+        otherCluster.run("backup", "restore", outputDirectory, "--snapshot", completeId, "b/app");
+        fork.assertMirroredBy(otherCluster.getGitUrl("b/app"));
+    }
+
     private void detachFork() throws IOException, InterruptedException {
         cluster.getFrontend().runMaintenance(new RepositoryName("b/app"), MaintenanceTask.DETACH);
     }

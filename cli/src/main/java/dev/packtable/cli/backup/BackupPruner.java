@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Deletes old snapshots, and then the files that nothing needs. It rewrites nothing, so it can be killed at any point. It
@@ -56,18 +57,18 @@ record BackupPruner(BackupDirectory directory, Jobs jobs) {
                         + ": no snapshot is of this cluster; see 'packtable backup list'");
             }
         }
-        snapshotsByClusterId
-                .values()
-                .forEach(snapshots -> findLastCopies(snapshots).forEach((id, content) -> {
-                    if (keptIds.add(id)) {
-                        System.out.println("snapshot " + id + " is kept: it has the last copy of " + content);
-                    }
-                }));
+        for (SequencedMap<String, Snapshot> snapshots : snapshotsByClusterId.values()) {
+            findLastCopies(snapshots).forEach((id, content) -> {
+                if (keptIds.add(id)) {
+                    System.out.println("snapshot " + id + " is kept: it has the last copy of " + content);
+                }
+            });
+        }
         return ids.stream().filter(keptIds::contains).toList();
     }
 
     /** Returns, by snapshot ID, what it has the last copy of. {@code snapshotById} is of one cluster, newest first. */
-    private static Map<String, String> findLastCopies(SequencedMap<String, Snapshot> snapshotById) {
+    private Map<String, String> findLastCopies(SequencedMap<String, Snapshot> snapshotById) throws IOException {
         Snapshot newest = snapshotById.firstEntry().getValue();
         Map<String, String> contentById = new LinkedHashMap<>();
         contentById.put(snapshotById.firstEntry().getKey(), "cluster " + newest.clusterId());
@@ -84,7 +85,31 @@ record BackupPruner(BackupDirectory directory, Jobs jobs) {
                 contentById.put(id, "a skipped pool");
             }
         });
+        // A detach or a restore can have moved a repository into the skipped pool since its last copy.
+        Set<String> missingRepositoryIds = new HashSet<>(newest.skippedRepositoryIds());
+        Set<DataFile> visitedManifests = new HashSet<>();
+        for (Map.Entry<String, Snapshot> entry : snapshotById.entrySet()) {
+            for (Snapshot.Pool pool : entry.getValue().pools()) {
+                if (!missingRepositoryIds.isEmpty()
+                        && visitedManifests.add(pool.manifest())
+                        && missingRepositoryIds.removeAll(readRepositoryIds(pool))) {
+                    contentById.putIfAbsent(entry.getKey(), "a skipped repository");
+                }
+            }
+        }
         return contentById;
+    }
+
+    /** Returns nothing if the manifest of {@code pool} is damaged, since no member can be restored from it. */
+    private Set<String> readRepositoryIds(Snapshot.Pool pool) throws IOException {
+        try {
+            return PoolManifest.read(directory.getDataFiles(), pool.manifest()).members().stream()
+                    .map(PoolManifest.Member::getId)
+                    .collect(Collectors.toSet());
+        } catch (DamagedBackupException e) {
+            System.err.println("warning: " + e.getMessage());
+            return Set.of();
+        }
     }
 
     private Set<DataFile> listCheckpointFiles() throws IOException {

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param sshKeys a JSON array of the keys, as the REST API lists them
  * @param transferRecords a JSON object with the provenance of imports and the links between pools, by key
  * @param skippedPoolIds the pools that the operator left out
+ * @param skippedRepositoryIds their members; release 0.2.0 wrote none
  */
 record Snapshot(
         Instant time,
@@ -23,7 +24,8 @@ record Snapshot(
         DataFile sshKeys,
         Optional<DataFile> transferRecords,
         List<Pool> pools,
-        List<String> skippedPoolIds) {
+        List<String> skippedPoolIds,
+        List<String> skippedRepositoryIds) {
     /** Stands for the cluster of a version 1 snapshot. */
     static final String NO_CLUSTER = "none";
 
@@ -48,7 +50,8 @@ record Snapshot(
                 DataFile.parse(lines.get(1)[1]),
                 streamValues(lines, "transfer-records").findFirst().map(DataFile::parse),
                 pools,
-                streamValues(lines, "skipped-pool").toList());
+                streamValues(lines, "skipped-pool").toList(),
+                streamValues(lines, "skipped-repository").toList());
     }
 
     private static Stream<String> streamValues(List<String[]> lines, String kind) {
@@ -71,6 +74,7 @@ record Snapshot(
         pools.forEach(
                 pool -> text.append("pool " + pool.id() + " " + pool.repositoryCount() + " " + pool.manifest() + "\n"));
         skippedPoolIds.forEach(id -> text.append("skipped-pool " + id + "\n"));
+        skippedRepositoryIds.forEach(id -> text.append("skipped-repository " + id + "\n"));
         return text.toString();
     }
 

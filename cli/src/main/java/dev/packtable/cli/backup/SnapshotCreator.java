@@ -93,7 +93,8 @@ final class SnapshotCreator {
                 skippedPoolIdByRepositoryId.values().stream()
                         .distinct()
                         .sorted()
-                        .toList()));
+                        .toList(),
+                skippedPoolIdByRepositoryId.keySet().stream().sorted().toList()));
         PathUtils.cleanDirectory(files.temporaryDirectory());
         return id;
     }
