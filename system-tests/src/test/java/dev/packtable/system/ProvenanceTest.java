@@ -130,6 +130,50 @@ class ProvenanceTest extends TransferTestBase {
         assertThat(cluster.listNames()).isEmpty();
     }
 
+    @Test
+    void doesNotReviveRepositoryWhoseImportFailedAfterItsRename() throws Exception {
+        createSource("b/new", Map.of(MAIN, history.get(0)));
+        try (LoadBalancer proxy = LoadBalancer.intercept(cluster.getFrontend(), exchange -> {
+            if (cluster.getApi().hasRepository(new RepositoryName("b/new"))) {
+                exchange.sendResponseHeaders(400, -1);
+                return null;
+            }
+            return exchange.getRequestURI().toString();
+        })) {
+            cluster.executeThrough(proxy, "import", sourceDirectory, "--only", "b/new")
+                    .expectFailure();
+        }
+        cluster.deleteRepository("b/new");
+
+        assertUpdateFails(cluster, "deleted after its import");
+
+        assertThat(cluster.listNames()).containsExactly("a/app");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PATCH", "PATCH|DELETE"})
+    void updateResumesImportThatFailedAtItsRename(String refusedMethods) throws Exception {
+        GitClient newSource = createSource("b/new", Map.of(MAIN, history.get(0)));
+        try (LoadBalancer proxy = LoadBalancer.intercept(cluster.getFrontend(), exchange -> {
+            if (exchange.getRequestMethod().matches(refusedMethods)) {
+                exchange.sendResponseHeaders(400, -1);
+                return null;
+            }
+            return exchange.getRequestURI().toString();
+        })) {
+            cluster.executeThrough(proxy, "import", sourceDirectory, "--only", "b/new")
+                    .expectFailure();
+        }
+        cluster.runBefore("push", () -> {
+            throw new IllegalStateException("injected failure of the second import");
+        });
+        assertUpdateFails(cluster, "b/new: failed");
+
+        cluster.run("import", sourceDirectory, "--update");
+
+        newSource.assertMirroredBy(cluster.getGitUrl("b/new"));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"/git-upload-pack", "/repositories/a/app", "/git-receive-pack"})
     void leavesRepositoryThatTakesTheNameDuringTheUpdate(String pathSuffix) throws Exception {

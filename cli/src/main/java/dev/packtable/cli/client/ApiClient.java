@@ -104,8 +104,9 @@ public final class ApiClient {
         call("DELETE", REPOSITORIES + "/" + name, null);
     }
 
-    public void deleteRepositoryIfExists(RepositoryName name) throws IOException, InterruptedException {
-        callUnlessAbsent("DELETE", REPOSITORIES + "/" + name);
+    /** Returns whether it existed. */
+    public boolean deleteRepositoryIfExists(RepositoryName name) throws IOException, InterruptedException {
+        return callUnlessAbsent("DELETE", REPOSITORIES + "/" + name).isPresent();
     }
 
     public void clearRefLog(RepositoryName name) throws IOException, InterruptedException {

@@ -124,10 +124,19 @@ public final class PoolImporter {
                 return;
             }
         }
-        if (records.stream().anyMatch(Provenance::published)) {
-            throw new CommandException("it was deleted after its import; remove it from the source, or import it again"
-                    + " with --only and without --update");
+        for (Provenance record : records) {
+            if (record.published() || (record.hasRenameInFlight() && !hasStagingCopy(record.repositoryId()))) {
+                throw new CommandException(
+                        "it was deleted after its import; remove it from the source, or import it again"
+                                + " with --only and without --update");
+            }
         }
+    }
+
+    private boolean hasStagingCopy(String repositoryId) throws IOException, InterruptedException {
+        return api.describeRepositories(RepositoryName.STAGING_PREFIX).stream()
+                .map(ApiClient::getId)
+                .anyMatch(repositoryId::equals);
     }
 
     private static CommandException createRenameError(RepositoryName liveName) {

@@ -17,7 +17,8 @@ import org.apache.commons.codec.digest.DigestUtils;
  *
  * @param origin as in {@link SourceRepository}
  * @param published whether the repository is known to have received its name, or the refs of an adoption
- * @param refDigests the digest of its refs; while a push or a change of settings is in flight, those before and after it
+ * @param refDigests the digest of its refs; while a push or a change of settings is in flight, those before and after it;
+ *     none if its unfinished copy was deleted
  * @param settings the source's settings
  * @param updateCount grows with each update, so that even one without changes fails a slower one's compare-and-swap
  */
@@ -68,6 +69,11 @@ public record Provenance(
 
     boolean isUnfinishedAdoption() {
         return !published && hasWriteInFlight();
+    }
+
+    /** Returns whether the import may have given the repository its name, without recording that. */
+    boolean hasRenameInFlight() {
+        return !published && refDigests.size() == 1;
     }
 
     boolean linksSourceTo(SourceRepository source, String liveId) {

@@ -12,11 +12,14 @@ import dev.packtable.cli.support.CommandException;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +51,9 @@ public final class RepositoryImporter {
         Map<String, String> refs = content.selectRefs();
         // Read first, so that of two concurrent imports only one can replace it.
         TransferRecord<Provenance> record = recordsProvenance ? Provenance.read(api, source.name()) : null;
+        if (deleteAbandonedCopies(source)) {
+            recordCancelledRename(record, _ -> true);
+        }
         JsonNode created = createStagingRepository(source, target);
         RepositoryName stagingName = ApiClient.getName(created);
         try {
@@ -84,7 +90,9 @@ public final class RepositoryImporter {
                 api.updateRepository(stagingName, settings);
             }
         } catch (CommandException e) {
-            api.deleteRepositoryIfExists(stagingName);
+            if (api.deleteRepositoryIfExists(stagingName)) {
+                recordCancelledRename(record, ApiClient.getId(created)::equals);
+            }
             throw e;
         }
         stagingNames.remove(stagingName.value());
@@ -95,17 +103,42 @@ public final class RepositoryImporter {
                         + (content.refs().containsKey(R_STASH) ? ", but not " + R_STASH : ""));
     }
 
+    /** Otherwise, an update would take the deleted copy for a repository that was deleted under its final name. */
+    private static void recordCancelledRename(
+            @Nullable TransferRecord<Provenance> record, Predicate<String> isDeletedId)
+            throws IOException, InterruptedException {
+        Provenance provenance = record == null ? null : record.findValue().orElse(null);
+        if (record != null
+                && provenance != null
+                && provenance.hasRenameInFlight()
+                && isDeletedId.test(provenance.repositoryId())) {
+            record.writeValue(provenance.withRefs(List.of()));
+        }
+    }
+
+    private static String getStagingPrefix(SourceRepository source) {
+        return STAGING_PREFIX
+                + UUID.nameUUIDFromBytes(
+                        Objects.requireNonNullElse(source.id(), source.name().value())
+                                .getBytes(UTF_8)) + ".";
+    }
+
+    /** Returns whether {@code source} had any. */
+    private boolean deleteAbandonedCopies(SourceRepository source) throws IOException, InterruptedException {
+        String prefix = getStagingPrefix(source);
+        boolean hasDeleted = false;
+        for (String abandonedName : stagingNames.subSet(prefix, prefix + Character.MAX_VALUE)) {
+            hasDeleted |= api.deleteRepositoryIfExists(new RepositoryName(abandonedName));
+            stagingNames.remove(abandonedName);
+        }
+        return hasDeleted;
+    }
+
     /** Each attempt has a name of its own, so that it can never publish what a concurrent import is still building. */
     private JsonNode createStagingRepository(SourceRepository source, @Nullable TargetPool target)
             throws IOException, InterruptedException {
         String id = source.id();
-        String prefix = STAGING_PREFIX
-                + UUID.nameUUIDFromBytes((id != null ? id : source.name().value()).getBytes(UTF_8)) + ".";
-        for (String abandonedName : stagingNames.subSet(prefix, prefix + Character.MAX_VALUE)) {
-            api.deleteRepositoryIfExists(new RepositoryName(abandonedName));
-            stagingNames.remove(abandonedName);
-        }
-        RepositoryName name = new RepositoryName(prefix + UUID.randomUUID());
+        RepositoryName name = new RepositoryName(getStagingPrefix(source) + UUID.randomUUID());
         Map<String, Object> fields = new HashMap<>();
         if (target != null) {
             // The default branch cannot be deleted, and the fork may have to lose any branch that it inherits.
