@@ -12,8 +12,10 @@ import io.microraft.MembershipChangeMode;
 import io.microraft.report.RaftGroupMembers;
 import io.microraft.report.RaftNodeReport;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -130,7 +132,12 @@ final class MembershipDriver {
         return current.getVotingMembers().size() == VOTER_COUNT_DURING_MOVE
                 && isLatest(current)
                 && isSameZone(follower, replica.getEndpoint())
-                && countInZoneOf(follower, replica.getVoters()) == 2;
+                && isInSharedZone(replica.getVoters());
+    }
+
+    /** Returns whether this replica's zone has exactly two of four {@code voters}. */
+    private boolean isInSharedZone(List<Endpoint> voters) {
+        return voters.size() == VOTER_COUNT_DURING_MOVE && countInZoneOf(replica.getEndpoint(), voters) == 2;
     }
 
     private long countInZoneOf(Endpoint member, List<Endpoint> endpoints) {
@@ -230,8 +237,18 @@ final class MembershipDriver {
         if (!isLatest(expected) || replica.isTransferringLeadership()) {
             return;
         }
+        List<Endpoint> nextVoters = new ArrayList<>(replica.getVoters());
+        nextVoters.remove(member);
+        if (mode == MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER) {
+            nextVoters.add(member);
+        }
+        CompletableFuture<?> change = replica.getNode().changeMembership(member, mode, expected.getLogIndex());
+        if (isInSharedZone(nextVoters)) {
+            // The change needs the acknowledgements of this zone. Afterward, they alone would commit any later entry.
+            replica.suspendAppendsUntil(change);
+        }
         Futures.onCompletion(
-                replica.getNode().changeMembership(member, mode, expected.getLogIndex()),
+                change,
                 _ -> {
                     LOG.info("group {}: {} {}", replica.getGroupId(), mode, member);
                     scheduler.execute(onCommit);

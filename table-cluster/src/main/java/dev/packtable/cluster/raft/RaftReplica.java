@@ -67,6 +67,7 @@ final class RaftReplica implements Transport {
     private long uncommittedBytes;
     private @Nullable Endpoint successor;
     private CompletableFuture<?> lastTransfer = Done.asFuture();
+    private CompletableFuture<?> appendBarrier = Done.asFuture();
 
     RaftReplica(StoredReplica stored, RaftContext context) {
         groupId = stored.record().getGroupId();
@@ -250,6 +251,7 @@ final class RaftReplica implements Transport {
 
     private CompletableFuture<WriteOutcome> append(ByteString command) {
         if (successor != null
+                || !appendBarrier.isDone()
                 || !limits.canAppend(log.getLastIndex() - getState().getAppliedIndex(), uncommittedBytes)) {
             throw RpcException.ofRefusal("the leader cannot append now");
         }
@@ -265,6 +267,11 @@ final class RaftReplica implements Transport {
                                 : new RpcException(
                                         Status.INDETERMINATE, "the leader stepped down before the write committed")));
         return outcome;
+    }
+
+    /** Refuses writes until {@code change} has committed or failed. */
+    void suspendAppendsUntil(CompletableFuture<?> change) {
+        appendBarrier = CompletableFuture.allOf(appendBarrier, change);
     }
 
     /** Waits for uncommitted writes first. MicroRaft would refuse writes for a whole heartbeat period if there were any. */

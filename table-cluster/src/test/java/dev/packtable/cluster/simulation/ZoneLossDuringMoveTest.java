@@ -3,6 +3,7 @@ package dev.packtable.cluster.simulation;
 import static dev.packtable.table.KnownIssue.assertFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.cluster.proto.LogEntryRecord;
 import dev.packtable.cluster.proto.RaftEnvelope;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.table.KnownIssue;
@@ -10,8 +11,11 @@ import dev.packtable.table.WriteResult;
 import io.microraft.MembershipChangeMode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -151,5 +155,66 @@ class ZoneLossDuringMoveTest {
         assertThat(writes).noneMatch(write -> write.isDone() && !write.isCompletedExceptionally());
         cluster.network.interceptor = (_, _) -> Duration.ZERO;
         client.putValue("in two zones");
+    }
+
+    private void dropRequests(BiPredicate<String, Request> filter) {
+        cluster.network.interceptor = (targetId, request) ->
+                request.getTabletId() == GROUP_ID && filter.test(targetId, request)
+                        ? Duration.ofDays(1)
+                        : Duration.ZERO;
+    }
+
+    private boolean isRetainedAcknowledgement(Request request) {
+        return request.getRaft().getKind() == RaftEnvelope.Kind.APPEND_SUCCESS
+                && !request.getRaft().getSender().getNodeId().equals(destination.id);
+    }
+
+    /**
+     * The source finds no successor while the acknowledgements of the retained voters are lost. Those of its promotion
+     * arrive after 200 ms, and neither a later entry nor a leadership transfer reaches the retained voters.
+     */
+    private void promoteWithoutTransfer() {
+        dropRequests((_, request) -> request.getJoinGroup().getLastLogIndex() > 0);
+        cluster.pollUntil(
+                "the learner has a log",
+                () -> destination.getReport().getReplicasList().stream()
+                        .anyMatch(replica -> replica.getTabletId() == GROUP_ID && replica.getLastLogIndex() > 0));
+        dropRequests((_, request) -> request.hasJoinGroup() || isRetainedAcknowledgement(request));
+        simulation.runFor(Duration.ofSeconds(2));
+        Set<String> promotedIds = new HashSet<>();
+        cluster.network.interceptor = (targetId, request) -> {
+            if (request.getTabletId() != GROUP_ID || targetId.equals(destination.id)) {
+                return Duration.ZERO;
+            }
+            if (isRetainedAcknowledgement(request)) {
+                return promotedIds.contains(request.getRaft().getSender().getNodeId())
+                        ? Duration.ofMillis(200)
+                        : Duration.ofDays(1);
+            }
+            boolean isDropped = request.getRaft().getKind() == RaftEnvelope.Kind.TRIGGER_ELECTION
+                    || request.getRaft().getEntriesList().stream().anyMatch(LogEntryRecord::hasCommand);
+            if (!isDropped && hasMembershipChange(request, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER)) {
+                assertThat(request.getRaft().getSender().getNodeId()).isEqualTo(source.id);
+                promotedIds.add(targetId);
+            }
+            return isDropped ? Duration.ofDays(1) : Duration.ZERO;
+        };
+        simulation.runUntil("the promotion is sent", () -> !promotedIds.isEmpty());
+    }
+
+    @Test
+    void leaderThatPromotesInItsOwnZoneAcknowledgesNoWriteThatOnlyThisZoneHolds() {
+        promoteWithoutTransfer();
+
+        List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
+        for (int count = 0; count < 50; count++) {
+            writes.add(client.startPut("in one zone"));
+            simulation.runFor(Duration.ofMillis(20));
+        }
+
+        assertThat(writes).noneMatch(write -> write.isDone() && !write.isCompletedExceptionally());
+        dropRequests((_, _) -> false);
+        client.putValue("in two zones");
+        cluster.runUntilConverged(3);
     }
 }
