@@ -11,7 +11,10 @@ import dev.packtable.cluster.proto.RecoverTablet;
 import dev.packtable.cluster.proto.ReplicaReport;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Software;
+import dev.packtable.cluster.repair.ReplicaMerge;
 import dev.packtable.cluster.rpc.Reply;
+import dev.packtable.cluster.rpc.RpcException;
+import dev.packtable.cluster.runtime.Batches;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.cluster.runtime.Scheduler;
@@ -168,27 +171,52 @@ public final class AdminClient {
                     .forEach(answeredNodeIds::add);
             Tablet tablet = snapshot.map().getTablet(tabletId);
             Recovery recovery = selectSurvivor(tablet, snapshot);
-            Optional<String> error = snapshot.reports()
-                    .findUnknownReplicaError(tablet, recovery.survivorId(), answeredNodeIds::contains);
-            if (error.isEmpty()) {
-                return requestRecovery(scheduler, snapshot, recovery);
-            }
-            if (deadline.isExpired()) {
-                throw new UnavailableException(error.get());
-            }
-            return scheduler
-                    .sleep(POLL_PERIOD)
-                    .thenCompose(_ -> recoverWhenReported(deadline, tabletId, answeredNodeIds));
+            return prepareRecovery(scheduler, snapshot, recovery, answeredNodeIds)
+                    .thenCompose(error -> {
+                        if (error.isEmpty()) {
+                            return requestRecovery(scheduler, snapshot, recovery);
+                        }
+                        if (deadline.isExpired()) {
+                            throw new UnavailableException(error.get());
+                        }
+                        return scheduler
+                                .sleep(POLL_PERIOD)
+                                .thenCompose(_ -> recoverWhenReported(deadline, tabletId, answeredNodeIds));
+                    });
         });
+    }
+
+    /** Returns an error message if the recovery would discard a replica that may have more than the survivor. */
+    private CompletableFuture<Optional<String>> prepareRecovery(
+            Scheduler scheduler, ClusterSnapshot snapshot, Recovery recovery, Set<String> answeredNodeIds) {
+        Tablet tablet = recovery.tablet();
+        ClusterReports reports = snapshot.reports();
+        Optional<String> error =
+                reports.findUnknownReplicaError(tablet, recovery.survivorId(), answeredNodeIds::contains);
+        if (error.isPresent()) {
+            return CompletableFuture.completedFuture(error);
+        }
+        Tablet placement = snapshot.map().getTablet(TabletMap.PLACEMENT_GROUP_ID);
+        if (tablet.getId() != placement.getId() && !reports.hasQuorum(placement)) {
+            throw new IllegalArgumentException("recover " + placement + " first, since it has no quorum either");
+        }
+        List<String> sourceIds = tablet.getHostsExcept(recovery.survivorId()).stream()
+                .filter(nodeId -> tablet.isContent() && reports.isReachable(nodeId))
+                .toList();
+        ReplicaMerge merge = new ReplicaMerge(cluster, scheduler, tablet, recovery.survivorId());
+        return Batches.runSequentially(sourceIds, scheduler, merge::mergeFrom)
+                .thenApply(_ -> Optional.<String>empty())
+                .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof RpcException e
+                        ? CompletableFuture.completedFuture(Optional.of(
+                                ("cannot copy the cells of %s from %s to node %s (%s); repeat the command, or stop the"
+                                                + " nodes whose cells may be lost")
+                                        .formatted(tablet, sourceIds, recovery.survivorId(), e.getMessage())))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<Recovery> requestRecovery(
             Scheduler scheduler, ClusterSnapshot snapshot, Recovery recovery) {
         long tabletId = recovery.tablet().getId();
-        Tablet placement = snapshot.map().getTablet(TabletMap.PLACEMENT_GROUP_ID);
-        if (tabletId != placement.getId() && !snapshot.reports().hasQuorum(placement)) {
-            throw new IllegalArgumentException("recover " + placement + " first, since it has no quorum either");
-        }
         RecoverTablet.Builder request = RecoverTablet.newBuilder()
                 .setTabletId(tabletId)
                 .setSurvivorId(recovery.survivorId())

@@ -230,7 +230,7 @@ public final class CellCopier {
                         workers);
     }
 
-    private static List<ContentCell> decodeGoodCopies(KeyList keys, Reply reply) {
+    static List<ContentCell> decodeGoodCopies(KeyList keys, Reply reply) {
         FoundCells found = reply.response().getFoundCells();
         List<ContentCell> copies = new ArrayList<>();
         for (int index = 0; index < found.getKeyIndexesCount(); index++) {

@@ -1,4 +1,4 @@
-/** Background work that restores content replicas: catch-up, anti-entropy, scrubbing and handoff. */
+/** Work that restores content replicas: catch-up, anti-entropy, scrubbing, handoff, and the merge before a recovery. */
 @NullMarked
 package dev.packtable.cluster.repair;
 
