@@ -1,9 +1,39 @@
-# A detach ends the `object_token` of a running callback
+# A detach or a GC ended the `object_token` of a running callback
 
-This bug is open, and no fix has been tried.
+- **Found by:** a model tester of the store (the detach), and a model's checker of recorded requests (the GC).
+- **Symptom:** After a detach, the token's reads got 404, and the write committed in the new pool with the callback's verdict.
+  After a branch deletion and a GC they got 503, which the docs had come to excuse.
+- **Cause:** The quarantine is stored in the pool of the push's snapshot and refers to its object numbers. A detach deleted its cell,
+  the token was looked up only in the current pool, and GC did not know of quarantines.
 
-- **Found by:** a model tester of the store.
-- **Symptom:** After a detach, the token's reads get 404. The write continues in the new pool with the callback's verdict.
-- **Cause:** The quarantine is stored in the former pool, and the token's reads look only in the current one.
-- **Possible fix:** A detach could wait for the repository's quarantines, which last about 11 s at most.
-- **Test:** `PreReceiveTest.objectTokenSurvivesDetach` is expected to fail.
+## Fix
+
+- The token names the quarantine's pool and member, and the repository's `created_as`, which binds it to that repository. A detach
+  keeps the cell. A pool without members is not deleted while it has an open quarantine.
+- GC's second mark includes what open quarantines borrow, their delta bases, and all that those reach. The cell's write is conditional
+  on the epoch and records a rescue, like a commit. Both set the garbage flag again, since the push may be rejected.
+- A delta whose base is dead already is copied whole.
+- If the repository has moved, or GC has removed a needed object, before the cell is written, the push makes another attempt. The
+  callback has not been called by then.
+- Front ends of 0.2.0 refuse the longer ID, so it is issued from cluster version 3. Before that, the push reads the repository after the
+  callback, and gets 503 if it has moved.
+
+## Rejected
+
+| Option | Why not |
+| --- | --- |
+| A detach waits for quarantines | A callback can take 10 s and a push pause lasts 5 s, so constant pushes would starve it. |
+| Only refuse the write | Safe, but valid pushes and reads would fail. |
+| Keep all that the repository reached at the push's start | A requested GC would keep a deleted secret that no push needs. |
+
+## Cost
+
+- One more metadata read for each read with the token and for each GC that finds garbage. Before version 3, one more for each callback.
+  None was timed.
+- After a front end fails during a callback, GC keeps that push's objects for up to 30 s. If the repository is detached before its next
+  push, the cell stays until its pool is deleted.
+- A front end whose clock is wrong by 30 s does not keep the objects, and the token's reads then get 503.
+
+The token does not follow a rename. The write then gets 503, unless the repository has its name back when the callback answers.
+
+**Tests:** `QuarantineTest`, `PreReceiveTest.objectTokenSurvivesDetach` and `tokenReadsBranchThatIsDeletedAndCollectedDuringCallback`.

@@ -5,8 +5,8 @@
   `%(describe)`.
 - **Cause:** The quarantine relied on the current refs for objects outside the pack. `%(describe)` used the commit graph,
   which lacks pushed commits.
-- **Fix:** The quarantine lists all that the new refs reach in the pool, and a read gets 503 once GC has removed any of it.
+- **Fix:** The quarantine lists all that the new refs reach in the pool, and [GC keeps that](object-token-after-detach.md).
   `Ancestry` walks pushed commits by their parents.
 - **Cost:** With a callback, each push computes and stores one reachability bitmap.
-- **Tests:** `PreReceiveTest.tokenReadsBranchThatIsDeletedDuringCallbackUntilGc` and
+- **Tests:** `PreReceiveTest.tokenReadsBranchThatIsDeletedAndCollectedDuringCallback` and
   `tokenReadsArchiveThatDescribesPushedCommit`.

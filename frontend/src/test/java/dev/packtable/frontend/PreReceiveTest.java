@@ -236,19 +236,26 @@ final class PreReceiveTest extends FrontendTestBase {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
     void objectTokenSurvivesDetach() throws Exception {
+        frontend.callApi("POST", "/repositories", "{'name':'user/app','fork_of':'acme/app'}")
+                .assertStatus(201);
+        String newId = commitFile("file", "pushed");
         List<String> answers = new CopyOnWriteArrayList<>();
         inspection = () -> {
-            answers.add(readFile(getObjectToken(), tipId, "README"));
-            frontend.callApi("POST", APP + "/-/maintenance", "{'tasks':['detach']}")
-                    .assertStatus(200);
-            return answers.add(readFile(getObjectToken(), tipId, "README"));
+            for (int i = 0; i < 2; i++) {
+                frontend.callApi("POST", APP + "/-/maintenance", "{'tasks':['detach','gc']}")
+                        .assertStatus(200);
+                answers.add(readFile(getObjectToken(), newId, "file"));
+                answers.add(readFile(getObjectToken(), tipId, "README"));
+            }
+            return frontend.callApi(getObjectToken(), "GET", "/repositories/user/app/-/objects/" + newId, "")
+                    .assertStatus(404);
         };
 
-        createTopicBranch().assertStatus(200);
+        pushAll();
 
-        KnownIssue.assertFixed("404", () -> assertThat(answers.getLast()).isEqualTo(answers.getFirst()));
+        assertThat(answers).containsExactly("pushed", "first\n", "pushed", "first\n");
+        assertThat(readFile(getObjectToken(), tipId, "README")).isEqualTo("404");
     }
 
     @Test
@@ -274,7 +281,7 @@ final class PreReceiveTest extends FrontendTestBase {
     }
 
     @Test
-    void tokenReadsBranchThatIsDeletedDuringCallbackUntilGc() throws Exception {
+    void tokenReadsBranchThatIsDeletedAndCollectedDuringCallback() throws Exception {
         String newId = commitFile("directory/file", "content");
         runGit("-C work push " + frontend.getGitUrl() + " main:topic");
         RepositoryName name = new RepositoryName("acme/app");
@@ -298,7 +305,7 @@ final class PreReceiveTest extends FrontendTestBase {
                 APP + "/-/merge",
                 "{'ref':'refs/heads/main','old_id':'%s','revision':'topic','message':'m','author':{'name':'A','email':'a@example.com'}}"
                         .formatted(tipId));
-        assertThat(answers).containsExactly("content", "503");
+        assertThat(answers).containsExactly("content", "content");
     }
 
     @Test

@@ -159,7 +159,7 @@ public final class TokenSigner {
             case "sub", PERMISSION_CLAIM -> value instanceof String;
             case "aud" -> value instanceof String || isStringList(value);
             case REPOSITORIES_CLAIM -> isStringList(value);
-            case QUARANTINE_CLAIM -> value instanceof String id && id.matches("[0-9a-f]{32}");
+            case QUARANTINE_CLAIM -> value instanceof String id && id.matches("[0-9a-f]{32}|[0-9a-f]{96}");
             default -> true;
         };
     }

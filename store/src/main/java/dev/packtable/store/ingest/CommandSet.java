@@ -116,16 +116,16 @@ final class CommandSet {
         }
     }
 
-    /** Asks the caller's policy, the first time only. */
+    /** Asks the caller's policy, unless an earlier attempt has its verdict. */
     void applyPolicy(Supplier<PendingPush> push) {
         if (!isPolicyApplied && !pending.isEmpty()) {
-            isPolicyApplied = true;
             try {
                 request.policy().findRejections(push.get()).forEach(rejections::putIfAbsent);
             } catch (StaleSnapshotException e) {
                 // Another attempt would commit without a verdict.
                 throw new UnavailableException(String.valueOf(e.getMessage()), e);
             }
+            isPolicyApplied = true;
             removeRejected();
         }
     }

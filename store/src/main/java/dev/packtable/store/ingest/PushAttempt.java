@@ -46,7 +46,7 @@ record PushAttempt(
         CommandSet commands = new CommandSet(retry.commands());
         try {
             return applyCommands(commands, retry);
-        } catch (StaleSnapshotException _) {
+        } catch (StaleSnapshotException | QuarantineWriter.ConflictException _) {
             return Retry.fromStart(commands, /* isFirst= */ false);
         }
     }

@@ -54,7 +54,8 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
                 packIndex.getSentEntries().stream()
                         .mapToLong(packIndex.getPack()::getObjectSize)
                         .summaryStatistics(),
-                () -> QuarantinedPack.write(snapshot.state(), packIndex.getPack(), findBorrowed(history))));
+                () -> new QuarantineWriter(snapshot.state(), packIndex.getPack(), match.duplicates())
+                        .write(() -> computeReachable(history))));
         if (commands.hasRejections()) {
             // A creation can depend on a rejected deletion, for its name or its space.
             commands.checkAgainst(snapshot.state());
@@ -77,11 +78,6 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
             new AdoptedObjectChecker(snapshot.getPool(), packIndex.getPack(), match, history, defects)
                     .checkObjects(adopted);
         }
-    }
-
-    /** Returns what the new refs reach outside the pack. The repository itself can stop reaching it at any time. */
-    private RoaringBitmap findBorrowed(PushedHistory history) {
-        return RoaringBitmap.andNot(computeReachable(history), match.duplicates());
     }
 
     /** Returns the objects of the pool that the new refs reach. */

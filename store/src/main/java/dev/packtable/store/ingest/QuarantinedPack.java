@@ -1,14 +1,11 @@
 package dev.packtable.store.ingest;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.GitObject;
-import dev.packtable.store.PendingPush;
 import dev.packtable.store.chunk.ChunkAddress;
-import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Payload;
+import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
@@ -18,19 +15,15 @@ import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
-import dev.packtable.table.KeyRange;
-import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.UnavailableException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.util.io.ByteBufferInputStream;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +34,6 @@ import org.roaringbitmap.RoaringBitmap;
  * so nothing else can find them. Thread-safe.
  */
 public final class QuarantinedPack implements DeltaSource {
-    private static final int MAX_ENTRY_COUNT = 100_000;
-    private static final int MAX_PAYLOAD_BYTES = 256 << 20;
-
-    /** The age at which the cell of a front end that has died is deleted by the next push. */
-    private static final Duration MAX_AGE = Duration.ofMinutes(10);
-
     private final Pool pool;
     private final Index index;
 
@@ -57,56 +44,32 @@ public final class QuarantinedPack implements DeltaSource {
         this.index = index;
     }
 
-    static Optional<PendingPush.Quarantine> write(RepositoryState state, SpooledPack pack, RoaringBitmap borrowed) {
-        long payloadBytes = IntStream.range(0, pack.getEntryCount())
-                .mapToLong(entry -> pack.getEntry(entry).payload().deflated().remaining())
-                .sum();
-        if (pack.getEntryCount() > MAX_ENTRY_COUNT || payloadBytes > MAX_PAYLOAD_BYTES) {
+    /** Returns nothing unless {@code text} names an open quarantine of this repository, in any pool that it has been in. */
+    public static Optional<QuarantinedPack> read(RepositoryState state, String text) {
+        QuarantineId id = QuarantineId.parse(text, state);
+        if (!id.createdAs().equals(state.getCreatedAs())) {
             return Optional.empty();
         }
-        Pool pool = state.getPool();
-        QuarantineRecord.Builder record = QuarantineRecord.newBuilder().setBorrowed(Codecs.encodeBitmap(borrowed));
-        ByteBuffer payloads = pool.getScratch().allocate((int) payloadBytes);
-        for (int i = 0; i < pack.getEntryCount(); i++) {
-            DeltaSource.Entry entry = pack.getEntry(i);
-            record.addEntriesBuilder()
-                    .setId(Codecs.encodeId(pack.getId(i)))
-                    .setType(pack.getType(i))
-                    .setObjectSize(pack.getObjectSize(i))
-                    .setBaseKey(entry.baseKey())
-                    .setInflatedSize(entry.payload().inflatedSize())
-                    .setOffset(payloads.position())
-                    .setLength(entry.payload().deflated().remaining());
-            payloads.put(entry.payload().deflated().duplicate());
-        }
-        ChunkWriter writer = pool.createChunkWriter();
-        StoredValue value = writer.writeValue(
-                record.setPayloads(writer.writeValue(UnsafeByteOperations.unsafeWrap(payloads.flip())))
-                        .build()
-                        .toByteString());
-        writer.flush();
-        Handle handle = new Handle(
-                state,
-                pool.getRuntime().getEpochMillis(),
-                pool.getRuntime().getRandom().nextLong());
-        pool.getMetadata()
-                .write(pool.getId(), List.of(), List.of(new Mutation.Put(handle.getKey(), value.toByteString())));
-        return Optional.of(handle);
+        return state.getPool()
+                .getPools()
+                .read(id.member().pool(), RangeQuery.ofKey(id.getKey()))
+                .flatMap(read -> read.cells()
+                        .find(PoolCell.QUARANTINE, id.member().member(), id.epochMillis(), id.nonce())
+                        .map(cell -> open(read.pool(), PoolCell.QUARANTINE.decode(cell))));
     }
 
-    /** Returns nothing unless {@code id} names an open quarantine of this repository. */
-    public static Optional<QuarantinedPack> read(RepositoryState state, String id) {
-        Pool pool = state.getPool();
-        Handle handle =
-                new Handle(state, HexFormat.fromHexDigitsToLong(id, 0, 16), HexFormat.fromHexDigitsToLong(id, 16, 32));
-        return pool.getMetadata().read(pool.getId(), RangeQuery.ofKey(handle.getKey())).listAll().stream()
-                .findFirst()
-                .map(PoolCell.QUARANTINE::decode)
-                .map(value -> new QuarantinedPack(
-                        pool, pool.getCaches().derived().get(new IndexKey(value), () -> readIndex(pool, value))))
-                .map(QuarantinedPack::requireComplete);
+    private static QuarantinedPack open(Pool pool, StoredValue value) {
+        return new QuarantinedPack(
+                        pool, pool.getCaches().derived().get(new IndexKey(value), () -> readIndex(pool, value)))
+                .requireComplete();
     }
 
+    /** Returns the pool of the borrowed objects. The repository may have left it. */
+    public Pool getPool() {
+        return pool;
+    }
+
+    /** GC keeps the borrowed objects only for a limited time, by its own clock. */
     private QuarantinedPack requireComplete() {
         if (RoaringBitmap.intersects(pool.getDead(), index.borrowed())) {
             throw createRemovalError();
@@ -118,9 +81,10 @@ public final class QuarantinedPack implements DeltaSource {
         return new UnavailableException("GC removed objects of the pool during the push");
     }
 
-    /** Returns whether the pushed refs reach an object of the pool that the pack does not have. */
-    public boolean isBorrowed(int number) {
-        return index.borrowed().contains(number);
+    /** Returns those of {@code ids} that the pushed refs reach in the pool, and that the pack does not have. */
+    public Map<ObjectId, NumberedObject> findBorrowed(Collection<ObjectId> ids) {
+        return pool.getIndex()
+                .find(pool.getId(), ids, number -> index.borrowed().contains(number) && pool.isLive(number));
     }
 
     public Optional<GitObject> findObject(ObjectId id) {
@@ -152,7 +116,7 @@ public final class QuarantinedPack implements DeltaSource {
         if (!pool.isStored(SpooledPack.toNumber(key))) {
             throw createRemovalError();
         }
-        return new PoolObjects(pool).readContent(SpooledPack.toNumber(key));
+        return pool.callRelocating(current -> new PoolObjects(current).readContent(SpooledPack.toNumber(key)));
     }
 
     private static Index readIndex(Pool pool, StoredValue value) {
@@ -180,31 +144,6 @@ public final class QuarantinedPack implements DeltaSource {
         public InputStream openStream() {
             return new ByteBufferInputStream(
                     new ContentReader(pack, pack.pool.getScratch()).read(entry).duplicate());
-        }
-    }
-
-    private record Handle(RepositoryState state, long epochMillis, long nonce) implements PendingPush.Quarantine {
-        @Override
-        public String getId() {
-            return HexFormat.of().toHexDigits(epochMillis) + HexFormat.of().toHexDigits(nonce);
-        }
-
-        @Override
-        public void close() {
-            long member = state.getId().member();
-            KeyRange abandoned = new KeyRange(
-                    PoolCell.QUARANTINE.getKey(member),
-                    PoolCell.QUARANTINE.getKey(member, Math.max(0, epochMillis - MAX_AGE.toMillis())));
-            state.getPool()
-                    .getMetadata()
-                    .write(
-                            state.getId().pool(),
-                            List.of(),
-                            List.of(Mutation.deleteKey(getKey()), Mutation.deleteRange(abandoned)));
-        }
-
-        ByteString getKey() {
-            return PoolCell.QUARANTINE.getKey(state.getId().member(), epochMillis, nonce);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.packtable.store.maintenance;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.RepositoryVersion;
 import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.graph.Graph;
@@ -81,14 +82,24 @@ final class GarbageCollector {
         });
     }
 
-    /** An object pushed since the start stays live even if no ref reaches it, so all that it reaches must stay too. */
+    /** An object pushed since the start stays live even if no ref reaches it, so all that it reaches must stay too. The same holds for what an open quarantine needs. */
     private void markNewObjects(RoaringBitmap initialObjects) {
         Pool pool = initialPool.refresh();
         RoaringBitmap unmarked = RoaringBitmap.andNot(pool.listLiveNumbers(), RoaringBitmap.or(initialObjects, marked));
+        RoaringBitmap quarantined = RoaringBitmap.andNot(OpenQuarantines.readRoots(pool), marked);
+        // If the pending push is rejected, these objects need another GC.
+        if (!quarantined.isEmpty()
+                && !new PoolWrite(pool)
+                        .add(PoolCell.GARBAGE.createPut(ByteString.EMPTY))
+                        .tryCommit()) {
+            throw new PreemptedException();
+        }
+        unmarked.or(quarantined);
         Graph graph = new Graph(pool);
         graph.forEachNode(pool.filterGraphObjects(unmarked), node -> graph.addReachable(marked, node));
         unmarked.andNot(marked);
         marked.or(new TreeWalker(pool).walk(pool.filterByType(unmarked, type -> type == OBJ_TREE), Integer.MAX_VALUE));
+        marked.or(quarantined);
     }
 
     private static StoredValue condemn(Pool pool, RoaringBitmap garbage, List<Mutation> otherMutations) {

@@ -73,8 +73,12 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
             return true;
         }
         if (read.cells().list(PoolCell.REPOSITORY).isEmpty()) {
-            deletePool(read.pool());
-            return true;
+            // A callback may still read the quarantine of a repository that was detached.
+            boolean isUnused = OpenQuarantines.listCells(read.pool()).isEmpty();
+            if (isUnused) {
+                deletePool(read.pool());
+            }
+            return isUnused;
         }
         if (read.cells().list(PoolCell.GARBAGE).isEmpty()
                 && !read.pool().getManifest().getEpoch().hasCondemned()) {

@@ -105,9 +105,9 @@ public final class PoolCell<T> {
     /** Written by a sweep. The next sweep makes its version the write floor. */
     public static final PoolCell<ByteString> SWEEP = define('x', bytes -> bytes, bytes -> bytes, null);
 
-    /** The kinds whose suffix starts with a member. */
+    /** The kinds whose suffix starts with a member, except {@link #QUARANTINE}, which outlasts a detach. */
     public static final List<PoolCell<?>> MEMBER_KINDS =
-            List.of(REPOSITORY, REF, REF_LOG, LARGE_REF_LOG, REF_LOG_ARCHIVE, SETTINGS_CHANGE, SIZE, QUARANTINE);
+            List.of(REPOSITORY, REF, REF_LOG, LARGE_REF_LOG, REF_LOG_ARCHIVE, SETTINGS_CHANGE, SIZE);
 
     private final ByteString prefix;
     private final Function<ByteString, T> decoder;

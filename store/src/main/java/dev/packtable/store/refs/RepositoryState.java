@@ -278,6 +278,11 @@ public final class RepositoryState {
 
     /** Starts a write that deletes all cells of this repository. */
     public PoolWrite startRemoval() {
+        return startMove().add(Mutation.deleteRange(PoolCell.QUARANTINE.getRange(id.member())));
+    }
+
+    /** Like {@link #startRemoval}, but keeps the quarantines, which running callbacks still read. */
+    public PoolWrite startMove() {
         PoolWrite write =
                 startWrite().put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY).add(PushPause.createDeletion(this));
         for (PoolCell<?> kind : PoolCell.MEMBER_KINDS) {

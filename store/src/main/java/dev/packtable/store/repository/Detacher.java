@@ -141,7 +141,7 @@ record Detacher(
                 .setName(record.getName())
                 .setMovedTo(copyId.toBytes())
                 .build();
-        PoolWrite move = source.startRemoval()
+        PoolWrite move = source.startMove()
                 .requireNoneNewer(PoolCell.REF.getRange(source.getId().member()))
                 .add(source.replaceRecord(pointer));
         EventMarks.markDetach(move, source, copyId);

@@ -25,7 +25,6 @@ import dev.packtable.store.pack.FetchPlanner;
 import dev.packtable.store.pack.Negotiation;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.DanglingReferenceException;
-import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.refs.PushPause;
@@ -40,6 +39,7 @@ import dev.packtable.table.UnknownOutcomeException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -183,20 +183,22 @@ record TableRepository(
     @Override
     public Map<ObjectId, GitObject> findObjects(Collection<ObjectId> ids) {
         if (quarantine == null) {
-            return StoredObject.createAll(state.getPool(), ids, state.findReachable(ids));
+            return findPublishedObjects(ids);
         }
-        Pool pool = state.getPool();
-        Map<ObjectId, GitObject> found = StoredObject.createAll(
-                pool,
-                ids,
-                pool.getIndex()
-                        .find(
-                                pool.getId(),
-                                ids,
-                                number -> state.getReachable().contains(number)
-                                        || (quarantine.isBorrowed(number) && pool.isLive(number))));
-        ids.forEach(id -> quarantine.findObject(id).ifPresent(object -> found.putIfAbsent(id, object)));
+        Map<ObjectId, GitObject> found = new HashMap<>();
+        ids.forEach(id -> quarantine.findObject(id).ifPresent(object -> found.put(id, object)));
+        found.putAll(
+                StoredObject.createAll(quarantine.getPool(), ids, quarantine.findBorrowed(listMissing(ids, found))));
+        found.putAll(findPublishedObjects(listMissing(ids, found)));
         return found;
+    }
+
+    private Map<ObjectId, GitObject> findPublishedObjects(Collection<ObjectId> ids) {
+        return StoredObject.createAll(state.getPool(), ids, state.findReachable(ids));
+    }
+
+    private static List<ObjectId> listMissing(Collection<ObjectId> ids, Map<ObjectId, GitObject> found) {
+        return ids.stream().filter(id -> !found.containsKey(id)).toList();
     }
 
     @Override

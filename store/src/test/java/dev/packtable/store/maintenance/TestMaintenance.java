@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.StoreFixture;
+import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.Pools;
 import dev.packtable.store.pool.SegmentEntry;
@@ -18,19 +19,30 @@ public final class TestMaintenance {
     private TestMaintenance() {}
 
     static PoolMaintenance create(StoreFixture fixture) {
+        return create(fixture, fixture.getMemberId(UPSTREAM).pool());
+    }
+
+    private static PoolMaintenance create(StoreFixture fixture, PoolId pool) {
         Pools pools = fixture.createPools();
         StoreRuntime runtime = pools.getRuntime();
         var deletions = new DeletionQueue(
                 fixture.chunks, Duration.ofHours(1), new BackgroundTasks(runtime), /* heapBytes= */ 0);
         return new PoolMaintenance(
-                pools,
-                runtime,
-                fixture.getMemberId(UPSTREAM).pool(),
-                new Compactor(new MemoryBudget(runtime.getMemory()), deletions));
+                pools, runtime, pool, new Compactor(new MemoryBudget(runtime.getMemory()), deletions));
     }
 
     public static void compactWhileDue(StoreFixture fixture) {
         create(fixture).compactWhileDue(Runnable::run);
+    }
+
+    public static void collectIfDue(StoreFixture fixture, PoolId pool) {
+        create(fixture, pool).collectIfDue();
+    }
+
+    /** Runs GC, but leaves the dead objects stored. */
+    public static void declareGarbageDead(StoreFixture fixture) {
+        PoolId pool = fixture.getMemberId(UPSTREAM).pool();
+        new GarbageCollector(fixture.createPools().readOrThrow(pool).pool()).collect();
     }
 
     /** The second pass deletes what was garbage before the first. */

@@ -206,11 +206,12 @@ final class PushOperation extends Operation {
     private Map<String, String> applyPolicy(RepositoryStore store, PendingPush push) {
         List<RefCommand> commands = push.commands();
         checkInvariant(policyCommands == null, "the policy ran twice");
-        policyCommands = commands;
         context.faults().simulateTransfer("push policy");
-        if (random.nextBoolean(0.1)) {
-            push.quarantine().get().ifPresent(quarantine -> checkQuarantine(store, quarantine));
-        }
+        // If this throws, the next attempt applies the policy.
+        Optional<PendingPush.Quarantine> quarantine =
+                random.nextBoolean(0.1) ? push.quarantine().get() : Optional.empty();
+        policyCommands = commands;
+        quarantine.ifPresent(opened -> checkQuarantine(store, opened));
         return commands.stream()
                 .map(RefCommand::name)
                 .filter(vetoedRefNames::contains)

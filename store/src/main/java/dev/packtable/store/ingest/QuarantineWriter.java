@@ -1,0 +1,184 @@
+package dev.packtable.store.ingest;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.packtable.store.PendingPush;
+import dev.packtable.store.StaleSnapshotException;
+import dev.packtable.store.chunk.ChunkWriter;
+import dev.packtable.store.format.ContentReader;
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.format.Payload;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.proto.QuarantineRecord;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.table.KeyRange;
+import dev.packtable.table.Mutation;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Stores the {@link QuarantinedPack} of a push. While it is open, GC keeps the objects of the pool that it needs.
+ *
+ * @param duplicates the objects of the pool that {@code pack} has too
+ */
+record QuarantineWriter(RepositoryState state, SpooledPack pack, RoaringBitmap duplicates) {
+    private static final int MAX_ENTRY_COUNT = 100_000;
+    private static final int MAX_PAYLOAD_BYTES = 256 << 20;
+    private static final int MIN_CLUSTER_VERSION_OF_LONG_ID = 3;
+
+    /** The age at which the cell of a front end that has died is deleted by the next push. */
+    private static final Duration MAX_AGE = Duration.ofMinutes(10);
+
+    /** The snapshot of the push became stale before its policy had a quarantine, so the next attempt applies the policy. */
+    static final class ConflictException extends RuntimeException {
+        ConflictException(StaleSnapshotException cause) {
+            super(cause);
+        }
+    }
+
+    /** {@code reachable} computes what the new refs reach in the pool. Returns nothing if the pack is too large. */
+    Optional<PendingPush.Quarantine> write(Supplier<RoaringBitmap> reachable) {
+        if (pack.getEntryCount() > MAX_ENTRY_COUNT) {
+            return Optional.empty();
+        }
+        try {
+            return writePack(reachable.get());
+        } catch (StaleSnapshotException e) {
+            throw new ConflictException(e);
+        }
+    }
+
+    private Optional<PendingPush.Quarantine> writePack(RoaringBitmap reachable) {
+        Pool pool = state.getPool();
+        ContentReader reader = pack.createReader();
+        Map<Integer, DeltaSource.Entry> wholeEntries = new HashMap<>();
+        long payloadBytes = 0;
+        for (int i = 0; i < pack.getEntryCount(); i++) {
+            // GC cannot keep a delta base that is dead already.
+            if (isThinDelta(i) && !pool.isLive(getBaseNumber(i))) {
+                wholeEntries.put(
+                        i,
+                        new DeltaSource.Entry(DeltaSource.NO_BASE, Payload.deflate(reader.read(i), pool.getScratch())));
+            }
+            payloadBytes += wholeEntries
+                    .getOrDefault(i, pack.getEntry(i))
+                    .payload()
+                    .deflated()
+                    .remaining();
+            if (payloadBytes > MAX_PAYLOAD_BYTES) {
+                return Optional.empty();
+            }
+        }
+        QuarantineRecord.Builder record = QuarantineRecord.newBuilder()
+                .setBorrowed(Codecs.encodeBitmap(RoaringBitmap.andNot(reachable, duplicates)));
+        ByteBuffer payloads = pool.getScratch().allocate((int) payloadBytes);
+        for (int i = 0; i < pack.getEntryCount(); i++) {
+            DeltaSource.Entry entry = wholeEntries.getOrDefault(i, pack.getEntry(i));
+            record.addEntriesBuilder()
+                    .setId(Codecs.encodeId(pack.getId(i)))
+                    .setType(pack.getType(i))
+                    .setObjectSize(pack.getObjectSize(i))
+                    .setBaseKey(entry.baseKey())
+                    .setInflatedSize(entry.payload().inflatedSize())
+                    .setOffset(payloads.position())
+                    .setLength(entry.payload().deflated().remaining());
+            payloads.put(entry.payload().deflated().duplicate());
+        }
+        ChunkWriter writer = pool.createChunkWriter();
+        StoredValue value = writer.writeValue(
+                record.setPayloads(writer.writeValue(UnsafeByteOperations.unsafeWrap(payloads.flip())))
+                        .build()
+                        .toByteString());
+        writer.flush();
+        return Optional.of(writeCell(value, reachable));
+    }
+
+    /** Like a commit, this write either precedes the second mark of a GC or records a rescue. */
+    private Handle writeCell(StoredValue value, RoaringBitmap reachable) {
+        RepositoryState current = state;
+        for (Backoff backoff = new Backoff(pack.getRuntime(), "the push"); ; backoff.awaitRetry()) {
+            QuarantineId id = new QuarantineId(
+                    pack.getRuntime().getEpochMillis(),
+                    pack.getRuntime().getRandom().nextLong(),
+                    state.getId(),
+                    state.getCreatedAs());
+            PoolWrite write = current.startWrite()
+                    .put(id.getKey(), value.toByteString())
+                    .rescue(() -> computeRequired(reachable));
+            if (current.getPool().getManifest().getEpoch().hasCondemned()) {
+                // If the push is rejected, the rescued objects need another GC.
+                write.add(PoolCell.GARBAGE.createPut(ByteString.EMPTY));
+            }
+            if (write.tryCommit()) {
+                return new Handle(
+                        state, id, state.getPool().getMetadata().getClusterVersion() < MIN_CLUSTER_VERSION_OF_LONG_ID);
+            }
+            current = current.refresh();
+            RoaringBitmap removed = RoaringBitmap.andNot(
+                    current.getPool().getDead(), state.getPool().getDead());
+            if (!removed.isEmpty() && RoaringBitmap.intersects(removed, computeRequired(reachable))) {
+                throw new StaleSnapshotException("GC removed objects of the pool during the push");
+            }
+        }
+    }
+
+    /** Returns {@code reachable}, the live delta bases and all that those reach. */
+    private RoaringBitmap computeRequired(RoaringBitmap reachable) {
+        List<NumberedObject> bases = IntStream.range(0, pack.getEntryCount())
+                .filter(entry -> isThinDelta(entry) && state.getPool().isLive(getBaseNumber(entry)))
+                .mapToObj(entry -> new NumberedObject(getBaseNumber(entry), pack.getType(entry)))
+                .toList();
+        RoaringBitmap required = reachable.clone();
+        new Graph(state.getPool()).addReachable(required, bases);
+        return required;
+    }
+
+    private boolean isThinDelta(int entry) {
+        return pack.getBaseKey(entry) < DeltaSource.NO_BASE;
+    }
+
+    private int getBaseNumber(int entry) {
+        return SpooledPack.toNumber(pack.getBaseKey(entry));
+    }
+
+    private record Handle(RepositoryState state, QuarantineId id, boolean hasShortId)
+            implements PendingPush.Quarantine {
+        @Override
+        public String getId() {
+            return id.format(hasShortId);
+        }
+
+        @Override
+        public void close() {
+            long member = state.getId().member();
+            KeyRange abandoned = new KeyRange(
+                    PoolCell.QUARANTINE.getKey(member),
+                    PoolCell.QUARANTINE.getKey(member, Math.max(0, id.epochMillis() - MAX_AGE.toMillis())));
+            state.getPool()
+                    .getMetadata()
+                    .write(
+                            state.getId().pool(),
+                            List.of(),
+                            List.of(Mutation.deleteKey(id.getKey()), Mutation.deleteRange(abandoned)));
+            if (hasShortId) {
+                // After a detach, a short ID opens nothing. This then throws, so that the verdict is not used.
+                state.refresh();
+            }
+        }
+    }
+}

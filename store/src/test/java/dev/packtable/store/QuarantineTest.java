@@ -1,0 +1,251 @@
+package dev.packtable.store;
+
+import static dev.packtable.store.MaintenanceTask.DETACH;
+import static dev.packtable.store.MaintenanceTask.GC;
+import static dev.packtable.store.StoreFixture.MAIN;
+import static dev.packtable.store.StoreFixture.UPDATED;
+import static dev.packtable.store.StoreFixture.UPSTREAM;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.layout.TestPack;
+import dev.packtable.store.maintenance.TestMaintenance;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.memory.InMemoryMetadataTable;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Maintenance beside a push whose policy reads its quarantine. */
+class QuarantineTest {
+    private static final String TOPIC = "refs/heads/topic";
+    private static final String NEW_BRANCH = "refs/heads/new";
+    private static final String TEXT = TestHistory.createText(2);
+
+    private final TestHistory history = new TestHistory();
+    private ObjectId base;
+    private ObjectId topic;
+
+    /** Its file is pushed as a delta against that of {@link #topic}, which it does not reach. */
+    private ObjectId tip;
+
+    private Path directory;
+    private StoreFixture fixture;
+
+    @BeforeEach
+    void createFixture(@TempDir Path temporaryDirectory) throws IOException {
+        directory = temporaryDirectory;
+        fixture = new StoreFixture(directory, history);
+        base = history.createCommit(Map.of("a", TestHistory.createText(1)));
+        topic = history.createCommit(Map.of("b", TEXT), base);
+        tip = history.createCommit(Map.of("b", TEXT + "edit"), base);
+        fixture.push(UPSTREAM, MAIN, base);
+        fixture.push(UPSTREAM, TOPIC, topic);
+    }
+
+    @AfterEach
+    void closeStore() {
+        fixture.store.close();
+    }
+
+    @Test
+    void gcKeepsBorrowedObjectsOnlyWhileQuarantineIsOpen() throws IOException {
+        ObjectId child = history.createCommit(Map.of("c", "c"), topic);
+
+        push(
+                fixture.store.open(UPSTREAM),
+                child,
+                history.createThinPack(List.of(child), List.of(topic)),
+                Map.of(NEW_BRANCH, "no"),
+                id -> {
+                    collectTopic();
+                    assertReadable(id, child);
+                });
+
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(6);
+        TestMaintenance.collectIfDue(fixture, fixture.getMemberId(UPSTREAM).pool());
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
+    }
+
+    @Test
+    void gcKeepsDeltaBaseOfOpenQuarantine() throws IOException {
+        assertThat(pushTip(fixture.store, id -> {
+                    collectTopic();
+                    assertReadable(id, tip);
+                }))
+                .containsExactly(UPDATED);
+
+        fixture.assertCloneIsExact(UPSTREAM);
+    }
+
+    @Test
+    void poolThatDetachLeftIsDeletedAfterQuarantineIsClosed() throws IOException {
+        PoolId oldPool = fixture.getMemberId(UPSTREAM).pool();
+
+        assertThat(pushTip(fixture.store, id -> {
+                    fixture.runMaintenance(UPSTREAM, DETACH);
+                    TestMaintenance.collectIfDue(fixture, oldPool);
+                    assertReadable(id, tip);
+                }))
+                .containsExactly(UPDATED);
+
+        TestMaintenance.collectIfDue(fixture, oldPool);
+        assertThat(fixture.createPools().read(oldPool)).isEmpty();
+    }
+
+    @Test
+    void detachBeforeVersion3RefusesPendingPush() {
+        ((InMemoryMetadataTable) fixture.tables.metadata()).setClusterVersion(2);
+
+        assertThatThrownBy(() -> pushTip(fixture.store, id -> {
+                    assertThat(id).hasSize(32);
+                    assertReadable(id, tip);
+                    fixture.runMaintenance(UPSTREAM, DETACH);
+                }))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("detached");
+
+        assertThat(fixture.store.open(UPSTREAM).findRef(NEW_BRANCH)).isEmpty();
+    }
+
+    @Test
+    void quarantineIsReadableAfterDetachAtEachStepOfPush() throws IOException {
+        checkEachStepOfPush(() -> fixture.runMaintenance(UPSTREAM, DETACH), () -> {});
+    }
+
+    @Test
+    void quarantineIsReadableIfItsDeltaBaseDiesAtEachStepOfPush() throws IOException {
+        checkEachStepOfPush(
+                () -> {
+                    deleteTopic();
+                    TestMaintenance.declareGarbageDead(fixture);
+                },
+                () -> fixture.runMaintenance(UPSTREAM, GC));
+    }
+
+    @Test
+    void quarantineThatOpensAtEachStepOfGcIsReadable() throws IOException {
+        ObjectId child = history.createCommit(Map.of("c", "c"), topic);
+        byte[] pack = history.createThinPack(List.of(child), List.of(topic));
+        boolean hasMoreSteps = true;
+        for (int step = 0; hasMoreSteps; step++) {
+            resetFixture();
+            Repository repository = fixture.store.open(UPSTREAM);
+            fixture.push(UPSTREAM, TOPIC, ObjectId.zeroId());
+            try (var gc = new PausedOperation(
+                    fixture, step, store -> store.runMaintenance(UPSTREAM, Set.of(GC), ProgressListener.NONE))) {
+                hasMoreSteps = gc.wasPaused();
+
+                List<RefResult> results = push(repository, child, pack, Map.of(), id -> {
+                    gc.finish();
+                    assertReadable(id, child);
+                });
+
+                gc.finish();
+                assertThat(results.getFirst()).isIn(UPDATED, new RefResult.Rejected("missing necessary objects"));
+            }
+            fixture.assertCloneIsExact(UPSTREAM);
+        }
+    }
+
+    /** Runs {@code interruption} before each step. A push that then finds no delta base is refused before its policy. */
+    private void checkEachStepOfPush(Runnable interruption, Runnable callback) throws IOException {
+        int readCount = 0;
+        boolean hasMoreSteps = true;
+        for (int step = 0; hasMoreSteps; step++) {
+            resetFixture();
+            AtomicInteger callCount = new AtomicInteger();
+            try (var push = new PausedOperation(fixture, step, store -> {
+                try {
+                    assertThat(pushTip(store, id -> {
+                                callCount.incrementAndGet();
+                                callback.run();
+                                assertReadable(id, tip);
+                            }))
+                            .containsExactly(UPDATED);
+                    assertThat(callCount).hasValue(1);
+                } catch (InvalidRequestException e) {
+                    assertThat(e).hasMessageContaining("base");
+                    assertThat(callCount).hasValue(0);
+                }
+            })) {
+                hasMoreSteps = push.wasPaused();
+                interruption.run();
+                push.finish();
+            }
+            readCount += callCount.get();
+            fixture.assertCloneIsExact(UPSTREAM);
+        }
+        assertThat(readCount).isGreaterThan(5);
+    }
+
+    private void resetFixture() throws IOException {
+        closeStore();
+        createFixture(directory);
+    }
+
+    private void deleteTopic() {
+        assertDoesNotThrow(() -> fixture.push(UPSTREAM, TOPIC, ObjectId.zeroId()));
+    }
+
+    private void collectTopic() {
+        deleteTopic();
+        fixture.runMaintenance(UPSTREAM, GC);
+    }
+
+    private void assertReadable(String quarantineId, ObjectId commit) {
+        try (RepositoryStore cold = fixture.createColdStore()) {
+            Repository repository =
+                    cold.open(UPSTREAM).openQuarantine(quarantineId).orElseThrow();
+            for (ObjectId id : assertDoesNotThrow(() -> history.listReachable(List.of(commit)))) {
+                assertThat(repository.findObject(id).orElseThrow().openStream())
+                        .hasBinaryContent(assertDoesNotThrow(() -> history.readObject(id)));
+            }
+        }
+    }
+
+    private List<RefResult> pushTip(RepositoryStore store, Consumer<String> callback) throws IOException {
+        byte[] pack = new TestPack()
+                .addObject(OBJ_COMMIT, history.readObject(tip))
+                .addObject(OBJ_TREE, history.readObject(history.getTree(tip)))
+                .addDelta(history.createBlob(TEXT), TestPack.createDelta(TEXT.length(), 1, "edit".getBytes(UTF_8)))
+                .toBytes();
+        return push(store.open(UPSTREAM), tip, pack, Map.of(), callback);
+    }
+
+    /** Passes the ID of the open quarantine to {@code callback}. */
+    private static List<RefResult> push(
+            Repository repository,
+            ObjectId newId,
+            byte[] pack,
+            Map<String, String> rejections,
+            Consumer<String> callback)
+            throws IOException {
+        PushPolicy policy = push -> {
+            try (PendingPush.Quarantine quarantine = push.quarantine().get().orElseThrow()) {
+                callback.accept(quarantine.getId());
+            }
+            return rejections;
+        };
+        var command = new RefCommand(NEW_BRANCH, ObjectId.zeroId(), newId);
+        return repository.push(
+                new PushRequest(List.of(command), false, /* isAdmin= */ true, policy, "test"),
+                new ByteArrayInputStream(pack),
+                ProgressListener.NONE);
+    }
+}
