@@ -24,13 +24,7 @@ final class RefusalChecker {
     /** An interval in which {@code frontendIds} had to serve every request. */
     private record ServingInterval(long startNanos, long endNanos, List<String> frontendIds, boolean spansFaults) {
         boolean contains(Operation operation) {
-            // Maintenance waits for the pool's other maintenance without a deadline, so the client can give up on a
-            // running request.
-            boolean isAbandoned = spansFaults
-                    && operation.request() instanceof Request.RunMaintenance
-                    && operation.response().detail().contains("SocketTimeoutException");
-            return !isAbandoned
-                    && operation.startNanos() > startNanos
+            return operation.startNanos() > startNanos
                     && operation.endNanos() < endNanos
                     && frontendIds.contains(operation.parseFrontendId());
         }
@@ -52,7 +46,10 @@ final class RefusalChecker {
                 continue;
             }
             Outcome outcome = operation.response().outcome();
-            if (outcome.isUnavailable() && intervals.stream().anyMatch(interval -> interval.contains(operation))) {
+            if (outcome.isUnavailable()
+                    && intervals.stream()
+                            .anyMatch(interval -> interval.contains(operation)
+                                    && !(interval.spansFaults() && hasWaitedForMaintenance(operation)))) {
                 violations.add(new Violation(
                         Invariant.ONE_REPLICA_FAILS_NO_REQUEST,
                         "the request failed although a quorum existed",
@@ -101,6 +98,25 @@ final class RefusalChecker {
             }
         }
         return endNanos;
+    }
+
+    /**
+     * Returns whether the client gave up on maintenance that had to wait for other maintenance of its pool. That must have
+     * started earlier or have succeeded meanwhile, so that two calls which hang do not excuse each other.
+     */
+    private boolean hasWaitedForMaintenance(Operation operation) {
+        if (!(operation.request() instanceof Request.RunMaintenance abandoned
+                && operation.response().detail().contains("SocketTimeoutException"))) {
+            return false;
+        }
+        PoolLineage pools = new PoolLineage(history);
+        int poolId = pools.findPoolId(abandoned.repository(), operation.startNanos());
+        return history.stream()
+                .anyMatch(other -> other.request() instanceof Request.RunMaintenance maintenance
+                        && other.endNanos() > operation.startNanos()
+                        && (other.startNanos() < operation.startNanos()
+                                || (other.response().hasSucceeded() && other.endNanos() < operation.endNanos()))
+                        && pools.findPoolId(maintenance.repository(), other.startNanos()) == poolId);
     }
 
     private boolean hasCause(Operation preempted) {

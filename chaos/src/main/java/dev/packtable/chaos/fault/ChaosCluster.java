@@ -84,6 +84,14 @@ public final class ChaosCluster implements Closeable {
         return List.copyOf(idsByZone.values());
     }
 
+    /** Returns the IDs of the storage nodes in the zone of {@code id}. */
+    List<String> listZoneMembers(String id) throws IOException {
+        return listZones().stream()
+                .filter(zone -> zone.contains(id))
+                .findFirst()
+                .orElseThrow();
+    }
+
     List<String> listNodeIds() {
         return nodes.getNodes().stream().map(LocalCluster.Node::id).toList();
     }
@@ -121,7 +129,12 @@ public final class ChaosCluster implements Closeable {
 
     /** Throws if a node has exited by itself, or is not ready in time. */
     public void waitUntilReady() throws IOException {
-        for (LocalCluster.Node node : nodes.getNodes()) {
+        waitUntilReady(listNodeIds());
+    }
+
+    void waitUntilReady(List<String> ids) throws IOException {
+        for (String id : ids) {
+            LocalCluster.Node node = nodes.getNode(id);
             RestClient client = new RestClient(node.endpoint().withTimeout(Duration.ofSeconds(5)));
             Timing.waitUntil(
                     node.id() + " is ready", Probes.TIMEOUT, () -> client.isReady() || !nodes.isRunning(node.id()));
@@ -133,10 +146,27 @@ public final class ChaosCluster implements Closeable {
     public void waitUntilReplicated() throws IOException {
         waitForTablets(
                 "all tablets have 3 healthy replicas",
+                tablets -> tablets.valueStream().allMatch(ChaosCluster::isReplicated));
+    }
+
+    /** Like {@link #waitUntilReplicated}, and until each tablet has a replica in each zone. */
+    void waitForDistinctZones() throws IOException {
+        List<List<String>> zones = listZones();
+        waitForTablets(
+                "all tablets have a healthy replica in each zone",
                 tablets -> tablets.valueStream()
-                        .allMatch(tablet ->
-                                tablet.required("healthy_replica_count").asInt() == 3
-                                        && tablet.required("moving_to").isEmpty()));
+                        .allMatch(tablet -> isReplicated(tablet)
+                                && zones.stream()
+                                        .allMatch(zone -> zone.stream().anyMatch(id -> hasReplica(tablet, id)))));
+    }
+
+    private static boolean isReplicated(JsonNode tablet) {
+        return tablet.required("healthy_replica_count").asInt() == 3
+                && tablet.required("moving_to").isEmpty();
+    }
+
+    private static boolean hasReplica(JsonNode tablet, String id) {
+        return tablet.required("replicas").valueStream().map(JsonNode::asText).anyMatch(id::equals);
     }
 
     /** Waits until each tablet has three caught-up replicas. Tablets may still be moving to even out the load. */
@@ -183,10 +213,7 @@ public final class ChaosCluster implements Closeable {
     long readStoredBytes(String id) throws IOException {
         return readTablets()
                 .valueStream()
-                .filter(tablet -> tablet.required("replicas")
-                        .valueStream()
-                        .map(JsonNode::asText)
-                        .anyMatch(id::equals))
+                .filter(tablet -> hasReplica(tablet, id))
                 .mapToLong(tablet -> tablet.required("stored_bytes").asLong())
                 .sum();
     }
@@ -199,11 +226,15 @@ public final class ChaosCluster implements Closeable {
         return id;
     }
 
-    /** The launcher waits for the tablets to move without a limit of its own. */
     void removeNode(String id) throws IOException {
+        runRemoveNode(id);
+        waitUntilReplicated();
+    }
+
+    /** The launcher waits for the tablets to move without a limit of its own. */
+    void runRemoveNode(String id) throws IOException {
         Subprocess.of("timeout", 2 * Probes.TIMEOUT.toSeconds(), nodes.getExecutable())
                 .run("cluster", "remove-node", "--dir", nodes.getDirectory(), id);
-        waitUntilReplicated();
     }
 
     @Override

@@ -11,8 +11,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Damages the data directory of a stopped node, with no knowledge of its file formats. */
@@ -51,9 +54,31 @@ final class DiskDamage {
                 .limit(2)
                 .toList();
         for (Path file : files) {
-            try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-                channel.truncate(Math.max(0, channel.size() - random.nextInt(1, MAX_TRUNCATED_BYTES)));
-            }
+            removeLastBytes(file, random.nextInt(1, MAX_TRUNCATED_BYTES));
+        }
+    }
+
+    /**
+     * Removes a log-uniform number of bytes, up to all, from one file in each subdirectory. Names that differ only in
+     * digits are one kind of file, and each kind is equally likely.
+     */
+    static void truncateRandomFiles(Path directory, RandomGenerator random) throws IOException {
+        Map<Path, Map<String, List<Path>>> filesByDirectoryAndKind = listFiles(directory).stream()
+                .collect(Collectors.groupingBy(
+                        Path::getParent,
+                        TreeMap::new,
+                        Collectors.groupingBy(
+                                file -> file.getFileName().toString().replaceAll("\\d", ""))));
+        for (Map<String, List<Path>> filesByKind : filesByDirectoryAndKind.values()) {
+            List<Path> files = List.copyOf(filesByKind.values()).get(random.nextInt(filesByKind.size()));
+            Path file = files.get(random.nextInt(files.size()));
+            removeLastBytes(file, (long) Math.pow(2.0 * Files.size(file), random.nextDouble()));
+        }
+    }
+
+    private static void removeLastBytes(Path file, long byteCount) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.truncate(Math.max(0, channel.size() - byteCount));
         }
     }
 

@@ -50,6 +50,29 @@ final class DiskFaults {
         injection.restartNode(() -> DiskDamage.truncateNewestFiles(getDataDirectory(), random));
     }
 
+    void truncateFiles() throws IOException {
+        injection.restartNode(() -> DiskDamage.truncateRandomFiles(getDataDirectory(), random));
+    }
+
+    /**
+     * One node misses pushes, and the first node's copies of them are corrupted. The node with the only good copies stays
+     * down past the dead node timeout, while the other two run.
+     */
+    void killHolderOfLastGoodCopies() throws IOException {
+        List<Supplier<Response>> pushes = prepareImports();
+        List<List<String>> otherZones = listOtherZones();
+        List<String> holderIds = List.of(otherZones.getFirst().getFirst());
+        injection.restartNodes(List.of(otherZones.getLast().getFirst()), () -> {
+            startPushes(pushes).forEach(CompletableFuture::join);
+            cluster.killNodes(holderIds);
+            flipBits(0);
+        });
+        Timing.sleep(NodeConfigs.DEAD_NODE_TIMEOUT);
+        injection.awaitFaultDuration();
+        injection.awaitFaultDuration();
+        cluster.startNodes(holderIds);
+    }
+
     void fillDisks() throws IOException {
         fillDisks(storageIds.subList(0, random.nextInt(1, 3)), () -> {
             injection.awaitFaultDuration();
@@ -128,9 +151,7 @@ final class DiskFaults {
     void loseNodeWithReusedAddress() throws IOException {
         List<Supplier<Response>> pushes = prepareImports();
         List<CompletableFuture<Response>> responses = new ArrayList<>();
-        List<List<String>> otherZones = cluster.listZones().stream()
-                .filter(zone -> !zone.contains(injection.getNodeId()))
-                .toList();
+        List<List<String>> otherZones = listOtherZones();
         String deadId = otherZones.getFirst().getFirst();
         fillDisks(otherZones.getLast(), () -> {
             // A node that starts with a full disk votes, but its replicas may not catch up.
@@ -151,6 +172,12 @@ final class DiskFaults {
             });
         });
         responses.forEach(CompletableFuture::join);
+    }
+
+    private List<List<String>> listOtherZones() throws IOException {
+        return cluster.listZones().stream()
+                .filter(zone -> !zone.contains(injection.getNodeId()))
+                .toList();
     }
 
     private List<Supplier<Response>> prepareImports() throws IOException {

@@ -27,8 +27,16 @@ public enum Fault {
     FLIP_CHUNK_BITS,
     FLIP_BITS,
     TRUNCATE_LOGS,
+    TRUNCATE_FILES,
     DEAD_NODE,
     REPLACE_NODE,
+    DAMAGE_DURING_OUTAGE,
+    DAMAGE_DURING_PARTITION,
+    OUTAGE_DURING_PARTITION,
+    LAST_GOOD_COPY_DOWN,
+    FAULT_DURING_REPLACEMENT,
+    FAULTS_DURING_MOVES,
+    LOSE_ZONE_DURING_MOVES,
     SPLIT_TABLETS,
     OVERLOAD,
     KILL_FRONTENDS,
@@ -60,6 +68,8 @@ public enum Fault {
                     FLIP_CHUNK_BITS,
                     FLIP_BITS,
                     TRUNCATE_LOGS,
+                    TRUNCATE_FILES,
+                    LOSE_ZONE_DURING_MOVES,
                     SPLIT_TABLETS,
                     DEAD_NODE,
                     LOSE_NODE,
@@ -79,7 +89,13 @@ public enum Fault {
                     FLIP_CHUNK_BITS,
                     FLIP_BITS,
                     TRUNCATE_LOGS,
-                    REPLACE_NODE -> true;
+                    TRUNCATE_FILES,
+                    REPLACE_NODE,
+                    DAMAGE_DURING_OUTAGE,
+                    DAMAGE_DURING_PARTITION,
+                    LAST_GOOD_COPY_DOWN,
+                    FAULT_DURING_REPLACEMENT,
+                    FAULTS_DURING_MOVES -> true;
             default -> false;
         };
     }

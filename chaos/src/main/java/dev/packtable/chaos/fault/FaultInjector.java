@@ -4,6 +4,7 @@ import dev.packtable.chaos.record.HistoryFile;
 import dev.packtable.chaos.record.Request;
 import dev.packtable.chaos.record.Response;
 import dev.packtable.chaos.workload.Probes;
+import dev.packtable.testkit.process.Parallel;
 import dev.packtable.testkit.process.Timing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,11 +13,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Injects one fault at a time, and keeps the schedule within the fault model. Not thread-safe. */
+/** Injects faults, and keeps the schedule within the fault model. Not thread-safe. */
 public final class FaultInjector {
     private final ChaosCluster cluster;
     private final Probes probes;
@@ -49,32 +49,46 @@ public final class FaultInjector {
         if (fault.damagesDisk() && corruptNodeId != null) {
             Collections.swap(storageIds, 0, storageIds.indexOf(corruptNodeId));
         }
-        corruptNodeId = switch (fault) {
-            case FLIP_CHUNK_BITS, FLIP_BITS -> storageIds.getFirst();
-            case EMPTY_DISK, LOSE_ONLY_REACHABLE_NODE, REUSED_ADDRESS, REPLACE_NODE -> null;
-            default -> corruptNodeId;
-        };
         String frontendId = cluster.listFrontendIds()
                 .get(random.nextInt(cluster.getFrontends().size()));
         Injection injection = new Injection(cluster, probes, history, random, storageIds, frontendId);
-        List<String> nodeIds =
-                Stream.concat(storageIds.stream(), Stream.of(frontendId)).toList();
-        Supplier<Response> call = () -> {
-            try {
-                runFault(fault, injection);
-                return Response.OK;
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        };
         Request oneReplicaLoss = new Request.LoseOneReplica(cluster.listDefaultTimeoutFrontendIds());
+        Parallel.Task task = () -> runFault(fault, injection);
+        recordFault(fault, injection, fault.affectsOneReplica() ? () -> recordInterval(oneReplicaLoss, task) : task);
+    }
+
+    /** A fault inside another one need not leave a quorum, even if it affects only one replica. */
+    private void injectNestedFault(Fault fault, Injection injection) throws IOException {
+        recordFault(fault, injection, () -> runFault(fault, injection));
+    }
+
+    private void recordFault(Fault fault, Injection injection, Parallel.Task task) throws IOException {
+        switch (fault) {
+            case FLIP_CHUNK_BITS, FLIP_BITS, LAST_GOOD_COPY_DOWN -> corruptNodeId = injection.getNodeId();
+            case EMPTY_DISK, LOSE_ONLY_REACHABLE_NODE, REUSED_ADDRESS, REPLACE_NODE -> corruptNodeId = null;
+            default -> {}
+        }
+        List<String> nodeIds = Stream.concat(injection.storageIds().stream(), Stream.of(injection.frontendId()))
+                .toList();
         try {
-            history.recordOperation(
-                    "test",
-                    new Request.InjectFault(fault.name(), nodeIds),
-                    fault.affectsOneReplica() ? () -> history.recordOperation("test", oneReplicaLoss, call) : call);
+            recordInterval(new Request.InjectFault(fault.name(), nodeIds), task);
+        } catch (IOException e) {
+            throw new IOException(fault + " failed: " + e, e);
+        }
+    }
+
+    private void recordInterval(Request request, Parallel.Task task) throws IOException {
+        try {
+            history.recordOperation("test", request, () -> {
+                try {
+                    task.run();
+                    return Response.OK;
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
         } catch (UncheckedIOException e) {
-            throw new IOException(fault + " failed: " + e.getMessage(), e);
+            throw e.getCause();
         }
     }
 
@@ -90,11 +104,12 @@ public final class FaultInjector {
                 .killFrontendInPush(transferCount);
     }
 
-    private static void runFault(Fault fault, Injection injection) throws IOException {
+    private void runFault(Fault fault, Injection injection) throws IOException {
         ProcessFaults processes = new ProcessFaults(injection);
         NetworkFaults network = new NetworkFaults(injection);
         DiskFaults disks = new DiskFaults(injection);
         PlacementFaults placement = new PlacementFaults(injection);
+        OverlappingFaults overlapping = new OverlappingFaults(injection, this::injectNestedFault);
         switch (fault) {
             case KILL_NODE -> processes.killStorageNodes(1);
             case KILL_TWO_NODES -> processes.killStorageNodes(2);
@@ -119,8 +134,16 @@ public final class FaultInjector {
             case FLIP_CHUNK_BITS -> disks.flipBits(0);
             case FLIP_BITS -> disks.flipBits(0.25);
             case TRUNCATE_LOGS -> disks.truncateLogs();
+            case TRUNCATE_FILES -> disks.truncateFiles();
             case DEAD_NODE -> placement.exceedDeadNodeTimeout();
             case REPLACE_NODE -> placement.replaceNode();
+            case DAMAGE_DURING_OUTAGE -> overlapping.damageDiskDuringOutage();
+            case DAMAGE_DURING_PARTITION -> overlapping.damageDiskDuringPartition();
+            case OUTAGE_DURING_PARTITION -> overlapping.failNodesDuringPartition();
+            case LAST_GOOD_COPY_DOWN -> disks.killHolderOfLastGoodCopies();
+            case FAULT_DURING_REPLACEMENT -> overlapping.disturbReplacement();
+            case FAULTS_DURING_MOVES -> overlapping.disturbMoves();
+            case LOSE_ZONE_DURING_MOVES -> overlapping.loseZoneDuringMoves();
             case SPLIT_TABLETS -> placement.splitTablets();
             case OVERLOAD -> network.overloadFrontend();
             case KILL_FRONTENDS -> processes.killFrontends();

@@ -53,7 +53,11 @@ final class ProcessFaults {
 
     void loseZone() throws IOException {
         List<List<String>> zones = cluster.listZones();
-        injection.restartNodes(zones.get(random.nextInt(zones.size())), () -> Timing.sleep(ZONE_OUTAGE));
+        loseZone(zones.get(random.nextInt(zones.size())));
+    }
+
+    void loseZone(List<String> memberIds) throws IOException {
+        injection.restartNodes(memberIds, () -> Timing.sleep(ZONE_OUTAGE));
     }
 
     /** Follows docs/runbook.md. Each step restarts storage nodes of one zone, and an equal share of the front ends. */

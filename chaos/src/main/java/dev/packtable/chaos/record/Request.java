@@ -27,7 +27,7 @@ public sealed interface Request {
     /**
      * An atomic update.
      *
-     * @param parentIds the parents of each commit that the request sends, by commit ID
+     * @param parentIds the parents of each commit that the request sends, and the target of each tag, by ID
      * @param baseIds the commits that the request relies on without sending them
      * @param mayForce whether the repository may allow updates that are not fast-forwards
      */

@@ -30,6 +30,7 @@ final class ClientRound {
     private static final String BATCH_TAG_PREFIX = R_TAGS + "batch-";
     private static final int BATCH_COUNT = 3;
     private static final int TAG_COUNT = 30;
+    private static final int MAX_TAG_DEPTH = 3;
     private static final int MAX_POLL_COUNT = 30;
     private static final int MAX_REPOSITORY_COUNT = 12;
     private static final int MAX_RESENT_COMMIT_COUNT = 100;
@@ -46,6 +47,8 @@ final class ClientRound {
         FORCE_PUSH(4, ClientRound::forcePush),
         DELETE_REF(7, ClientRound::deleteRef),
         CREATE_TAGS(3, ClientRound::createTags),
+        PUSH_ANNOTATED_TAG(2, ClientRound::pushAnnotatedTag),
+        FETCH_TAG(2, ClientRound::fetchTag),
         COPY_PULL_REF(2, ClientRound::copyPullRef),
         CLONE(4, ClientRound::cloneRepository),
         READ_TIP(24, round -> round.readCommit(round.selectTip())),
@@ -119,6 +122,7 @@ final class ClientRound {
         Map<String, String> batchRefs = new TreeMap<>(refs);
         batchRefs.keySet().removeIf(refName -> !refName.startsWith(BATCH_TAG_PREFIX));
         Map<String, GeneratedCommit> tags = TagBatch.generateTags(prefix, List.of(commit), random);
+        state.addTags(tags);
         if (client.sendPush(name, Push.ofRefs(Map.of(), tags, commit.parents)).hasSucceeded()) {
             batchRefs.putAll(TagBatch.toIds(tags));
         }
@@ -201,6 +205,37 @@ final class ClientRound {
                 .toList();
         if (!changes.isEmpty()) {
             client.updateRefs(name, changes, name);
+        }
+    }
+
+    /** Tags a tip, or a new commit that only the tag reaches. Deletes the tag instead if it exists. */
+    private void pushAnnotatedTag() {
+        String refName = R_TAGS + "release" + AnnotatedTags.SUFFIX.repeat(random.nextInt(1, MAX_TAG_DEPTH + 1));
+        if (refs.containsKey(refName)) {
+            client.sendPush(name, Push.ofDeletion(refName, getId(refs, refName)));
+            return;
+        }
+        GeneratedCommit base = selectTip();
+        Map<String, GeneratedCommit> tags =
+                Map.of(refName, random.nextBoolean() ? base : state.createCommit(base, random));
+        state.addTags(tags);
+        client.sendPush(name, Push.ofRefs(refs, tags, List.of(base)));
+    }
+
+    /** Requests an annotated tag of any repository from this one, which may reach the tag's commit without the tag. */
+    private void fetchTag() {
+        List<String> tagIds =
+                client.listRefs(state.selectName(random), RecordingClient.Listing.REST).refs().entrySet().stream()
+                        .filter(ref -> ref.getKey().endsWith(AnnotatedTags.SUFFIX))
+                        .map(Map.Entry::getValue)
+                        .toList();
+        if (!tagIds.isEmpty()) {
+            String tagId = selectElement(tagIds, random);
+            client.fetchPack(
+                    new Request.ReadObjects(name, Set.of(tagId), false),
+                    List.of(ObjectId.fromString(tagId)),
+                    GeneratedCommit.NONE,
+                    true);
         }
     }
 

@@ -4,8 +4,9 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.chaos.record.Response;
-import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.ObjectId;
@@ -24,14 +25,16 @@ enum CloneFilter {
         this.option = option;
     }
 
-    /** Returns the outcome of a clone of {@code tips} that received {@code receivedIds}. */
-    Response checkObjects(Collection<GeneratedCommit> tips, Set<ObjectId> receivedIds) {
-        Set<ObjectId> expectedIds = GeneratedCommit.listRange(tips, List.of()).stream()
+    /** Returns the outcome of a clone of {@code tipsByRef} that received {@code receivedIds}. */
+    Response checkObjects(Map<String, GeneratedCommit> tipsByRef, Set<ObjectId> receivedIds) {
+        Set<ObjectId> expectedIds = GeneratedCommit.listRange(tipsByRef.values(), List.of()).stream()
                 .flatMap(commit -> commit.newObjects.stream()
                         .map(GeneratedCommit.NewObject::object)
                         .filter(object -> includesObject(commit, object)))
                 .map(object -> object.id)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(HashSet::new));
+        tipsByRef.forEach(
+                (refName, tip) -> AnnotatedTags.listObjects(refName, tip.id).forEach(tag -> expectedIds.add(tag.id)));
         return PackInspector.classifyDifference(
                 expectedIds.stream().filter(id -> !receivedIds.contains(id)).toList(),
                 receivedIds.stream().filter(id -> !expectedIds.contains(id)).toList());

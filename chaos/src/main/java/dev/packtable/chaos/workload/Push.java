@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ import org.eclipse.jgit.lib.TreeFormatter;
 /**
  * An atomic push of one or more refs.
  *
- * @param parentIds the parents of each commit in {@code pack}
+ * @param parentIds the parents of each commit in {@code pack}, and the target of each tag in it
  * @param baseIds the commits that {@code changes} and {@code pack} refer to, and that are not in {@code pack}
  */
 record Push(
@@ -39,11 +40,18 @@ record Push(
     static Push ofRefs(
             Map<String, String> oldRefs, Map<String, GeneratedCommit> tipsByRef, Collection<GeneratedCommit> bases) {
         List<GeneratedCommit> commits = GeneratedCommit.listRange(tipsByRef.values(), bases);
-        Map<String, List<String>> parentIds =
-                commits.stream().collect(Collectors.toMap(commit -> commit.id, GeneratedCommit::listParentIds));
+        List<RawObject> tags = tipsByRef.entrySet().stream()
+                .flatMap(ref -> AnnotatedTags.listObjects(ref.getKey(), ref.getValue().id).stream())
+                .toList();
+        Map<String, List<String>> parentIds = new HashMap<>();
+        commits.forEach(commit -> parentIds.put(commit.id, commit.listParentIds()));
+        tags.forEach(tag -> parentIds.put(
+                tag.id.name(), List.of(tag.listReferences(false).getFirst().name())));
         List<RefChange> changes = tipsByRef.entrySet().stream()
                 .map(ref -> new RefChange(
-                        ref.getKey(), oldRefs.getOrDefault(ref.getKey(), RefChange.ZERO_ID), ref.getValue().id))
+                        ref.getKey(),
+                        oldRefs.getOrDefault(ref.getKey(), RefChange.ZERO_ID),
+                        AnnotatedTags.computeRefId(ref.getKey(), ref.getValue().id)))
                 .toList();
         Set<String> baseIds = Stream.concat(
                         changes.stream().map(RefChange::newId),
@@ -54,8 +62,9 @@ record Push(
                 changes,
                 parentIds,
                 baseIds,
-                encodePack(commits.stream()
-                        .flatMap(commit -> commit.newObjects.stream())
+                encodePack(Stream.concat(
+                                commits.stream().flatMap(commit -> commit.newObjects.stream()),
+                                tags.stream().map(tag -> new GeneratedCommit.NewObject(tag, null)))
                         .toList()));
     }
 

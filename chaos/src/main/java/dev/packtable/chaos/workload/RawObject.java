@@ -1,6 +1,7 @@
 package dev.packtable.chaos.workload;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.testkit.pack.PackEntry;
@@ -30,6 +31,8 @@ final class RawObject {
             if (includesParents) {
                 references.addAll(List.of(commit.getParents()));
             }
+        } else if (type == OBJ_TAG) {
+            references.add(ObjectId.fromString(content, "object ".length()));
         } else if (type == OBJ_TREE) {
             CanonicalTreeParser parser = new CanonicalTreeParser();
             for (parser.reset(content); !parser.eof(); parser.next(1)) {

@@ -131,11 +131,16 @@ final class RecordingClient {
         return recordCall(listing.name().toLowerCase(Locale.ROOT), new Request.ListRefs(name), () -> {
             Map<String, String> refs = new TreeMap<>();
             if (listing == Listing.REST) {
-                getJson(name, "refs?page_size=1000")
-                        .required("refs")
-                        .forEach(ref -> refs.put(
-                                ref.required("name").asText(),
-                                ref.required("id").asText()));
+                for (JsonNode ref : getJson(name, "refs?page_size=1000").required("refs")) {
+                    String refName = ref.required("name").asText();
+                    String id = ref.required("id").asText();
+                    String peeledId = ref.path("peeled_id").asText(id);
+                    WrongAnswerException.checkEqual(
+                            "id of " + refName + " with peeled_id " + peeledId,
+                            AnnotatedTags.computeRefId(refName, peeledId),
+                            id);
+                    refs.put(refName, id);
+                }
             } else {
                 try (GitClient git = new GitClient(endpoint, name)) {
                     (listing == Listing.LS_REFS ? git.listRefs("refs/") : git.listRefsForPush())

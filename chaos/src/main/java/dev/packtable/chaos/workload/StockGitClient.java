@@ -120,8 +120,10 @@ final class StockGitClient implements AutoCloseable {
     private Response inspectClone(CloneFilter filter) throws IOException {
         Set<ObjectId> receivedIds = listLocalObjects();
         Map<String, String> refs = listLocalRefs(git);
-        Response response =
-                filter.checkObjects(refs.values().stream().map(state::getCommit).toList(), receivedIds);
+        Response response = filter.checkObjects(
+                refs.entrySet().stream()
+                        .collect(Collectors.toMap(Map.Entry::getKey, ref -> state.getCommit(ref.getValue()))),
+                receivedIds);
         return response.hasSucceeded() ? Response.ofRefs(refs) : response;
     }
 

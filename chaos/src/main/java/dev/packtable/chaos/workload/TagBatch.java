@@ -13,6 +13,9 @@ final class TagBatch {
 
     private static final int MAX_SMALL_TAG_COUNT = 40;
 
+    /** The tags are in turn lightweight, annotated, and tags of annotated tags. */
+    private static final int TAG_DEPTH_COUNT = 3;
+
     private TagBatch() {}
 
     /** Returns up to 199 tags whose names start with {@code prefix}, each on a random one of {@code commits}. */
@@ -21,12 +24,16 @@ final class TagBatch {
         int tagCount = 1 + random.nextInt(random.nextBoolean() ? MAX_SMALL_TAG_COUNT : MAX_TAG_COUNT);
         Map<String, GeneratedCommit> tipsByRef = new TreeMap<>();
         for (int index = 0; index < tagCount; index++) {
-            tipsByRef.put(prefix + index, ClientRound.selectElement(commits, random));
+            tipsByRef.put(
+                    prefix + index + AnnotatedTags.SUFFIX.repeat(index % TAG_DEPTH_COUNT),
+                    ClientRound.selectElement(commits, random));
         }
         return tipsByRef;
     }
 
     static Map<String, String> toIds(Map<String, GeneratedCommit> tipsByRef) {
-        return tipsByRef.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, ref -> ref.getValue().id));
+        return tipsByRef.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, ref -> AnnotatedTags.computeRefId(ref.getKey(), ref.getValue().id)));
     }
 }

@@ -75,7 +75,16 @@ final class WorkloadState {
         return commit;
     }
 
-    /** Returns {@link GeneratedCommit#NONE} for an ID that this process did not generate. */
+    /** Lets {@link #getCommit} peel the annotated tags among {@code tipsByRef}. Call it before they are pushed. */
+    synchronized void addTags(Map<String, GeneratedCommit> tipsByRef) {
+        tipsByRef.forEach((refName, commit) -> {
+            for (RawObject tag : AnnotatedTags.listObjects(refName, commit.id)) {
+                commitsById.put(tag.id.name(), commit);
+            }
+        });
+    }
+
+    /** Peels a tag. Returns {@link GeneratedCommit#NONE} for an ID that this process did not generate. */
     synchronized GeneratedCommit getCommit(String id) {
         return commitsById.getOrDefault(id, GeneratedCommit.NONE);
     }

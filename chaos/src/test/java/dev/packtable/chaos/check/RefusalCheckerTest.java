@@ -15,6 +15,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RefusalCheckerTest {
     private static final List<String> FRONTEND_IDS = List.of("test");
+    private static final String FORK = "owner/fork";
+    private static final Response TIMEOUT =
+            Response.of(Outcome.UNKNOWN, "java.net.SocketTimeoutException: Read timed out");
 
     private final HistoryBuilder history = new HistoryBuilder();
 
@@ -59,6 +62,41 @@ class RefusalCheckerTest {
         addPreemption(10, Duration.ofSeconds(6).toNanos(), detail).assertViolations();
 
         addPreemption(10, 20, detail).assertViolations(Invariant.FAILURES_ARE_REFUSALS);
+    }
+
+    @Test
+    void abandonedMaintenanceNeedsOverlappingMaintenanceOfItsPool() {
+        addAbandonedMaintenance()
+                .addOperation(4, 5, new Request.CreateRepository("owner/other"), OK)
+                .addOperation(15, 30, createGc("owner/other"), OK)
+                .addOperation(11, 19, createGc(NAME), OK)
+                .addOperation(81, 90, createGc(NAME), OK)
+                .assertViolations(Invariant.ONE_REPLICA_FAILS_NO_REQUEST);
+
+        history.addOperation(6, 7, new Request.CopyRepository(FORK, NAME, false), OK)
+                .addOperation(25, 30, createGc(FORK), OK)
+                .assertViolations();
+
+        history.addOperation(8, 9, new Request.RunMaintenance(FORK, List.of("detach")), OK)
+                .assertViolations(Invariant.ONE_REPLICA_FAILS_NO_REQUEST);
+    }
+
+    @Test
+    void abandonedMaintenanceCallsDoNotExcuseEachOther() {
+        addAbandonedMaintenance()
+                .addOperation(25, 85, createGc(NAME), TIMEOUT)
+                .assertViolations(Invariant.ONE_REPLICA_FAILS_NO_REQUEST);
+
+        history.addOperation(15, 90, createGc(NAME), OK).assertViolations();
+    }
+
+    private HistoryBuilder addAbandonedMaintenance() {
+        return history.addOperation(10, 100, new Request.RunWithoutFault(FRONTEND_IDS), OK)
+                .addOperation(20, 80, createGc(NAME), TIMEOUT);
+    }
+
+    private static Request createGc(String name) {
+        return new Request.RunMaintenance(name, List.of("gc"));
     }
 
     private HistoryBuilder addPreemption(long start, long end, String detail) {

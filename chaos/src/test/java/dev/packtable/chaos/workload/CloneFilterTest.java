@@ -1,9 +1,10 @@
 package dev.packtable.chaos.workload;
 
+import static dev.packtable.chaos.workload.WorkloadState.MAIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.chaos.record.Outcome;
-import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
@@ -17,19 +18,31 @@ class CloneFilterTest {
 
     @Test
     void acceptsExactlyTheFilteredObjects() {
-        assertThat(CloneFilter.NO_TREES.checkObjects(List.of(tip), commitIds).outcome())
+        assertThat(CloneFilter.NO_TREES
+                        .checkObjects(Map.of(MAIN, tip), commitIds)
+                        .outcome())
                 .isEqualTo(Outcome.OK);
     }
 
     @Test
     void rejectsBloblessCloneWithoutTrees() {
-        assertThat(CloneFilter.NO_BLOBS.checkObjects(List.of(tip), commitIds).outcome())
+        assertThat(CloneFilter.NO_BLOBS
+                        .checkObjects(Map.of(MAIN, tip), commitIds)
+                        .outcome())
                 .isEqualTo(Outcome.MISSING_OBJECTS);
     }
 
     @Test
+    void rejectsCloneWithoutTagObject() {
+        Map<String, GeneratedCommit> tags = Map.of("refs/tags/v1" + AnnotatedTags.SUFFIX, tip);
+        assertThat(CloneFilter.NO_TREES.checkObjects(tags, commitIds).outcome()).isEqualTo(Outcome.MISSING_OBJECTS);
+    }
+
+    @Test
     void rejectsUnreachableCommit() {
-        assertThat(CloneFilter.NO_TREES.checkObjects(List.of(root), commitIds).outcome())
+        assertThat(CloneFilter.NO_TREES
+                        .checkObjects(Map.of(MAIN, root), commitIds)
+                        .outcome())
                 .isEqualTo(Outcome.EXCESS_OBJECTS);
     }
 }

@@ -7,6 +7,7 @@ import dev.packtable.chaos.record.Outcome;
 import dev.packtable.chaos.workload.GeneratedCommit.NewObject;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
@@ -67,6 +68,27 @@ class PackInspectorTest {
     void shallowPackWithAncestors() {
         assertThat(inspectPack(Push.encodePack(objects).toByteArray(), GeneratedCommit.NONE, true))
                 .isEqualTo(Outcome.EXCESS_OBJECTS);
+    }
+
+    @Test
+    void tagOfTagNeedsBothTagObjects() {
+        String refName = "refs/tags/v1" + AnnotatedTags.SUFFIX.repeat(2);
+        Push push = Push.ofRefs(Map.of(), Map.of(refName, tip), List.of());
+        List<ObjectId> wants =
+                List.of(ObjectId.fromString(push.changes().getFirst().newId()));
+        assertThat(PackInspector.inspectPack(push.pack().toByteArray(), wants, GeneratedCommit.NONE, false)
+                        .outcome())
+                .isEqualTo(Outcome.OK);
+
+        objects.add(new NewObject(AnnotatedTags.listObjects(refName, tip.id).getLast(), null));
+        byte[] pack = Push.encodePack(objects).toByteArray();
+        assertThat(PackInspector.inspectPack(pack, wants, GeneratedCommit.NONE, false)
+                        .detail())
+                .startsWith("missing 1 ["
+                        + AnnotatedTags.listObjects(refName, tip.id)
+                                .getFirst()
+                                .id
+                                .name());
     }
 
     private GeneratedCommit extendHistory(GeneratedCommit start) {
