@@ -72,8 +72,8 @@ abstract class Operation {
         return List.of(name);
     }
 
-    boolean mayReportNotFound() {
-        return listRequiredNames().stream().anyMatch(this::wasAbsent);
+    boolean mayReportNotFound(RepositoryName missingName) {
+        return wasAbsent(missingName);
     }
 
     /** Returns the name that the operation needs to be unused. */
@@ -104,7 +104,11 @@ abstract class Operation {
         } catch (UnavailableException e) {
             recordRefusal(e, context.refusals().isJustified(this, e));
         } catch (RepositoryNotFoundException e) {
-            recordRefusal(e, mayReportNotFound());
+            recordRefusal(
+                    e,
+                    listRequiredNames().stream()
+                            .filter(requiredName -> e.getMessage().equals("repository " + requiredName + " not found"))
+                            .anyMatch(this::mayReportNotFound));
         } catch (NameTakenException e) {
             recordOutcome(Coverage.Outcome.NAME_TAKEN);
             recordRefusal(

@@ -30,8 +30,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Checks the stored form of one pool, so that damage is found at the step that causes it. */
@@ -44,13 +46,13 @@ final class PoolChecker {
     private final Map<Integer, ModelObject> objectsByNumber = new HashMap<>();
     private final Map<WriteId, Long> releaseTimesNanos = new HashMap<>();
     private final Set<RepositoryVersion> checkedVersions = new HashSet<>();
+    private final NavigableMap<Long, ObjectSet> removedObjectsByTimeNanos = new TreeMap<>();
     private Set<WriteId> referencedWrites = Set.of();
     private List<SegmentEntry> segments = List.of();
     private RoaringBitmap liveNumbers = new RoaringBitmap();
     private RoaringBitmap deadNumbers = new RoaringBitmap();
     private RoaringBitmap unrescuedNumbers = new RoaringBitmap();
     private ObjectSet liveObjects = ObjectSet.EMPTY;
-    private long lastRemovalTimeNanos = Long.MIN_VALUE;
 
     PoolChecker(PoolId poolId, Pools pools, Tables storage, ObjectGraph graph, Model model) {
         this.poolId = poolId;
@@ -69,10 +71,9 @@ final class PoolChecker {
             checkEpochChunks(pool);
             checkWriteFloor(pool, previousWrites);
             checkObjects(pool);
-            if (!deadNumbers.contains(pool.getDead())) {
-                lastRemovalTimeNanos = timeNanos;
-            }
-            checkGcProtocol(pool, gainedObjects);
+            RoaringBitmap removedNumbers = RoaringBitmap.andNot(pool.getDead(), deadNumbers);
+            checkGcProtocol(pool, removedNumbers, gainedObjects);
+            removedObjectsByTimeNanos.merge(timeNanos, ObjectSet.of(listObjects(removedNumbers)), ObjectSet::union);
             listMembers().forEach(this::checkMember);
         });
     }
@@ -95,9 +96,9 @@ final class PoolChecker {
         });
     }
 
-    /** Returns when GC last removed objects. */
-    long getLastRemovalTimeNanos() {
-        return lastRemovalTimeNanos;
+    /** Returns the objects that GC has removed at or after {@code timeNanos}. */
+    ObjectSet computeRemovedSince(long timeNanos) {
+        return removedObjectsByTimeNanos.tailMap(timeNanos).values().stream().reduce(ObjectSet.EMPTY, ObjectSet::union);
     }
 
     /** Returns the live objects that no member reaches. */
@@ -140,9 +141,9 @@ final class PoolChecker {
     }
 
     /** A missing rescue loses data only after several further races, so the rule itself is checked. */
-    private void checkGcProtocol(Pool pool, ObjectSet gainedObjects) {
+    private void checkGcProtocol(Pool pool, RoaringBitmap removedNumbers, ObjectSet gainedObjects) {
         checkInvariant(
-                unrescuedNumbers.contains(RoaringBitmap.andNot(pool.getDead(), deadNumbers)),
+                unrescuedNumbers.contains(removedNumbers),
                 "GC removed objects of pool %s that were rescued or not condemned",
                 poolId);
         deadNumbers = pool.getDead();

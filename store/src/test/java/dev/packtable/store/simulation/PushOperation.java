@@ -47,6 +47,7 @@ final class PushOperation extends Operation {
     private List<ModelObject> tips;
     private PackCodec.Pack pack = new PackCodec.Pack(new byte[0], ObjectSet.EMPTY, ObjectSet.EMPTY);
     private @Nullable List<RefCommand> policyCommands;
+    private boolean isOpeningQuarantine;
     private List<RefCommand> appliedCommands = List.of();
 
     enum Kind {
@@ -80,14 +81,22 @@ final class PushOperation extends Operation {
         return List.of(name, sourceName);
     }
 
-    /** The client can read a source that it opened as public only while that stays so. */
+    /** Once both repositories are open, a push gets a 503 if either loses its name. */
     @Override
-    boolean mayReportNotFound() {
-        return super.mayReportNotFound()
-                || (!sourceName.equals(name)
-                        && source.settings().isPublic()
-                        && listStates(sourceName).stream()
-                                .anyMatch(state -> !state.settings().isPublic()));
+    boolean mayReportNotFound(RepositoryName missingName) {
+        if (request == null || (isOpeningQuarantine && missingName.equals(name))) {
+            return super.mayReportNotFound(missingName);
+        }
+        // The client can read a source that it opened as public only while that stays so.
+        return !missingName.equals(name)
+                && source.settings().isPublic()
+                && streamStatesSinceRequest(source)
+                        .anyMatch(state -> !state.settings().isPublic());
+    }
+
+    /** Returns the objects whose copies in the pool a quarantine may need. */
+    ObjectSet computeQuarantineDependencies() {
+        return ObjectSet.ofClosure(tips).union(pack.bases());
     }
 
     @Override
@@ -110,7 +119,7 @@ final class PushOperation extends Operation {
                                     .pushFrom(sourceSnapshot.repository(), request, input, ProgressListener.NONE));
         } catch (InvalidRequestException e) {
             recordEvent(e::toString);
-            if (!appliedCommands.isEmpty() || (hasSourceInPool() && !mayLackDeltaBase())) {
+            if (!appliedCommands.isEmpty() || !mayReportInvalidRequest(e.getMessage())) {
                 throw e;
             }
         }
@@ -222,7 +231,9 @@ final class PushOperation extends Operation {
     private void checkQuarantine(RepositoryStore store, PendingPush.Quarantine quarantine) {
         Repository repository;
         try (quarantine) {
+            isOpeningQuarantine = true;
             repository = store.open(name);
+            isOpeningQuarantine = false;
             List<ModelObject> objects = random.selectSubset(graph.listObjects(pack.objects()), 0.3);
             Optional<Repository> opened = repository.openQuarantine(quarantine.getId());
             if (opened.isEmpty()) {
@@ -301,9 +312,9 @@ final class PushOperation extends Operation {
     /** Returns what the target has reached since it was opened, and what the source has offered since the request. It omits {@code ownResult}, the state that this push has caused. */
     @SuppressWarnings("ReferenceEquality") // an earlier state that is equal counts
     private ObjectSet computePermittedObjects(ModelRepository ownResult) {
-        Stream<ModelRepository> sourceStates = context.model().listStatesSince(requestStateIndex, sourceName).stream()
-                .filter(state -> state.id().equals(source.id())
-                        && (state.settings().isPublic() || !source.settings().isPublic()));
+        Stream<ModelRepository> sourceStates = streamStatesSinceRequest(source)
+                .filter(state ->
+                        state.settings().isPublic() || !source.settings().isPublic());
         return Stream.concat(
                         listStates(name).stream().filter(state -> state.id().equals(target.id())), sourceStates)
                 .filter(state -> state != ownResult)
@@ -387,12 +398,22 @@ final class PushOperation extends Operation {
         return limit > 0 && graph.sumSizes(state.computeReachable().union(ObjectSet.ofClosure(tips))) > limit;
     }
 
+    private boolean mayReportInvalidRequest(String message) {
+        return message.contains(" is not in the pool of ")
+                ? !hasSourceInPool()
+                : message.startsWith("the pack has unresolved deltas") && mayLackDeltaBase();
+    }
+
     private boolean hasSourceInPool() {
         return sourceName.equals(name)
-                || Stream.concat(listStates(name).stream(), listStates(sourceName).stream())
-                        .filter(state ->
-                                state.id().equals(target.id()) || state.id().equals(source.id()))
-                        .allMatch(state -> state.pool().equals(target.pool()));
+                || (source.pool().equals(target.pool())
+                        && Stream.concat(streamStatesSinceRequest(target), streamStatesSinceRequest(source))
+                                .allMatch(state -> state.pool().equals(target.pool())));
+    }
+
+    private Stream<ModelRepository> streamStatesSinceRequest(ModelRepository snapshot) {
+        return context.model().listStatesSince(requestStateIndex, snapshot.getName()).stream()
+                .filter(state -> state.id().equals(snapshot.id()));
     }
 
     private boolean mayLackDeltaBase() {

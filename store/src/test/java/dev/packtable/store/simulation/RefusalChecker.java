@@ -28,14 +28,12 @@ record RefusalChecker(Scheduler scheduler, Duration gracePeriod, StepChecker ste
             return hasChanged(operation, state -> List.of(state.id(), state.pool()))
                     && (operation instanceof BackupOperation || hasOutlastedGracePeriod(operation));
         }
-        if (message.startsWith("GC removed objects")) {
-            // A quarantine also relies on the pool's copies of the objects that its push sends.
-            return operation.listRequiredNames().stream()
-                    .flatMap(name -> operation.listStates(name).stream())
-                    .filter(state ->
-                            steps.getPoolChecker(state.pool()).getLastRemovalTimeNanos() >= operation.getStartNanos())
-                    .anyMatch(state -> message.endsWith("during the push")
-                            || !operation.computeAlwaysReachable(state).containsAll(state.computeReachable()));
+        if (message.equals("GC removed objects of the pool during the request")) {
+            return hasGcRemovedAny(operation, ModelRepository::computeReachable);
+        }
+        if (message.equals("GC removed objects of the pool during the push")) {
+            return operation instanceof PushOperation push
+                    && hasGcRemovedAny(push, _ -> push.computeQuarantineDependencies());
         }
         if (message.startsWith("the detach lost its lease")) {
             return hasLostCopy(operation);
@@ -45,6 +43,16 @@ record RefusalChecker(Scheduler scheduler, Duration gracePeriod, StepChecker ste
                     .anyMatch(state -> steps.hasCompetingWrite(operation, state.pool()));
         }
         return refusal.getCause() != null && isJustified(operation, refusal.getCause());
+    }
+
+    /** Returns whether GC has removed, during {@code operation}, an object that it needs in some state of its repositories. */
+    private boolean hasGcRemovedAny(Operation operation, Function<ModelRepository, ObjectSet> neededObjects) {
+        return operation.listRequiredNames().stream()
+                .flatMap(name -> operation.listStates(name).stream())
+                .anyMatch(state -> !steps.getPoolChecker(state.pool())
+                        .computeRemovedSince(operation.getStartNanos())
+                        .intersect(neededObjects.apply(state))
+                        .isEmpty());
     }
 
     private boolean hasOutlastedGracePeriod(Operation operation) {
