@@ -11,7 +11,8 @@
 | "GC removed objects" | GC removed anything from the pool, and either the repository lost any history or the request read a quarantine | GC removed an object that the repository reached during the request; for a quarantine, one that the pushed tips reach or a delta base |
 
 - **Cost:** None in the product.
-- **Test:** `StoreSimulationTest`.
+- **Test:** `StoreSimulationTest`. With a planted bug that named the target instead of the private source in the 404, seed 37 failed.
+  No bug was planted for the other two checks.
 
 **The grant of a private source.** A second model reviewed `PushOperation.canReadPrivateSource`, and found it as strict as the
 simulation was before. It returns true only for a source that was private when the client opened it, for which `computePermittedObjects`

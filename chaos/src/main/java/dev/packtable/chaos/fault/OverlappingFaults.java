@@ -84,12 +84,9 @@ final class OverlappingFaults {
             return;
         }
         String addedId = cluster.addNode(storageIds.getLast());
-        // The new node uses its own proxies only after a restart.
+        // The restart gives the new node its own proxies, and stalls its moves until the fault starts.
         injection.restartNodes(List.of(addedId), () -> {});
-        prepareFault(
-                        ALL_KINDS,
-                        Stream.concat(storageIds.stream(), Stream.of(addedId)).toList())
-                .run();
+        prepareFault(ALL_KINDS, storageIds).run();
         cluster.waitUntilReady();
         cluster.waitUntilReplicated();
         Parallel.runAll(() -> cluster.runRemoveNode(addedId), prepareFault(ALL_KINDS, storageIds));
