@@ -186,7 +186,7 @@ public final class AdminClient {
         });
     }
 
-    /** Returns an error message if the recovery would discard a replica that may have more than the survivor. */
+    /** Merges the replicas of a content tablet. Returns an error message if the recovery must be tried again later. */
     private CompletableFuture<Optional<String>> prepareRecovery(
             Scheduler scheduler, ClusterSnapshot snapshot, Recovery recovery, Set<String> answeredNodeIds) {
         Tablet tablet = recovery.tablet();
@@ -198,7 +198,12 @@ public final class AdminClient {
         }
         Tablet placement = snapshot.map().getTablet(TabletMap.PLACEMENT_GROUP_ID);
         if (tablet.getId() != placement.getId() && !reports.hasQuorum(placement)) {
-            throw new IllegalArgumentException("recover " + placement + " first, since it has no quorum either");
+            String message = "recover " + placement + " first, since it has no quorum either";
+            if (reports.findLeaderId(placement).isEmpty()) {
+                throw new IllegalArgumentException(message);
+            }
+            // A group that regrows from one voter reports no quorum until the second has received its promotion.
+            return CompletableFuture.completedFuture(Optional.of(message));
         }
         List<String> sourceIds = tablet.getHostsExcept(recovery.survivorId()).stream()
                 .filter(nodeId -> tablet.isContent() && reports.isReachable(nodeId))

@@ -125,4 +125,24 @@ class TabletRecoveryTest {
                         .getEpoch())
                 .isEqualTo(epoch);
     }
+
+    @Test
+    void recoveryWaitsForPromotionInTheRecoveredPlacementGroup() {
+        cluster.getNodesExcept(survivor).forEach(SimulatedNode::emptyDisk);
+        cluster.getNodesExcept(survivor).forEach(SimulatedNode::start);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.network.interceptor = (_, request) -> request.getRaft().getEntriesList().stream()
+                        .anyMatch(entry -> entry.getMembershipChange().getMembers().getVotersCount() == 2)
+                ? Duration.ofSeconds(1)
+                : Duration.ZERO;
+        recoverPlacementGroup();
+        cluster.simulation.runUntil(
+                "the leader has appended a promotion",
+                () -> survivor.getReport().getReplicasList().stream()
+                        .anyMatch(replica -> replica.getEffectiveVoterIdsCount() == 2));
+
+        client.await(client.admin.recoverTablet(client.process, SimulatedCluster.METADATA_GROUP_ID));
+
+        client.putValue("recovered");
+    }
 }
