@@ -75,6 +75,15 @@ public final class MetadataState {
 
     /** Returns whether {@code observed} is outside this state's history, and no recovery has accepted that loss. */
     public boolean hasLost(HistoryPosition observed) {
+        return hasLostInRecentTerm(observed) || hasLostInOldTerm(observed);
+    }
+
+    /** The part of {@link #hasLost} that {@link #apply} omits, since replicas can differ in it. A leader must check it. */
+    public boolean hasLostInOldTerm(HistoryPosition observed) {
+        return observed.getVersion() > versionOffset && terms.conflictsWithOldTerm(observed);
+    }
+
+    private boolean hasLostInRecentTerm(HistoryPosition observed) {
         return observed.getVersion() > versionOffset
                 && (observed.getVersion() > getVersion() || !terms.contains(observed));
     }
@@ -104,7 +113,7 @@ public final class MetadataState {
             terms.addTermStart(
                     getPosition().toBuilder().setTermId(write.getTermId()).build());
         }
-        halted |= hasLost(write.getObserved());
+        halted |= hasLostInRecentTerm(write.getObserved());
         if (halted) {
             return newOutcome(WriteOutcome.Kind.HALTED).build();
         }

@@ -1,6 +1,7 @@
 package dev.packtable.cluster.raft;
 
 import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.proto.HistoryPosition;
 import dev.packtable.cluster.proto.MetadataRead;
 import dev.packtable.cluster.proto.Request;
 import java.time.Duration;
@@ -15,6 +16,7 @@ final class HistoryCheck {
     private final RaftReplica replica;
     private final RaftContext context;
     private int checkedTerm;
+    private HistoryPosition confirmedPosition = HistoryPosition.getDefaultInstance();
     private boolean haltLogged;
 
     HistoryCheck(RaftReplica replica, RaftContext context) {
@@ -37,16 +39,26 @@ final class HistoryCheck {
         }
     }
 
+    /** Returns whether a leader has found this replica's position in its history. If not, asks the tablet's hosts. */
+    boolean confirmPosition(Tablet tablet) {
+        boolean isConfirmed = confirmedPosition.equals(replica.getCommit().getPosition());
+        if (!isConfirmed) {
+            tablet.getHostsExcept(context.nodeId()).forEach(this::sendPosition);
+        }
+        return isConfirmed;
+    }
+
     private void sendPosition(String nodeId) {
         int term = replica.getTerm();
+        HistoryPosition position = replica.getCommit().getPosition();
         Request request = Request.newBuilder()
                 .setTabletId(replica.getGroupId())
-                .setMetadataRead(MetadataRead.newBuilder()
-                        .setObserved(replica.getCommit().getPosition()))
+                .setMetadataRead(MetadataRead.newBuilder().setObserved(position))
                 .build();
         context.scheduler().onSuccess(context.network().call(nodeId, request, TIMEOUT), reply -> {
             if (reply.isOk()) {
                 checkedTerm = term;
+                confirmedPosition = position;
             }
         });
     }

@@ -95,6 +95,13 @@ public final class RaftHost {
         }
     }
 
+    /** A removed replica may be the only witness of acknowledged writes that the group has lost. */
+    private void deleteIfConfirmed(Group group, Tablet tablet) {
+        if (group.history().confirmPosition(tablet)) {
+            deleteReplica(group);
+        }
+    }
+
     private void persist(Batch batch) {
         context.scheduler().onCompletion(context.store().write(batch), _ -> {}, context.failureListener());
     }
@@ -125,8 +132,10 @@ public final class RaftHost {
         if (superseded && tablet.getReplicas().equals(List.of(context.nodeId()))) {
             replica.stop();
             replica.getLog().runWhenDurable(() -> restartAsSoleMember(group, tablet));
-        } else if (superseded || !tablet.getHosts().contains(context.nodeId()) || replica.isRemoved()) {
+        } else if (superseded) {
             deleteReplica(group);
+        } else if (!tablet.getHosts().contains(context.nodeId()) || replica.isRemoved()) {
+            deleteIfConfirmed(group, tablet);
         } else {
             group.membership().reconcile(tablet);
             group.history().checkLeader(tablet);
@@ -174,7 +183,7 @@ public final class RaftHost {
             context.scheduler().onSuccess(context.network().call(peer, request, JOIN_TIMEOUT), reply -> {
                 if (reply.getStatus() == Status.INVALID
                         && join.equals(group.replica().createJoinRequest())) {
-                    deleteReplica(group);
+                    deleteIfConfirmed(group, tablet);
                 }
             });
         }

@@ -1,6 +1,7 @@
 package dev.packtable.cluster.raft;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.metadata.MetadataMessages;
 import dev.packtable.cluster.metadata.MetadataState;
 import dev.packtable.cluster.proto.CommitRecord;
 import dev.packtable.cluster.proto.ConfirmTerm;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * acknowledgements, reveals nothing before it is durable.
  */
 final class RaftReplica implements Transport {
-    /** On MicroRaft's clock, so 50 ms. The entries that are applied meanwhile share one write of the commit record. */
+    /** On MicroRaft's clock, so 50 ms. The entries that are applied this soon after a commit record share the next one. */
     private static final long COMMIT_RECORD_DELAY_MILLIS = 100;
 
     private final long groupId;
@@ -108,13 +109,16 @@ final class RaftReplica implements Transport {
     private void scheduleCommitRecord() {
         if (!commitRecordScheduled) {
             commitRecordScheduled = true;
-            timing.schedule(
-                    () -> {
-                        commitRecordScheduled = false;
-                        log.persistCommit(getCommit());
-                    },
-                    COMMIT_RECORD_DELAY_MILLIS,
-                    TimeUnit.MILLISECONDS);
+            timing.execute(this::persistCommitRecord);
+        }
+    }
+
+    private void persistCommitRecord() {
+        CommitRecord commit = getCommit();
+        commitRecordScheduled = !commit.equals(log.getRecord().getCommit());
+        if (commitRecordScheduled) {
+            log.persistCommit(commit);
+            timing.schedule(this::persistCommitRecord, COMMIT_RECORD_DELAY_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
@@ -210,7 +214,7 @@ final class RaftReplica implements Transport {
             checkLeader();
             checkNotHalted();
             if (getState().hasLost(read.getObserved())) {
-                return halt(read.getObserved());
+                return halt();
             }
             MetadataReadResult result = getState().read(read);
             CompletableFuture<MetadataReadResult> durable = new CompletableFuture<>();
@@ -219,8 +223,10 @@ final class RaftReplica implements Transport {
         });
     }
 
-    /** Replicates the proof of a loss, so that the group stays halted across restarts. The result always fails. */
-    private <T> CompletableFuture<T> halt(HistoryPosition observed) {
+    /** Replicates a position that no history has, so that the group stays halted across restarts. The result always fails. */
+    private <T> CompletableFuture<T> halt() {
+        HistoryPosition observed =
+                HistoryPosition.newBuilder().setVersion(Long.MAX_VALUE).build();
         return append(MetadataWrite.newBuilder().setObserved(observed).build().toByteString())
                 .thenApply(_ -> {
                     throw createHaltedRefusal();
@@ -241,6 +247,9 @@ final class RaftReplica implements Transport {
     CompletableFuture<WriteOutcome> write(ByteString command) {
         checkLeader();
         checkNotHalted();
+        if (getState().hasLostInOldTerm(MetadataMessages.parseWrite(command).getObserved())) {
+            return halt();
+        }
         return append(command).thenApply(outcome -> {
             if (outcome.getKind() == WriteOutcome.Kind.HALTED) {
                 throw createHaltedRefusal();

@@ -134,4 +134,24 @@ class MetadataStateTest {
                     .isTrue();
         }
     }
+
+    @Test
+    void snapshotKeepsOldTermsWhichNoWriteChecks() throws Exception {
+        MetadataState original = new MetadataState();
+        int termCount = TermHistory.MAX_TERM_COUNT + TermHistory.MAX_OLD_TERM_COUNT + 1;
+        for (int index = 1; index <= termCount; index++) {
+            original.apply(index, MetadataWrite.newBuilder().setTermId(index).build());
+        }
+        MetadataState restored = MetadataState.restore(termCount, original.takeSnapshot());
+        HistoryPosition lost =
+                HistoryPosition.newBuilder().setVersion(2).setTermId(-1).build();
+
+        assertThat(restored.hasLost(lost)).isTrue();
+        assertThat(restored.hasLost(lost.toBuilder().setTermId(2).build())).isFalse();
+        assertThat(restored.hasLost(lost.toBuilder().setVersion(1).build())).isFalse();
+        // A replica of release 0.2.0 would apply this write.
+        restored.apply(
+                termCount + 1, MetadataWrite.newBuilder().setObserved(lost).build());
+        assertThat(restored.isHalted()).isFalse();
+    }
 }

@@ -1,9 +1,15 @@
 package dev.packtable.cluster.simulation;
 
 import static dev.packtable.cluster.simulation.SimulatedCluster.METADATA_GROUP_ID;
+import static dev.packtable.table.KnownIssue.assertFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.packtable.cluster.proto.MetadataWrite;
+import dev.packtable.cluster.proto.NodeRecord;
+import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.rpc.Transport;
+import dev.packtable.table.KnownIssue;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -22,18 +28,26 @@ class RestoredMachineTest {
     private final SimulatedNode leader = cluster.findLeader(METADATA_GROUP_ID);
 
     private void loseAcknowledgedWrites(Runnable stopLeader) {
+        loseAcknowledgedWrites(5, stopLeader);
+    }
+
+    private void loseAcknowledgedWrites(int writeCount, Runnable stopLeader) {
+        restoreMachineAfterWrites(writeCount, stopLeader);
+        assertThat(otherClient.getValue()).isEqualTo("old");
+    }
+
+    private void restoreMachineAfterWrites(int writeCount, Runnable stopLeader) {
         SimulatedNode restored = cluster.getNodesExcept(leader).getFirst();
         SimulatedNode stale = cluster.getNodesExcept(leader).getLast();
         witness.putValue("old");
         cluster.simulation.runFor(Duration.ofSeconds(1));
         stale.kill();
         Runnable restoreImage = restored.takeImage(true);
-        IntStream.range(0, 5).forEach(_ -> witness.putValue("new"));
+        IntStream.range(0, writeCount).forEach(_ -> witness.putValue("new"));
         stopLeader.run();
         restoreImage.run();
         restored.start();
         stale.start();
-        assertThat(otherClient.getValue()).isEqualTo("old");
     }
 
     private static void assertHalted(ThrowingCallable request) {
@@ -103,6 +117,59 @@ class RestoredMachineTest {
         assertThat(otherClient.getValue()).isEqualTo("new");
     }
 
+    @Test
+    void replicaThatCrashesTenMillisecondsAfterOneWriteKeepsIt() {
+        loseAcknowledgedWrites(1, () -> {
+            cluster.simulation.runFor(Duration.ofMillis(10));
+            leader.kill();
+        });
+        restartLeaderAndAssertHalted();
+
+        recoverTablets();
+        assertThat(otherClient.getValue()).isEqualTo("new");
+    }
+
+    @Test
+    void replacedReplicaHaltsGroupBeforeItIsDeleted() {
+        loseAcknowledgedWrites(this::killLeaderAfterCommitRecord);
+        cluster.addNodeInZoneOf(leader);
+        assertThat(cluster.runUntilConverged(3).getTablet(METADATA_GROUP_ID).getHosts())
+                .doesNotContain(leader.id);
+
+        leader.start();
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+
+        assertHalted(otherClient::getValue);
+        recoverTablets();
+        otherClient.putValue("recovered");
+    }
+
+    /** Appends the entries with which {@code termCount} new leaders would start their terms. */
+    private void startTerms(int termCount) {
+        Transport transport = cluster.createTransport("test");
+        NodeRecord currentLeader = cluster.findLeader(METADATA_GROUP_ID).record;
+        for (int termId = 1; termId <= termCount; termId++) {
+            Request request = Request.newBuilder()
+                    .setTabletId(METADATA_GROUP_ID)
+                    .setMetadataWrite(
+                            MetadataWrite.newBuilder().setTermId(termId).build().toByteString())
+                    .build();
+            otherClient
+                    .await(transport.call(currentLeader, request, SimulatedClient.DEADLINE))
+                    .getResponseOrThrow();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clientHaltsGroupAfterHundredsOfTerms(boolean witnessWrites) {
+        loseAcknowledgedWrites(leader::kill);
+        startTerms(300);
+
+        assertHalted(witnessWrites ? () -> witness.putValue("refused") : witness::getValue);
+        assertHalted(otherClient::getValue);
+    }
+
     /** After 1,000 writes, the new leader sends a snapshot. */
     @ParameterizedTest
     @ValueSource(ints = {20, 1000})
@@ -118,11 +185,12 @@ class RestoredMachineTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "no running process holds any trace of the lost writes",
-            withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "no running process holds any trace of the lost writes", withExceptions = KnownIssue.class)
     void groupServesNoOldValueWhileEveryWitnessIsDown() {
-        loseAcknowledgedWrites(leader::kill);
-        assertThatThrownBy(otherClient::getValue).isInstanceOf(UnavailableException.class);
+        restoreMachineAfterWrites(5, leader::kill);
+
+        assertFixed(
+                "Expecting code to raise a throwable",
+                () -> assertThatThrownBy(otherClient::getValue).isInstanceOf(UnavailableException.class));
     }
 }

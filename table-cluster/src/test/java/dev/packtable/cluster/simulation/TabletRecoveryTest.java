@@ -132,7 +132,8 @@ class TabletRecoveryTest {
         cluster.getNodesExcept(survivor).forEach(SimulatedNode::start);
         cluster.simulation.runFor(Duration.ofSeconds(5));
         cluster.network.interceptor = (_, request) -> request.getRaft().getEntriesList().stream()
-                        .anyMatch(entry -> entry.getMembershipChange().getMembers().getVotersCount() == 2)
+                        .anyMatch(entry ->
+                                entry.getMembershipChange().getMembers().getVotersCount() == 2)
                 ? Duration.ofSeconds(1)
                 : Duration.ZERO;
         recoverPlacementGroup();
