@@ -10,6 +10,14 @@ public sealed interface Condition {
     /** Holds if no cell that is now in {@code range} has a version higher than {@code version}. */
     record NoneNewer(KeyRange range, long version) implements Condition {}
 
+    /**
+     * Holds unless an operator has recovered the partition since it had {@code version}. A recovery can undo the write that
+     * would have failed any other condition. Needs {@link #CLUSTER_VERSION}.
+     */
+    record SameGeneration(long version) implements Condition {
+        public static final int CLUSTER_VERSION = 3;
+    }
+
     static Condition requireAbsent(ByteString key) {
         return new VersionEquals(key, 0);
     }

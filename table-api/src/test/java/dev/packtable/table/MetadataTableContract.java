@@ -122,15 +122,17 @@ public abstract class MetadataTableContract {
         List<Condition> satisfied = List.of(
                 new Condition.VersionEquals(copyFromUtf8("a"), version),
                 Condition.requireAbsent(copyFromUtf8("b")),
-                new Condition.NoneNewer(KeyRange.ALL, version));
+                new Condition.NoneNewer(KeyRange.ALL, version),
+                new Condition.SameGeneration(version));
         for (Condition failing : List.of(
                 Condition.requireAbsent(copyFromUtf8("a")),
                 new Condition.VersionEquals(copyFromUtf8("b"), version),
-                new Condition.NoneNewer(KeyRange.ALL, version - 1))) {
+                new Condition.NoneNewer(KeyRange.ALL, version - 1),
+                new Condition.SameGeneration(version + MetadataTable.VERSIONS_PER_GENERATION))) {
             List<Condition> conditions = Stream.concat(satisfied.stream(), Stream.of(failing, failing))
                     .toList();
             assertThat(table.write(partition, conditions, List.of(put("a", "2"))))
-                    .isEqualTo(new WriteResult.Conflict(3));
+                    .isEqualTo(new WriteResult.Conflict(4));
         }
         assertThat(readAllCells()).containsExactly("a=1");
         assertThat(table.write(partition, satisfied, List.of(put("a", "2"))).isApplied())

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Holds conditional writes back until the last instant at which they can succeed: just before another write changes a
@@ -29,7 +30,9 @@ final class HeldWrites {
             ByteString partition, List<Condition> conditions, Supplier<WriteResult> write, Duration timeout) {
         CompletableFuture<WriteResult> result = new CompletableFuture<>();
         HeldWrite held = new HeldWrite(
-                partition, conditions.stream().map(HeldWrites::getRange).toList(), () -> result.complete(write.get()));
+                partition,
+                conditions.stream().flatMap(HeldWrites::listRanges).toList(),
+                () -> result.complete(write.get()));
         writes.add(held);
         try {
             scheduler.await(result, timeout);
@@ -60,10 +63,11 @@ final class HeldWrites {
         };
     }
 
-    private static KeyRange getRange(Condition condition) {
+    private static Stream<KeyRange> listRanges(Condition condition) {
         return switch (condition) {
-            case Condition.VersionEquals equals -> KeyRange.ofKey(equals.key());
-            case Condition.NoneNewer noneNewer -> noneNewer.range();
+            case Condition.VersionEquals equals -> Stream.of(KeyRange.ofKey(equals.key()));
+            case Condition.NoneNewer noneNewer -> Stream.of(noneNewer.range());
+            case Condition.SameGeneration _ -> Stream.empty();
         };
     }
 }

@@ -93,7 +93,7 @@ public class InMemoryMetadataTable implements MetadataTable {
         return partitions.computeIfAbsent(partition, _ -> new TreeMap<>(KeyRange.KEY_ORDER));
     }
 
-    private static boolean isSatisfied(Condition condition, NavigableMap<ByteString, VersionedCell> cells) {
+    private boolean isSatisfied(Condition condition, NavigableMap<ByteString, VersionedCell> cells) {
         return switch (condition) {
             case Condition.VersionEquals expected -> {
                 VersionedCell cell = cells.get(expected.key());
@@ -101,6 +101,8 @@ public class InMemoryMetadataTable implements MetadataTable {
             }
             case Condition.NoneNewer bound ->
                 bound.range().selectFrom(cells).values().stream().allMatch(cell -> cell.version() <= bound.version());
+            case Condition.SameGeneration expected ->
+                MetadataTable.getGeneration(expected.version()) == MetadataTable.getGeneration(version);
         };
     }
 }

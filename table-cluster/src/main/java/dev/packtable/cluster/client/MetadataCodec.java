@@ -53,6 +53,7 @@ final class MetadataCodec {
                                     MetadataCell.newBuilder().setKey(key).setVersion(version));
                         case Condition.NoneNewer(KeyRange range, long version) ->
                             check.setNoneNewer(encodeRange(range, version));
+                        case Condition.SameGeneration(long version) -> check.setSameGeneration(version);
                     });
         }
         for (Mutation mutation : mutations) {

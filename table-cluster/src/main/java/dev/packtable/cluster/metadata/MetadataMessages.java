@@ -24,6 +24,7 @@ public final class MetadataMessages {
                     switch (check.getKindCase()) {
                         case VERSION_EQUALS -> check.getVersionEquals();
                         case NONE_NEWER -> check.getNoneNewer();
+                        case SAME_GENERATION -> check;
                         case KIND_NOT_SET ->
                             throw new IllegalArgumentException("the write has a condition of an unknown kind");
                     });

@@ -163,7 +163,10 @@ public final class MetadataState {
         updatePartition(partitionName, partition -> partition.put(cell.getKey(), cell.getValue(), getVersion()));
     }
 
-    private static boolean isSatisfied(MetadataWrite.Check check, Partition partition) {
+    private boolean isSatisfied(MetadataWrite.Check check, Partition partition) {
+        if (check.hasSameGeneration()) {
+            return MetadataTable.getGeneration(check.getSameGeneration()) == MetadataTable.getGeneration(getVersion());
+        }
         return check.hasVersionEquals()
                 ? partition.getVersion(check.getVersionEquals().getKey())
                         == check.getVersionEquals().getVersion()

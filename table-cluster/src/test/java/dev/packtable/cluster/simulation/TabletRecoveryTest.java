@@ -3,12 +3,16 @@ package dev.packtable.cluster.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.RecoverTablet;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.rpc.Reply;
+import dev.packtable.table.Condition;
+import dev.packtable.table.WriteResult;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What the nodes check before they carry out an operator's recovery. */
@@ -38,7 +42,11 @@ class TabletRecoveryTest {
 
     @Test
     void lossyRecoveryMarksCellsUntilTheyAreWritten() {
-        client.putValue("before");
+        var before = (WriteResult.Applied) client.await(client.startPut("before"));
+        List<Condition> conditions = List.of(new Condition.SameGeneration(before.version()));
+        assertThat(client.await(client.metadata.write(client.process, ByteString.EMPTY, conditions, List.of()))
+                        .isApplied())
+                .isTrue();
         cluster.getNodesExcept(survivor).forEach(SimulatedNode::kill);
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
@@ -46,6 +54,8 @@ class TabletRecoveryTest {
             client.await(client.admin.recoverTablet(client.process, tabletId));
         }
 
+        assertThat(client.await(client.metadata.write(client.process, ByteString.EMPTY, conditions, List.of())))
+                .isEqualTo(new WriteResult.Conflict(0));
         assertThat(client.mayValueBeReverted()).isTrue();
         client.putValue("after");
         assertThat(client.mayValueBeReverted()).isFalse();
