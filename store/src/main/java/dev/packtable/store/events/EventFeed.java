@@ -83,6 +83,7 @@ public final class EventFeed {
     private record ShardRead(EventShard.Slice slice, List<StoredMark> publishedMarks, boolean hasMoreMarks) {}
 
     private final List<EventShard> shards;
+    private final List<ReaderPosition> readerPositions;
     private final Pools pools;
     private final Outboxes outboxes;
     private final EventPublisher publisher;
@@ -96,6 +97,7 @@ public final class EventFeed {
         shards = IntStream.range(0, SHARD_COUNT)
                 .mapToObj(index -> new EventShard(table, index, RETAINED_BYTES_PER_SHARD, runtime))
                 .toList();
+        readerPositions = shards.stream().map(ReaderPosition::new).toList();
     }
 
     /** Must be called before the change is prepared, because the cluster version can rise in between. */
@@ -162,6 +164,7 @@ public final class EventFeed {
     private ShardRead readShard(EventShard shard, @Nullable EventCursor cursor, List<StoredMark> marks) {
         ShardRead initial = publishShardMarks(shard, cursor);
         EventShard.Slice slice = initial.slice();
+        readerPositions.get(shard.index()).recordPosition(slice.position());
         List<StoredMark> ownMarks = marks.stream()
                 .filter(stored -> getShard(stored.mark().getSource()).index() == shard.index())
                 .toList();

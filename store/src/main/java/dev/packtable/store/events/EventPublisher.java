@@ -33,7 +33,7 @@ record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outbox
     /** Like {@link #publishBatch}, but returns false for a repository that cannot be read, so that it delays no other. */
     boolean tryPublishBatch(EventShard shard, EventMark mark) {
         try {
-            return publishBatch(shard, mark, outboxes::pollDeletions);
+            return publishBatch(shard, mark, outboxes::pollDeletions, /* isReader= */ true);
         } catch (UnavailableException | UnknownOutcomeException | DataLossException e) {
             LOG.warn("the events of {} are delayed: {}", mark.getSource().getName(), e.getMessage());
             return false;
@@ -42,10 +42,11 @@ record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outbox
 
     /** Returns whether every change from before this call is now published. Otherwise another batch must follow. */
     boolean publishBatch(EventShard shard, EventMark mark) {
-        return publishBatch(shard, mark, outboxes::readDeletions);
+        return publishBatch(shard, mark, outboxes::readDeletions, /* isReader= */ false);
     }
 
-    private boolean publishBatch(EventShard shard, EventMark mark, Function<String, List<EventMark>> deletionReader) {
+    private boolean publishBatch(
+            EventShard shard, EventMark mark, Function<String, List<EventMark>> deletionReader, boolean isReader) {
         EventSource source = mark.getSource();
         ByteString key = EventShard.getProgressKey(source);
         Backoff backoff = new Backoff(pools.getRuntime(), "publishing the events of " + source.getName());
@@ -66,7 +67,8 @@ record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outbox
             Condition isUnchanged = new Condition.VersionEquals(
                     key, cell.map(VersionedCell::version).orElse(0L));
             Mutation advance = new Mutation.Put(key, batch.getProgress().toByteString());
-            if (shard.tryAppend(batch.getEvents(), isUnchanged, List.of(advance))) {
+            // A reader paces itself, and a last batch is small enough that an ordinary deletion never waits for one.
+            if (shard.tryAppend(batch.getEvents(), isUnchanged, List.of(advance), !isReader && batch.isFull())) {
                 batch.removePublishedChanges();
                 return !batch.isFull();
             }

@@ -15,6 +15,7 @@ import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
+import dev.packtable.table.UnavailableException;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.WriteResult;
 import java.util.ArrayDeque;
@@ -83,10 +84,14 @@ record EventShard(MetadataTable table, int index, long retainedBytes, StoreRunti
         return new Slice(position, tag, new ArrayDeque<>(read.cells().get(1)));
     }
 
-    /** Appends {@code events} and applies {@code mutations} in one write. Returns false if {@code condition} fails. */
-    boolean tryAppend(List<EventRecord> events, Condition condition, List<Mutation> mutations) {
+    /**
+     * Appends {@code events} and applies {@code mutations} in one write. Returns false if {@code condition} fails.
+     *
+     * @throws UnavailableException if {@code isPaced} and the events would leave the foremost reader too far behind
+     */
+    boolean tryAppend(List<EventRecord> events, Condition condition, List<Mutation> mutations, boolean isPaced) {
         for (Backoff backoff = new Backoff(runtime, "appending events"); ; backoff.awaitRetry()) {
-            ReadResult read = read(RangeQuery.ofKey(HEAD_KEY));
+            ReadResult read = read(RangeQuery.ofKey(HEAD_KEY), RangeQuery.ofKey(ReaderPosition.KEY));
             EventShardHead.Builder head = parseHead(read).toBuilder();
             List<Mutation> all = new ArrayList<>(mutations);
             for (EventRecord event : events) {
@@ -96,6 +101,14 @@ record EventShard(MetadataTable table, int index, long retainedBytes, StoreRunti
             all.add(new Mutation.Put(HEAD_KEY, head.build().toByteString()));
             long oldStart = getStartPosition(parseHead(read).getEndPosition());
             long newStart = getStartPosition(head.getEndPosition());
+            if (isPaced
+                    && ReaderPosition.findActivePosition(read.findFirst(1), runtime.getEpochMillis())
+                            .filter(position ->
+                                    position >= oldStart && head.getEndPosition() - position > retainedBytes)
+                            .isPresent()) {
+                throw new UnavailableException(
+                        "the request would erase events that the event feed's reader has not read");
+            }
             if (newStart > oldStart) {
                 all.add(Mutation.deleteRange(new KeyRange(getEventKey(oldStart), getEventKey(newStart))));
             }

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.proto.EventCursor;
+import dev.packtable.store.proto.EventReaderPosition;
 import dev.packtable.store.proto.EventRecord;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
+import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
+import dev.packtable.table.UnavailableException;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.util.Collections;
 import java.util.List;
@@ -38,6 +41,34 @@ final class EventShardTest {
     }
 
     @Test
+    void pacedAppendErasesNothingThatTheForemostReaderNeeds() {
+        ReaderPosition reader = new ReaderPosition(shard);
+        reader.recordPosition(0);
+        append(shard, 8, /* isPaced= */ true);
+
+        assertThatThrownBy(() -> append(shard, 1, /* isPaced= */ true)).isInstanceOf(UnavailableException.class);
+
+        reader.recordPosition(2L * EVENT.getSerializedSize());
+        new ReaderPosition(shard).recordPosition(0);
+        append(shard, 2, /* isPaced= */ true);
+        assertThatThrownBy(() -> append(shard, 1, /* isPaced= */ true)).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void pacedAppendWaitsForNoAbsentOrExpiredReader() {
+        append(shard, 10, /* isPaced= */ true);
+        new ReaderPosition(shard).recordPosition(0);
+        append(shard, 1, /* isPaced= */ true);
+
+        EventShard other = createShard();
+        EventReaderPosition timedOut = EventReaderPosition.newBuilder()
+                .setEpochMillis(System.currentTimeMillis() - ReaderPosition.READER_TIMEOUT.toMillis())
+                .build();
+        other.write(List.of(), List.of(new Mutation.Put(ReaderPosition.KEY, timedOut.toByteString())));
+        append(other, 10, /* isPaced= */ true);
+    }
+
+    @Test
     void refusesCursorOfAnotherCluster() {
         EventShard other = createShard();
         append(other, 1);
@@ -60,8 +91,15 @@ final class EventShardTest {
     }
 
     private static void append(EventShard shard, int count) {
+        append(shard, count, /* isPaced= */ false);
+    }
+
+    private static void append(EventShard shard, int count, boolean isPaced) {
         assertThat(shard.tryAppend(
-                        Collections.nCopies(count, EVENT), Condition.requireAbsent(EventShard.MARK_PREFIX), List.of()))
+                        Collections.nCopies(count, EVENT),
+                        Condition.requireAbsent(EventShard.MARK_PREFIX),
+                        List.of(),
+                        isPaced))
                 .isTrue();
     }
 }
