@@ -106,6 +106,7 @@ final class SshTransportTest extends TransportTestBase {
                         .getJson()
                         .has("disabled"))
                 .isFalse();
+        frontend.callApi("PATCH", APP, "{'confirm_settings':true}").assertStatus(200);
         runGit("ls-remote " + getUrl("acme/app"));
     }
 

@@ -31,6 +31,9 @@ public interface Repository {
 
     RepositorySettings getSettings();
 
+    /** Returns a time by which no other repository had this one's name any more, or 0 if that was before cluster version 3. */
+    long getNameEpochMillis();
+
     /** Returns a key that is equal for two instances only if their settings and refs are. Reads nothing. */
     RepositoryVersion getVersion();
 

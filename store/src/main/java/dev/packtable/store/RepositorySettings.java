@@ -2,6 +2,7 @@ package dev.packtable.store;
 
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
+import dev.packtable.table.UnavailableException;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param hiddenRefPrefixes the store leaves these refs out of forks; the front end hides them from clients
  * @param protectedRefPrefixes only an admin may update these refs, or hidden ones
  * @param maxSizeBytes the limit of {@link Repository#findSizeBytes}, or 0 for none
+ * @param isUnconfirmed whether a tablet recovery may have undone a change of these settings, and no admin has confirmed them
+ *     since. Every ref then counts as hidden.
  */
 public record RepositorySettings(
         RepositoryName name,
@@ -23,7 +26,27 @@ public record RepositorySettings(
         boolean allowForcePush,
         List<String> hiddenRefPrefixes,
         List<String> protectedRefPrefixes,
-        long maxSizeBytes) {
+        long maxSizeBytes,
+        boolean isUnconfirmed) {
+    public RepositorySettings(
+            RepositoryName name,
+            @Nullable String chosenDefaultBranch,
+            boolean isPublic,
+            boolean allowForcePush,
+            List<String> hiddenRefPrefixes,
+            List<String> protectedRefPrefixes,
+            long maxSizeBytes) {
+        this(
+                name,
+                chosenDefaultBranch,
+                isPublic,
+                allowForcePush,
+                hiddenRefPrefixes,
+                protectedRefPrefixes,
+                maxSizeBytes,
+                /* isUnconfirmed= */ false);
+    }
+
     public RepositorySettings(
             RepositoryName name,
             @Nullable String chosenDefaultBranch,
@@ -48,12 +71,22 @@ public record RepositorySettings(
 
     /** Returns whether only an admin may send {@code command}. Creating {@code a} would block the prefix {@code a/b}. */
     public boolean isRestricted(RefCommand command) {
-        return Stream.concat(hiddenRefPrefixes.stream(), protectedRefPrefixes.stream())
-                .anyMatch(prefix -> command.name().startsWith(prefix)
-                        || (command.isCreate() && prefix.startsWith(command.name() + '/')));
+        return isUnconfirmed
+                || Stream.concat(hiddenRefPrefixes.stream(), protectedRefPrefixes.stream())
+                        .anyMatch(prefix -> command.name().startsWith(prefix)
+                                || (command.isCreate() && prefix.startsWith(command.name() + '/')));
     }
 
     public boolean isHidden(String refName) {
-        return !hiddenRefPrefixes.isEmpty() && hiddenRefPrefixes.stream().anyMatch(refName::startsWith);
+        return isUnconfirmed
+                || (!hiddenRefPrefixes.isEmpty() && hiddenRefPrefixes.stream().anyMatch(refName::startsWith));
+    }
+
+    /** Refuses a request that must omit hidden refs. An answer without any ref would make mirrors delete theirs. */
+    public void checkConfirmed() {
+        if (isUnconfirmed) {
+            throw new UnavailableException(
+                    "an admin must confirm the settings of " + name + " after a tablet recovery");
+        }
     }
 }

@@ -13,6 +13,8 @@ public record SalvagedRepository(RepositoryName name, Set<Loss> losses, List<Ref
     public enum Loss {
         /** No name led to the repository. It has one again. */
         NAME,
+        /** Its ID, which a later repository has. It has a new one. */
+        ID,
         /** The latest changes of its settings, if there were any. */
         SETTINGS,
         /** It was public, and is now private because of {@link #SETTINGS}. */

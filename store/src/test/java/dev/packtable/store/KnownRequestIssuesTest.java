@@ -8,7 +8,6 @@ import static dev.packtable.store.StoreFixture.fetchPack;
 import static dev.packtable.table.KnownIssue.assertFixed;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.protobuf.ByteString;
@@ -86,21 +85,6 @@ class KnownRequestIssuesTest {
 
         assertThat(pack).hasSameSizeAs(expected.toBytes());
         assertFixed("[pack]", () -> assertThat(pack).as("pack").isEqualTo(expected.toBytes()));
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
-    void creationRefusesIdThatWasDetachedBeforeVersion3() {
-        String id = fixture.store.open(UPSTREAM).getId();
-        var metadata = (InMemoryMetadataTable) fixture.tables.metadata();
-        metadata.setClusterVersion(2);
-        fixture.runMaintenance(UPSTREAM, MaintenanceTask.DETACH);
-        metadata.setClusterVersion(3);
-
-        assertFixed(
-                "Expecting code to raise a throwable",
-                () -> assertThatThrownBy(() -> fixture.store.create(RepositorySettings.createDefault(FORK), id))
-                        .hasMessageContaining(id));
     }
 
     @Test

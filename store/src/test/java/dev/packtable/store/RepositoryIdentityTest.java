@@ -6,6 +6,7 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -75,6 +76,38 @@ class RepositoryIdentityTest {
             assertThat(restored).hasSize(1);
             fixture.store.delete(restored.getFirst().getSettings().name());
         }
+    }
+
+    @Test
+    void creationRefusesIdThatWasDetachedBeforeVersion3() {
+        String id = fixture.store.open(UPSTREAM).getId();
+        runAtVersion2(() -> fixture.runMaintenance(UPSTREAM, MaintenanceTask.DETACH));
+
+        assertIdIsRefused(fixture.store, id);
+    }
+
+    @Test
+    void renameDuringTheBackfillHidesNoId(@TempDir Path directory) {
+        String id = "1".repeat(32);
+        boolean hasMoreSteps = true;
+        for (int step = 0; hasMoreSteps; step++) {
+            fixture = new StoreFixture(directory);
+            runAtVersion2(() -> fixture.store.create(RepositorySettings.createDefault(FORK), id));
+            try (var paused = new PausedOperation(fixture, step, store -> assertIdIsRefused(store, id))) {
+                hasMoreSteps = paused.wasPaused();
+                fixture.store.updateSettings(
+                        FORK, _ -> RepositorySettings.createDefault(new RepositoryName("a/first")));
+                paused.finish();
+            }
+            fixture.store.close();
+        }
+    }
+
+    private void runAtVersion2(Runnable task) {
+        var metadata = (InMemoryMetadataTable) fixture.tables.metadata();
+        metadata.setClusterVersion(2);
+        task.run();
+        metadata.setClusterVersion(3);
     }
 
     private static void assertIdIsRefused(RepositoryStore store, String id) {

@@ -72,13 +72,18 @@ public final class RepositoryCommand {
                             arity = "1",
                             paramLabel = "true|false",
                             description = "Allow non-fast-forward updates.")
-                    Optional<Boolean> allowForcePush)
+                    Optional<Boolean> allowForcePush,
+            @Option(names = "--confirm-settings", description = "Serve the repository again after recover-tablet.")
+                    boolean confirmsSettings)
             throws IOException, InterruptedException {
         Map<String, Object> changes = new HashMap<>();
         newName.ifPresent(name -> changes.put("name", name.value()));
         defaultBranch.ifPresent(branch -> changes.put("default_branch", branch));
         isPublic.ifPresent(value -> changes.put("public", value));
         allowForcePush.ifPresent(value -> changes.put("allow_force_push", value));
+        if (confirmsSettings) {
+            changes.put("confirm_settings", true);
+        }
         printJson(target.createClient().updateRepository(target.name, changes));
     }
 

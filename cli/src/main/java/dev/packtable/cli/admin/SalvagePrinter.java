@@ -41,7 +41,9 @@ record SalvagePrinter(PoolId pool, Path packDirectory, Set<RepositoryName> chang
     private static String describeLoss(SalvagedRepository.Loss loss) {
         return switch (loss) {
             case NAME -> "had lost its name, or its deletion was lost; restored as a private repository";
-            case SETTINGS -> "its settings may be older than they were; compare them with the forge's records";
+            case ID -> "its deletion or detach was lost, and another repository has its ID; it has a new one";
+            case SETTINGS ->
+                "its settings may be older than they were; compare them with the forge's records, and update it with --confirm-settings";
             case PUBLIC_ACCESS -> "was public; private until you update it with --public true";
             case FORCE_PUSH -> "allowed force pushes; refuses them until you update it with --allow-force-push true";
             case OBJECT_NUMBERS -> "object numbers of refs repaired; those refs keep their IDs";

@@ -23,7 +23,11 @@ public final class VisibleRefs {
     public VisibleRefs(Repository repository, Grant grant) {
         this.repository = repository;
         settings = repository.getSettings();
-        isFiltered = !settings.hiddenRefPrefixes().isEmpty() && !grant.allows(Permission.ADMIN, repository);
+        isFiltered = (settings.isUnconfirmed() || !settings.hiddenRefPrefixes().isEmpty())
+                && !grant.allows(Permission.ADMIN, repository);
+        if (isFiltered) {
+            settings.checkConfirmed();
+        }
     }
 
     /** Two instances have the same refs if their versions and {@link #isFiltered} are equal. */

@@ -26,7 +26,8 @@ record RepositoryChange(
         @Nullable Boolean allowForcePush,
         @Nullable List<String> hiddenRefPrefixes,
         @Nullable List<String> protectedRefPrefixes,
-        @Nullable JsonNode maxSizeBytes) {
+        @Nullable JsonNode maxSizeBytes,
+        @Nullable Boolean confirmSettings) {
     private static final int MAX_BRANCH_LENGTH = 1_000;
     private static final int MAX_PREFIX_COUNT = 100;
     private static final int MAX_PREFIX_LENGTH = 255;
@@ -41,7 +42,8 @@ record RepositoryChange(
                 requireNonNullElse(allowForcePush, settings.allowForcePush()),
                 hiddenRefPrefixes == null ? settings.hiddenRefPrefixes() : parsePrefixes(hiddenRefPrefixes),
                 protectedRefPrefixes == null ? settings.protectedRefPrefixes() : parsePrefixes(protectedRefPrefixes),
-                maxSizeBytes == null ? settings.maxSizeBytes() : parseLimit(maxSizeBytes));
+                maxSizeBytes == null ? settings.maxSizeBytes() : parseLimit(maxSizeBytes),
+                settings.isUnconfirmed() && !requireNonNullElse(confirmSettings, false));
     }
 
     private String parseDefaultBranch() {

@@ -24,6 +24,7 @@ record RepositoryJson(
         List<String> hiddenRefPrefixes,
         List<String> protectedRefPrefixes,
         @JsonInclude @Nullable Long maxSizeBytes,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasUnconfirmedSettings,
         @Nullable Long sizeBytes,
         @Nullable Object pool) {
     /** The size of a pool depends on its private members, so only an admin of all repositories gets more than its ID. */
@@ -50,6 +51,7 @@ record RepositoryJson(
                         .map(Latin1Strings::toText)
                         .toList(),
                 settings.maxSizeBytes() == 0 ? null : settings.maxSizeBytes(),
+                settings.isUnconfirmed(),
                 sizeBytes.isPresent() ? sizeBytes.getAsLong() : null,
                 pool);
     }

@@ -21,6 +21,7 @@ import dev.packtable.table.VersionedCell;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -69,7 +70,7 @@ public final class SshKeyStore {
 
     /** Returns false, and changes nothing, if the key is already registered. */
     public boolean addKey(SshKey key) {
-        return writeKey(key, names.findIssueMicros(), 0);
+        return writeKey(key, names.findIssueMicros(), null);
     }
 
     public Optional<SshKey> findKey(String id) {
@@ -91,7 +92,7 @@ public final class SshKeyStore {
             Long grantMicros = setsRepositories
                     ? names.findIssueMicros()
                     : parseKey(cell.get().cell()).grantMicros();
-            if (writeKey(newKey, grantMicros, cell.get().cell().version())) {
+            if (writeKey(newKey, grantMicros, cell.get())) {
                 return Optional.of(newKey);
             }
         }
@@ -140,16 +141,22 @@ public final class SshKeyStore {
                 : Optional.empty();
     }
 
-    private boolean writeKey(SshKey key, @Nullable Long grantMicros, long expectedVersion) {
+    private boolean writeKey(SshKey key, @Nullable Long grantMicros, @Nullable KeyCell replaced) {
         // Release 0.2.0 can neither list nor delete such a key.
         if (!key.grant().listNamePatterns().equals(key.grant().repositories())
                 && table.getClusterVersion() < MIN_CLUSTER_VERSION_FOR_ID_PATTERNS) {
             throw new InvalidRequestException("an SSH key can have an id:ID pattern only after finalize-upgrade");
         }
         ByteString cellKey = ByteString.copyFromUtf8(key.id());
+        List<Condition> conditions = new ArrayList<>();
+        conditions.add(
+                replaced == null ? Condition.requireAbsent(cellKey) : Condition.requireUnchanged(replaced.cell()));
+        if (replaced != null && table.getClusterVersion() >= Condition.SameGeneration.CLUSTER_VERSION) {
+            conditions.add(new Condition.SameGeneration(replaced.readVersion()));
+        }
         return table.write(
                         getPartition(key.id().charAt(0)),
-                        List.of(new Condition.VersionEquals(cellKey, expectedVersion)),
+                        conditions,
                         List.of(new Mutation.Put(cellKey, encodeKey(key, grantMicros))))
                 .isApplied();
     }

@@ -8,7 +8,6 @@ import dev.packtable.store.proto.EventMark;
 import dev.packtable.store.proto.EventSource;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.table.Mutation;
-import java.util.HexFormat;
 import java.util.Optional;
 
 /**
@@ -46,22 +45,14 @@ public final class EventMarks {
     }
 
     public static EventSource describeSource(RepositoryState state) {
-        return EventSource.newBuilder()
-                .setRepositoryId(state.getPublicId())
-                .setCreatedAs(state.getCreatedAs())
-                .setMemberId(state.getId().toBytes())
-                .setName(state.getRecord().getName())
-                .build();
+        return describeSource(state.getId(), state.getRecord());
     }
 
-    private static EventSource describeSource(MemberId newId, RepositoryRecord record) {
+    private static EventSource describeSource(MemberId id, RepositoryRecord record) {
         return EventSource.newBuilder()
-                .setRepositoryId(
-                        record.getRestoredId().isEmpty()
-                                ? HexFormat.of().formatHex(newId.toBytes().toByteArray())
-                                : record.getRestoredId())
-                .setCreatedAs(newId.toBytes())
-                .setMemberId(newId.toBytes())
+                .setRepositoryId(RepositoryState.getPublicId(id, record))
+                .setCreatedAs(RepositoryState.getCreatedAs(id, record))
+                .setMemberId(id.toBytes())
                 .setName(record.getName())
                 .build();
     }

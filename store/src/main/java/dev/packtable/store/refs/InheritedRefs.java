@@ -14,6 +14,7 @@ import org.roaringbitmap.RoaringBitmap;
 public record InheritedRefs(RefSnapshot snapshot, List<RefEntry> overlay) {
     /** Shares the parent's snapshot. Stores a layer only to omit hidden refs, or if the overlay is unusually large. */
     public static InheritedRefs create(RepositoryState parent) {
+        parent.getSettings().checkConfirmed();
         List<RefEntry> hiddenRefs = parent.getSettings().hiddenRefPrefixes().stream()
                 .filter(prefix ->
                         RefNames.isBranchOrTag(prefix) || R_HEADS.startsWith(prefix) || R_TAGS.startsWith(prefix))

@@ -17,6 +17,7 @@ import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.Pools;
 import dev.packtable.store.pool.RemovedObjects;
 import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.proto.RevokedSettings;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.Condition;
@@ -58,13 +59,21 @@ public final class RepositoryState {
         this.cell = cell;
         this.overlayCells = overlayCells;
         id = new MemberId(pool.getId(), PoolCell.parseMember(cell.key()));
-        // Every writer starts from this record, so only a change of settings lifts these restrictions.
-        record = mayBeReverted()
-                ? getStoredRecord().toBuilder()
-                        .clearIsPublic()
-                        .clearAllowForcePush()
-                        .build()
-                : getStoredRecord();
+        RepositoryRecord stored = PoolCell.REPOSITORY.decode(cell);
+        record = MetadataTable.mayBeReverted(cell, pool.getManifest().getVersion()) ? restrictSettings(stored) : stored;
+    }
+
+    /** Every writer starts from the result, so only a change of settings lifts these restrictions. */
+    private static RepositoryRecord restrictSettings(RepositoryRecord stored) {
+        RevokedSettings earlier = stored.getUnreportedRevocation();
+        return stored.toBuilder()
+                .setUnreportedRevocation(RevokedSettings.newBuilder()
+                        .setIsPublic(stored.getIsPublic() || earlier.getIsPublic())
+                        .setAllowForcePush(stored.getAllowForcePush() || earlier.getAllowForcePush()))
+                .setHasUnconfirmedSettings(true)
+                .clearIsPublic()
+                .clearAllowForcePush()
+                .build();
     }
 
     /** Reads a repository with one linearizable read. */
@@ -134,28 +143,31 @@ public final class RepositoryState {
 
     /** Returns the pool and member that this repository was created as. */
     public ByteString getCreatedAs() {
+        return getCreatedAs(id, record);
+    }
+
+    static ByteString getCreatedAs(MemberId id, RepositoryRecord record) {
         return record.getCreatedAs().isEmpty() ? id.toBytes() : record.getCreatedAs();
     }
 
     /** See {@link dev.packtable.store.Repository#getId}. */
     public String getPublicId() {
+        return getPublicId(id, record);
+    }
+
+    public static String getPublicId(MemberId id, RepositoryRecord record) {
         return record.getRestoredId().isEmpty()
-                ? HexFormat.of().formatHex(getCreatedAs().toByteArray())
+                ? HexFormat.of().formatHex(getCreatedAs(id, record).toByteArray())
                 : record.getRestoredId();
+    }
+
+    /** Returns whether a restore or detach has made the public ID differ from {@link #getId}. */
+    public boolean hasForeignId() {
+        return !ByteString.fromHex(getPublicId()).equals(id.toBytes());
     }
 
     public RepositoryRecord getRecord() {
         return record;
-    }
-
-    /** Returns whether a tablet recovery may have undone a change of the record. */
-    public boolean mayBeReverted() {
-        return MetadataTable.mayBeReverted(cell, pool.getManifest().getVersion());
-    }
-
-    /** Like {@link #getRecord}, without the restrictions of a record that {@linkplain #mayBeReverted may be reverted}. */
-    public RepositoryRecord getStoredRecord() {
-        return PoolCell.REPOSITORY.decode(cell);
     }
 
     boolean isPushPaused() {
@@ -182,7 +194,8 @@ public final class RepositoryState {
                 record.getProtectedRefPrefixesList().stream()
                         .map(Codecs::decodeRefName)
                         .toList(),
-                record.getMaxSizeBytes());
+                record.getMaxSizeBytes(),
+                record.getHasUnconfirmedSettings());
     }
 
     public RepositoryVersion getVersion() {
@@ -271,9 +284,12 @@ public final class RepositoryState {
         return new RemovedObjects(pool, getReachable());
     }
 
-    /** Starts a write that applies only if the epoch and this repository's record are unchanged. */
+    /** Starts a write that applies only if the epoch and this record are unchanged, and no recovery has intervened. */
     public PoolWrite startWrite() {
-        return new PoolWrite(pool).require(Condition.requireUnchanged(cell));
+        PoolWrite write = new PoolWrite(pool).require(Condition.requireUnchanged(cell));
+        return pool.getMetadata().getClusterVersion() >= Condition.SameGeneration.CLUSTER_VERSION
+                ? write.require(new Condition.SameGeneration(pool.getManifest().getVersion()))
+                : write;
     }
 
     /** Starts a write that deletes all cells of this repository. */

@@ -82,6 +82,7 @@ public final class SettingsChanges {
                 .clearSequenceOffset()
                 .clearCreatedAs()
                 .clearIsDefaultBranchImplicit()
+                .clearUnreportedRevocation()
                 .build();
         return ByteString.copyFrom(Codecs.createDigest("SHA-256").digest(settings.toByteArray()));
     }

@@ -8,6 +8,7 @@ import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.NameReservation;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
@@ -23,23 +24,69 @@ import org.jspecify.annotations.Nullable;
  * <p>An ID is the {@link MemberId} of its repository until a restore or a detach, which store a reservation for it. As in
  * {@link NameRegistry}, that is only a pointer, and is fenced in its pool before it is replaced.
  */
-record IdRegistry(Pools pools, MetadataTable metadata) {
+record IdRegistry(Pools pools, MetadataTable metadata, NameRegistry names) {
     private static final int MIN_CLUSTER_VERSION = 3;
     private static final int PARTITION_COUNT = 16;
+    private static final int BACKFILL_PAGE_SIZE = 500;
+
+    /** The partition and key of the last name that {@link #backfillIds} has covered. The value is empty after the last. */
+    private static final ByteString BACKFILL_KEY = ByteString.copyFromUtf8("repository_id/backfill");
 
     /** Points {@code restoredId}, if there is one, to {@code member}. Returns the conditions for creating that member. */
     List<Condition> reserveId(@Nullable String restoredId, MemberId member) {
         if (restoredId == null) {
             return List.of();
         }
+        backfillIds();
+        return replaceReservation(restoredId, member);
+    }
+
+    /** Points the ID of {@code state} to it, unless it already leads to a repository. Returns that repository. */
+    Optional<RepositoryState> registerId(RepositoryState state) {
+        String id = state.getPublicId();
+        Optional<RepositoryState> holder = findHolder(id);
+        if (holder.isEmpty()) {
+            try {
+                var _ = replaceReservation(id, state.getId());
+            } catch (NameTakenException _) {
+                return findHolder(id);
+            }
+        }
+        return holder;
+    }
+
+    /**
+     * Registers, once for the cluster, the restores and detaches from before cluster version 3. A request that fails leaves
+     * its progress to the next. A rename could evade the listing, so it registers its repository itself.
+     */
+    private void backfillIds() {
+        while (metadata.getClusterVersion() >= MIN_CLUSTER_VERSION) {
+            Optional<VersionedCell> cell = metadata.readCell(BACKFILL_KEY, BACKFILL_KEY);
+            if (cell.isPresent() && cell.get().value().isEmpty()) {
+                return;
+            }
+            List<RepositoryState> page = names.list(
+                    "", cell.map(found -> found.value().toStringUtf8()).orElse(""), BACKFILL_PAGE_SIZE);
+            Parallel.map(
+                    pools.getRuntime(),
+                    page.stream().filter(RepositoryState::hasForeignId).toList(),
+                    this::registerId);
+            String lastName = page.isEmpty() ? "" : page.getLast().getRecord().getName();
+            metadata.write(
+                    BACKFILL_KEY,
+                    List.of(new Condition.VersionEquals(
+                            BACKFILL_KEY, cell.map(VersionedCell::version).orElse(0L))),
+                    List.of(new Mutation.Put(BACKFILL_KEY, ByteString.copyFromUtf8(lastName))));
+        }
+    }
+
+    private List<Condition> replaceReservation(String restoredId, MemberId member) {
         for (Backoff backoff = new Backoff(pools.getRuntime(), "reserving the ID " + restoredId);
                 ;
                 backoff.awaitRetry()) {
             Optional<VersionedCell> cell = readCell(restoredId);
-            Optional<NameReservation> previous =
-                    cell.map(found -> Codecs.parseRecord(NameReservation.parser(), found.value()));
-            MemberId holder = MemberId.parse(
-                    previous.map(NameReservation::getRepositoryId).orElse(ByteString.fromHex(restoredId)));
+            Optional<NameReservation> previous = cell.map(IdRegistry::parseReservation);
+            MemberId holder = getTarget(restoredId, cell);
             checkUnused(restoredId, holder);
             if (metadata.getClusterVersion() < MIN_CLUSTER_VERSION) {
                 return List.of();
@@ -71,9 +118,26 @@ record IdRegistry(Pools pools, MetadataTable metadata) {
     }
 
     private void checkUnused(String id, MemberId holder) {
-        findRepository(holder).filter(state -> state.getPublicId().equals(id)).ifPresent(state -> {
+        findHolder(id, holder).ifPresent(state -> {
             throw new NameTakenException(state.getSettings().name(), id);
         });
+    }
+
+    private Optional<RepositoryState> findHolder(String id) {
+        return findHolder(id, getTarget(id, readCell(id)));
+    }
+
+    private Optional<RepositoryState> findHolder(String id, MemberId target) {
+        return findRepository(target).filter(state -> state.getPublicId().equals(id));
+    }
+
+    private static MemberId getTarget(String id, Optional<VersionedCell> cell) {
+        return MemberId.parse(
+                cell.map(found -> parseReservation(found).getRepositoryId()).orElse(ByteString.fromHex(id)));
+    }
+
+    private static NameReservation parseReservation(VersionedCell cell) {
+        return Codecs.parseRecord(NameReservation.parser(), cell.value());
     }
 
     private Optional<RepositoryState> findRepository(MemberId member) {

@@ -46,6 +46,7 @@ final class NameRegistry {
     private static final Logger LOG = LoggerFactory.getLogger(NameRegistry.class);
     private static final int PARTITION_COUNT = 16;
     private static final int ATTEMPTS_BEFORE_FENCING = 15;
+    private static final int MIN_CLUSTER_VERSION_FOR_NAME_TIMES = 3;
 
     private final Pools pools;
     private final MetadataTable metadata;
@@ -126,6 +127,15 @@ final class NameRegistry {
                 return reservation.get();
             }
         }
+    }
+
+    /** Adds the current time, rounded up, to a {@code record} whose new name has already been {@linkplain #reserve reserved}. */
+    RepositoryRecord addNameTime(RepositoryRecord record) {
+        return metadata.getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_NAME_TIMES
+                ? record.toBuilder()
+                        .setNameEpochMillis(runtime.getEpochMillis() + 1)
+                        .build()
+                : record;
     }
 
     boolean isFenced(Reservation reservation) {

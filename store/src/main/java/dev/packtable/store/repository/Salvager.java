@@ -10,8 +10,11 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.proto.RevokedSettings;
+import dev.packtable.store.refs.EventMarks;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.SettingsChanges;
 import dev.packtable.store.runtime.Backoff;
@@ -36,13 +39,21 @@ public final class Salvager {
     private final ContentTable chunks;
     private final StoreRuntime runtime;
     private final NameRegistry names;
+    private final IdRegistry ids;
     private final Maintenance maintenance;
 
-    Salvager(Pools pools, ContentTable chunks, StoreRuntime runtime, NameRegistry names, Maintenance maintenance) {
+    Salvager(
+            Pools pools,
+            ContentTable chunks,
+            StoreRuntime runtime,
+            NameRegistry names,
+            IdRegistry ids,
+            Maintenance maintenance) {
         this.chunks = chunks;
         this.runtime = runtime;
         this.pools = pools;
         this.names = names;
+        this.ids = ids;
         this.maintenance = maintenance;
     }
 
@@ -65,7 +76,7 @@ public final class Salvager {
     }
 
     /**
-     * Returns when every repository of {@code pool} has a name, and the history of each of its refs can be read in full.
+     * Returns when every repository of {@code pool} has a name and an ID of its own, and the history of each of its refs can be read in full.
      */
     public void salvagePool(PoolId pool, ProgressListener progress, SalvageListener listener) {
         List<MemberId> members = names.listMembers(pool);
@@ -75,6 +86,7 @@ public final class Salvager {
                         .noneMatch(names::isNamed);
         if (!members.isEmpty() && !isUnfinishedCopy) {
             members.forEach(id -> storeRestrictedSettings(id, listener));
+            members.forEach(id -> restoreId(id, listener));
             members.forEach(id -> restoreName(id, listener));
             maintenance.salvagePool(pool, progress, listener);
         }
@@ -85,10 +97,11 @@ public final class Salvager {
         Optional<RepositoryState> reverted = readReverted(id);
         reverted.ifPresent(state -> {
             Set<Loss> losses = EnumSet.of(Loss.SETTINGS);
-            if (state.getStoredRecord().getIsPublic()) {
+            RevokedSettings revoked = state.getRecord().getUnreportedRevocation();
+            if (revoked.getIsPublic() && !state.getRecord().getIsPublic()) {
                 losses.add(Loss.PUBLIC_ACCESS);
             }
-            if (state.getStoredRecord().getAllowForcePush()) {
+            if (revoked.getAllowForcePush() && !state.getRecord().getAllowForcePush()) {
                 losses.add(Loss.FORCE_PUSH);
             }
             // Reported first, because the write erases the former values.
@@ -96,7 +109,12 @@ public final class Salvager {
         });
         Backoff backoff = new Backoff(runtime, "restricting settings");
         while (!reverted.stream()
-                .allMatch(state -> SettingsChanges.addChange(state.startWrite(), state, state.getRecord())
+                .allMatch(state -> SettingsChanges.addChange(
+                                state.startWrite(),
+                                state,
+                                state.getRecord().toBuilder()
+                                        .clearUnreportedRevocation()
+                                        .build())
                         .tryCommit())) {
             backoff.awaitRetry();
             reverted = readReverted(id);
@@ -104,13 +122,49 @@ public final class Salvager {
     }
 
     private Optional<RepositoryState> readReverted(MemberId id) {
-        return RepositoryState.read(pools, id).filter(state -> !state.hasMoved() && state.mayBeReverted());
+        return readMember(id).filter(state -> state.getRecord().hasUnreportedRevocation());
+    }
+
+    /** A lost deletion or detach can revive a repository whose ID a later one has. The earlier one gets a new ID. */
+    private void restoreId(MemberId id, SalvageListener listener) {
+        for (Backoff backoff = new Backoff(runtime, "restoring an ID"); ; backoff.awaitRetry()) {
+            Optional<RepositoryState> state = readMember(id);
+            Optional<RepositoryState> rival = state.flatMap(ids::registerId)
+                    .filter(holder -> !holder.getId().equals(id));
+            // The second read proves that both existed at one instant, which a concurrent deletion or detach does not
+            // cause.
+            if (rival.isEmpty() || readMember(id).isEmpty()) {
+                return;
+            }
+            RepositoryState earlier =
+                    rival.get().getId().getEpochMillis() < id.getEpochMillis() ? rival.get() : state.orElseThrow();
+            if (tryReplaceId(earlier)) {
+                listener.onChange(new SalvagedRepository(earlier.getSettings().name(), Set.of(Loss.ID), List.of()));
+            }
+        }
+    }
+
+    /** To the event feed, the result is a new repository. */
+    private boolean tryReplaceId(RepositoryState state) {
+        RepositoryRecord record = state.getRecord().toBuilder()
+                .setCreatedAs(MemberId.createFirst(runtime).toBytes())
+                .clearRestoredId()
+                .setHasPublicIdSinceCreation(true)
+                .build();
+        PoolWrite write = state.startWrite().add(state.replaceRecord(record));
+        ids.reserveId(RepositoryState.getPublicId(state.getId(), record), state.getId())
+                .forEach(write::require);
+        EventMarks.markCreation(pools, state.getId(), record).ifPresent(write::add);
+        return write.tryCommit();
+    }
+
+    private Optional<RepositoryState> readMember(MemberId id) {
+        return RepositoryState.read(pools, id).filter(state -> !state.hasMoved());
     }
 
     private void restoreName(MemberId id, SalvageListener listener) {
         for (Backoff backoff = new Backoff(runtime, "restoring a name"); ; backoff.awaitRetry()) {
-            Optional<RepositoryState> unnamed =
-                    RepositoryState.read(pools, id).filter(state -> !state.hasMoved() && !names.isNamed(state));
+            Optional<RepositoryState> unnamed = readMember(id).filter(state -> !names.isNamed(state));
             if (unnamed.isEmpty()) {
                 return;
             }
@@ -121,7 +175,7 @@ public final class Salvager {
                     .setName(reservation.name().value())
                     .setIsPublic(false)
                     .build();
-            if (SettingsChanges.addChange(state.startWrite(), state, record)
+            if (SettingsChanges.addChange(state.startWrite(), state, names.addNameTime(record))
                     .require(reservation.requireUnfenced())
                     .tryCommit()) {
                 listener.onChange(new SalvagedRepository(reservation.name(), Set.of(Loss.NAME), List.of()));

@@ -86,6 +86,11 @@ record TableRepository(
     }
 
     @Override
+    public long getNameEpochMillis() {
+        return state.getRecord().getNameEpochMillis();
+    }
+
+    @Override
     public RepositoryVersion getVersion() {
         return state.getVersion();
     }

@@ -101,7 +101,7 @@ public final class TableRepositoryStore implements RepositoryStore {
         trailers = new TrailerCache(tables.metadata(), caches.derived(), runtime, options.gracePeriod());
         names = new NameRegistry(pools, tables.metadata(), caches.derived(), runtime);
         pushes = new PushProcessor(runtime, memory, options.maxPackBytes(), names::refreshState);
-        ids = new IdRegistry(pools, tables.metadata());
+        ids = new IdRegistry(pools, tables.metadata(), names);
         events = new EventFeed(tables.metadata(), pools, names::findState, runtime);
         maintenance = new Maintenance(
                 tables,
@@ -128,12 +128,12 @@ public final class TableRepositoryStore implements RepositoryStore {
         EventFeed.Notifier notifier = events.startChange();
         MemberId id = MemberId.createFirst(runtime);
         RepositoryRecord record = applySettings(startRecord(restoredId), settings);
-        List<Mutation> cells = new ArrayList<>(Pool.listInitialCells());
-        cells.add(PoolCell.REPOSITORY.createPut(record, id.member()));
-        EventMarks.markCreation(pools, id, record).ifPresent(cells::add);
         for (Backoff backoff = new Backoff(runtime, "creating " + settings.name()); ; backoff.awaitRetry()) {
             List<Condition> reserved = new ArrayList<>(ids.reserveId(restoredId, id));
             reserved.add(names.reserve(settings.name(), id).requireUnfenced());
+            List<Mutation> cells = new ArrayList<>(Pool.listInitialCells());
+            cells.add(PoolCell.REPOSITORY.createPut(names.addNameTime(record), id.member()));
+            EventMarks.markCreation(pools, id, record).ifPresent(cells::add);
             if (pools.getMetadata().write(id.pool(), reserved, cells).isApplied()) {
                 return openAfterWrite(id, settings.name(), id.toBytes(), notifier);
             }
@@ -190,7 +190,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                         .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_HEADS)))
                         .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_TAGS)))
                         .rescue(parent::getReachable)
-                        .add(PoolCell.REPOSITORY.createPut(record, id.member()));
+                        .add(PoolCell.REPOSITORY.createPut(names.addNameTime(record), id.member()));
                 EventMarks.markCreation(pools, id, record).ifPresent(write::add);
                 new RepositorySize(parent).addToFork(write, id);
                 ids.reserveId(restoredId, id).forEach(write::require);
@@ -223,15 +223,19 @@ public final class TableRepositoryStore implements RepositoryStore {
                     RefLog.requireUnchanged(write, state);
                 }
                 RepositoryRecord record = applySettings(state.getRecord().toBuilder(), settings);
-                SettingsChanges.addChange(write, state, record);
                 if (!isChangeRecorded || SettingsChanges.isAtLimit(state)) {
                     events.publishChanges(state);
                 }
 
                 boolean isRenamed = !settings.name().equals(name);
                 if (isRenamed) {
+                    if (state.hasForeignId()) {
+                        var _ = ids.registerId(state);
+                    }
                     write.require(names.reserve(settings.name(), state.getId()).requireUnfenced());
+                    record = names.addNameTime(record);
                 }
+                SettingsChanges.addChange(write, state, record);
                 if (pause.tryCommit(write, state)) {
                     if (isRenamed) {
                         names.release(resolved.reservation());
@@ -330,7 +334,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     public Salvager createSalvager() {
-        return new Salvager(pools, tables.chunks(), runtime, names, maintenance);
+        return new Salvager(pools, tables.chunks(), runtime, names, ids, maintenance);
     }
 
     @Override
@@ -388,6 +392,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                 .setIsPublic(settings.isPublic())
                 .setAllowForcePush(settings.allowForcePush())
                 .setMaxSizeBytes(settings.maxSizeBytes())
+                .setHasUnconfirmedSettings(settings.isUnconfirmed())
                 .clearHiddenRefPrefixes()
                 .addAllHiddenRefPrefixes(settings.hiddenRefPrefixes().stream()
                         .map(Codecs::encodeRefName)

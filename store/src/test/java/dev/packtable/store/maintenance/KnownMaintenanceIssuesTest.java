@@ -16,18 +16,13 @@ import dev.packtable.store.MemoryLayout;
 import dev.packtable.store.MemoryPool;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RefCommand;
-import dev.packtable.store.Repository;
-import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.SalvageListener;
 import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.chunk.ChunkAddress;
-import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.layout.TestPack;
-import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.refs.RefDamage;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.repository.TableRepositoryStore;
@@ -36,7 +31,6 @@ import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.table.KnownIssue;
 import dev.packtable.table.Mutation;
-import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -76,41 +70,6 @@ class KnownMaintenanceIssuesTest {
     @AfterEach
     void closeStore() {
         fixture.store.close();
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
-    void salvageRevivesNoRepositoryWhoseIdWasRestored() {
-        fixture.store.fork(UPSTREAM, FORK);
-        String id = fixture.store.open(FORK).getId();
-        PoolId poolId = readState().getId().pool();
-        PoolMetadata metadata = readState().getPool().getMetadata();
-        List<Mutation> rollback = metadata.read(poolId, PoolCell.REPOSITORY.createQuery()).listAll().stream()
-                .<Mutation>map(cell -> new Mutation.Put(cell.key(), cell.value()))
-                .toList();
-        fixture.store.delete(FORK);
-        fixture.store.create(RepositorySettings.createDefault(FORK), id);
-        metadata.write(poolId, List.of(), rollback);
-        salvagePool();
-
-        List<String> ids =
-                fixture.store.list("", "", 10).stream().map(Repository::getId).toList();
-
-        assertFixed("duplicate", () -> assertThat(ids).doesNotHaveDuplicates());
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
-    void recoveryKeepsRefsHidden() {
-        Runnable rollback = ((InMemoryMetadataTable) fixture.tables.metadata()).createRollback();
-        fixture.store.updateSettings(
-                UPSTREAM, _ -> new RepositorySettings(UPSTREAM, "main", false, true, List.of(MAIN), List.of()));
-        rollback.run();
-        salvagePool();
-
-        boolean isHidden = fixture.store.open(UPSTREAM).getSettings().isHidden(MAIN);
-
-        assertFixed("[is hidden]", () -> assertThat(isHidden).as("is hidden").isTrue());
     }
 
     @Test

@@ -11,10 +11,12 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.Event;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.Ref;
 import dev.packtable.store.RefCommand;
+import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
@@ -30,6 +32,7 @@ import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -44,14 +47,17 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SalvagerTest {
     private static final String TOPIC = "refs/heads/topic";
@@ -272,17 +278,18 @@ class SalvagerTest {
     void recoveryRestrictsSettingsUntilTheyAreUpdated() {
         var permissive = new RepositorySettings(UPSTREAM, "main", true, true, List.of(), List.of());
         var restricted = new RepositorySettings(UPSTREAM, "main", false, false, List.of(), List.of());
+        var unconfirmed = new RepositorySettings(UPSTREAM, "main", false, false, List.of(), List.of(), 0, true);
         fixture.store.updateSettings(UPSTREAM, _ -> permissive);
         Runnable rollback = ((InMemoryMetadataTable) fixture.tables.metadata()).createRollback();
         fixture.store.updateSettings(UPSTREAM, _ -> restricted);
         rollback.run();
 
-        assertThat(fixture.store.open(UPSTREAM).getSettings()).isEqualTo(restricted);
+        assertThat(fixture.store.open(UPSTREAM).getSettings()).isEqualTo(unconfirmed);
         assertThat(salvageAllPools())
                 .containsExactly(new SalvagedRepository(
                         UPSTREAM, Set.of(Loss.SETTINGS, Loss.PUBLIC_ACCESS, Loss.FORCE_PUSH), List.of()));
         assertThat(salvageAllPools()).isEmpty();
-        assertThat(fixture.store.open(UPSTREAM).getSettings()).isEqualTo(restricted);
+        assertThat(fixture.store.open(UPSTREAM).getSettings()).isEqualTo(unconfirmed);
         assertThat(fixture.store.updateSettings(UPSTREAM, _ -> permissive).getSettings())
                 .isEqualTo(permissive);
     }
@@ -302,6 +309,85 @@ class SalvagerTest {
         assertThat(fixture.store.list("", "", 10))
                 .hasSize(2)
                 .noneMatch(repository -> repository.getSettings().isPublic());
+    }
+
+    @Test
+    void listsRepositoriesWhoseRecordWasRewrittenAfterTheRecovery() throws IOException {
+        fixture.store.fork(
+                UPSTREAM, FORK, _ -> {}, _ -> new RepositorySettings(FORK, "main", true, false, List.of(), List.of()));
+        getMetadata().createRollback().run();
+
+        pushTags(UPSTREAM, "v", base);
+        fixture.runMaintenance(FORK, MaintenanceTask.DETACH);
+
+        assertThat(salvageAllPools())
+                .containsExactlyInAnyOrder(
+                        new SalvagedRepository(UPSTREAM, Set.of(Loss.SETTINGS, Loss.FORCE_PUSH), List.of()),
+                        new SalvagedRepository(FORK, Set.of(Loss.SETTINGS, Loss.PUBLIC_ACCESS), List.of()));
+    }
+
+    @Test
+    void recoveryKeepsRefsHidden() {
+        hideMainAndLoseThat();
+        salvageAllPools();
+
+        assertThat(fixture.store.open(UPSTREAM).getSettings().isHidden(MAIN)).isTrue();
+    }
+
+    @Test
+    void writeThatSpansARecoveryKeepsRefsHidden() {
+        AtomicBoolean isRecovered = new AtomicBoolean();
+
+        fixture.store.updateSettings(UPSTREAM, settings -> {
+            if (!isRecovered.getAndSet(true)) {
+                hideMainAndLoseThat();
+            }
+            return settings;
+        });
+
+        assertThat(fixture.store.open(UPSTREAM).getSettings().isHidden(MAIN)).isTrue();
+    }
+
+    /** {@code lostPartitions} matches the partitions that the recovery resets, apart from the deleted repository's pool. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "repository_id/.*", "repository_name/.*"})
+    void salvageRevivesNoRepositoryWhoseIdWasRestored(String lostPartitions) throws IOException {
+        fixture.store.fork(UPSTREAM, FORK);
+        String id = fixture.store.open(FORK).getId();
+        Runnable rollback = createPartialRollback(lostPartitions);
+        waitForNextMillisecond();
+        fixture.store.delete(FORK);
+        RepositoryName restoredName = new RepositoryName("test/restored");
+        fixture.store.create(RepositorySettings.createDefault(restoredName), id);
+        fixture.push(restoredName, MAIN, base);
+        rollback.run();
+
+        assertThat(salvageAllPools()).containsOnlyOnce(new SalvagedRepository(FORK, Set.of(Loss.ID), List.of()));
+
+        assertThat(salvageAllPools()).isEmpty();
+        assertThat(fixture.store.open(restoredName).getId()).isEqualTo(id);
+        assertThat(readRefs(FORK)).isEqualTo(Map.of(MAIN, base));
+        String newId = fixture.store.open(FORK).getId();
+        assertThat(fixture.store.readEvents("", 100).events())
+                .filteredOn(event -> event.repositoryId().equals(newId))
+                .extracting(Event::type)
+                .startsWith(Event.Type.CREATE);
+        assertIdsAreUniqueAndReserved(3);
+    }
+
+    @Test
+    void sourceOfALostDetachGetsANewId() {
+        fixture.store.fork(UPSTREAM, FORK);
+        String id = fixture.store.open(FORK).getId();
+        Runnable rollback = createPartialRollback("");
+        waitForNextMillisecond();
+        fixture.runMaintenance(FORK, MaintenanceTask.DETACH);
+        rollback.run();
+
+        salvageAllPools();
+
+        assertThat(fixture.store.open(FORK).getId()).isEqualTo(id);
+        assertIdsAreUniqueAndReserved(3);
     }
 
     @Test
@@ -354,6 +440,56 @@ class SalvagerTest {
 
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("salvage.seedCount", 20));
+    }
+
+    /** Makes the next repository later than {@code FORK}. */
+    private void waitForNextMillisecond() {
+        long forkMillis = fixture.getMemberId(FORK).getEpochMillis();
+        while (System.currentTimeMillis() <= forkMillis) {
+            Thread.onSpinWait();
+        }
+    }
+
+    private InMemoryMetadataTable getMetadata() {
+        return (InMemoryMetadataTable) fixture.tables.metadata();
+    }
+
+    private void hideMainAndLoseThat() {
+        Runnable rollback = getMetadata().createRollback();
+        fixture.store.updateSettings(
+                UPSTREAM, _ -> new RepositorySettings(UPSTREAM, "main", false, true, List.of(MAIN), List.of()));
+        rollback.run();
+    }
+
+    /** Saves the pool of {@code UPSTREAM}, and the registry partitions whose name matches {@code partitionPattern}. */
+    private Runnable createPartialRollback(String partitionPattern) {
+        Stream<ByteString> registryPartitions = IntStream.range(0, 16)
+                .boxed()
+                .flatMap(index -> Stream.of("repository_id/" + index, "repository_name/" + index))
+                .filter(name -> name.matches(partitionPattern))
+                .map(ByteString::copyFromUtf8);
+        Map<ByteString, List<Mutation>> writes = new HashMap<>();
+        Stream.concat(Stream.of(fixture.getMemberId(UPSTREAM).pool().toBytes()), registryPartitions)
+                .forEach(partition -> {
+                    List<Mutation> mutations = new ArrayList<>(List.of(Mutation.deleteRange(KeyRange.ALL)));
+                    getMetadata()
+                            .read(partition, List.of(RangeQuery.ofRange(KeyRange.ALL)))
+                            .cells()
+                            .getFirst()
+                            .forEach(cell -> mutations.add(new Mutation.Put(cell.key(), cell.value())));
+                    writes.put(partition, mutations);
+                });
+        return () -> writes.forEach((partition, mutations) -> getMetadata().write(partition, List.of(), mutations));
+    }
+
+    private void assertIdsAreUniqueAndReserved(int expectedCount) {
+        var settings = RepositorySettings.createDefault(new RepositoryName("test/duplicate"));
+        assertThat(fixture.store.list("", "", 10))
+                .extracting(Repository::getId)
+                .hasSize(expectedCount)
+                .doesNotHaveDuplicates()
+                .allSatisfy(id -> assertThatThrownBy(() -> fixture.store.create(settings, id))
+                        .hasMessageContaining(id));
     }
 
     private void assertSalvageRestoresLayers(RepositoryName name, int layerCount) throws IOException {
