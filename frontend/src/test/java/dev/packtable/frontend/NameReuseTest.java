@@ -109,36 +109,62 @@ final class NameReuseTest extends FrontendTestBase {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
     void repositoryKeepsItsTokensAfterAnotherHadItsName() throws Exception {
-        frontend.callApi("PATCH", APP, "{'name':'acme/renamed'}").assertStatus(200);
+        frontend.callApi("PATCH", APP, "{'name':'acme/first'}").assertStatus(200);
         createRepository(ADMIN_TOKEN).assertStatus(201);
+        String secondToken = createToken(Permission.READ, "acme/app");
+
+        for (int round = 0; round < 2; round++) {
+            replaceRepository("acme/second", "acme/first");
+            assertReadStatus(oldToken, 200);
+            assertReadStatus(secondToken, 404);
+
+            replaceRepository("acme/first", "acme/second");
+            assertReadStatus(oldToken, 404);
+            assertReadStatus(secondToken, 200);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"creation", "fork", "rename"})
+    void oldTokenDoesNotOpenNextRepositoryAfterTheHistoryIsLost(String operation) throws Exception {
+        frontend.callApi("POST", "/repositories", "{'name':'acme/other'}").assertStatus(201);
+        String lastOldToken = createToken(Permission.READ, "acme/app");
         frontend.callApi("DELETE", APP, "").assertStatus(204);
-        frontend.callApi("PATCH", "/repositories/acme/renamed", "{'name':'acme/app'}")
-                .assertStatus(200);
+        switch (operation) {
+            case "creation" -> createRepository(ADMIN_TOKEN).assertStatus(201);
+            case "fork" ->
+                frontend.callApi("POST", "/repositories", "{'name':'acme/app','fork_of':'acme/other'}")
+                        .assertStatus(201);
+            default ->
+                frontend.callApi("PATCH", "/repositories/acme/other", "{'name':'acme/app'}")
+                        .assertStatus(200);
+        }
+        long nameMillis = frontend.store.open(new RepositoryName("acme/app")).getNameEpochMillis();
+        waitUntil(() -> System.currentTimeMillis() > nameMillis);
+        String newToken = createToken(Permission.READ, "acme/app");
 
-        var response = frontend.callApi(oldToken, "GET", APP, "");
+        loseHistory();
 
-        KnownIssue.assertFixed("but was: 404", () -> response.assertStatus(200));
+        assertReadStatus(lastOldToken, 404);
+        assertReadStatus(newToken, 200);
+        renameAndRenameBack();
+        assertReadStatus(lastOldToken, 404);
+        assertReadStatus(newToken, 200);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
-    void oldTokenDoesNotOpenNextRepositoryAfterTheHistoryIsLost() throws Exception {
+    void oldTokenDoesNotOpenRepositoryThatIsCreatedAfterTheHistoryIsLost() throws Exception {
         frontend.callApi("DELETE", APP, "").assertStatus(204);
+        loseHistory();
         createRepository(ADMIN_TOKEN).assertStatus(201);
+
         assertReadStatus(oldToken, 404);
-        for (int index = 0; index < 16; index++) {
-            frontend.metadata.write(
-                    ByteString.copyFromUtf8("name_history/" + index),
-                    List.of(),
-                    List.of(Mutation.deleteRange(KeyRange.ALL)));
-        }
-        ((InMemoryMetadataTable) frontend.metadata).createRollback().run();
 
-        var response = frontend.callApi(oldToken, "GET", APP, "");
-
-        KnownIssue.assertFixed("but was: 200", () -> response.assertStatus(404));
+        frontend.callApi("DELETE", APP, "").assertStatus(204);
+        String newToken = createToken(Permission.READ, "acme/app");
+        createRepository(ADMIN_TOKEN).assertStatus(201);
+        assertReadStatus(newToken, 200);
     }
 
     @Test
@@ -153,7 +179,7 @@ final class NameReuseTest extends FrontendTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "a token without iat has no time to compare", withExceptions = AssertionError.class)
+    @ExpectedToFail(withExceptions = KnownIssue.class)
     void oldTokenWithoutIssueTimeDoesNotOpenNextRepository() throws Exception {
         SignedJWT original = SignedJWT.parse(oldToken);
         SignedJWT token = new SignedJWT(
@@ -164,7 +190,27 @@ final class NameReuseTest extends FrontendTestBase {
         token.sign(new MACSigner(TestFrontend.SIGNING_KEY));
         frontend.callApi("DELETE", APP, "");
         createRepository(ADMIN_TOKEN);
-        assertReadStatus(token.serialize(), 404);
+
+        var response = frontend.callApi(token.serialize(), "GET", APP, "");
+
+        KnownIssue.assertFixed("but was: 200", () -> response.assertStatus(404));
+    }
+
+    private void loseHistory() {
+        for (int index = 0; index < 16; index++) {
+            frontend.metadata.write(
+                    ByteString.copyFromUtf8("name_history/" + index),
+                    List.of(),
+                    List.of(Mutation.deleteRange(KeyRange.ALL)));
+        }
+        ((InMemoryMetadataTable) frontend.metadata).createRollback().run();
+    }
+
+    /** Renames {@code acme/app} to {@code retiredName}, and then {@code replacementName} to {@code acme/app}. */
+    private void replaceRepository(String retiredName, String replacementName) throws Exception {
+        frontend.callApi("PATCH", APP, "{'name':'" + retiredName + "'}").assertStatus(200);
+        frontend.callApi("PATCH", "/repositories/" + replacementName, "{'name':'acme/app'}")
+                .assertStatus(200);
     }
 
     private void renameAndRenameBack() throws Exception {

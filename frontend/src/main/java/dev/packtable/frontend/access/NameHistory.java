@@ -9,8 +9,11 @@ import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.RepositoryVersion;
 import dev.packtable.table.Condition;
+import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.ReadResult;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
@@ -20,8 +23,10 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +41,11 @@ public final class NameHistory {
     private static final int PARTITION_COUNT = 16;
     private static final int MAX_CACHED_COUNT = 10_000;
     private static final Assignment NONE = new Assignment("", Long.MIN_VALUE, null, Long.MIN_VALUE, false);
+
+    /** No name has a space. */
+    private static final ByteString RECOVERY_KEY = ByteString.copyFromUtf8(" recovery");
+
+    private static final VersionedCell NO_RECOVERY = new VersionedCell(RECOVERY_KEY, encodeJson(Long.MIN_VALUE), 0);
 
     /**
      * Which tokens for a name open one repository.
@@ -55,6 +65,20 @@ public final class NameHistory {
             return token.epochMicros() >= startMicros || token.equals(creator);
         }
     }
+
+    /**
+     * A period in which a repository had a name, kept for the case that it takes the name back from another repository.
+     *
+     * @param endMicros precedes the commit of the rename or deletion, so no token for a later repository is that old
+     */
+    record Tenure(long startMicros, @Nullable Issuance creator, long endMicros) {
+        boolean accepts(Issuance token) {
+            return (token.epochMicros() >= startMicros && token.epochMicros() <= endMicros) || token.equals(creator);
+        }
+    }
+
+    /** {@code recoveryMicros} follows every release whose record a tablet recovery may have lost */
+    private record HistoryRead(Optional<VersionedCell> cell, long recoveryMicros) {}
 
     /** To whom and when a token was issued. */
     public record Issuance(String subject, long epochMicros) {}
@@ -93,10 +117,16 @@ public final class NameHistory {
         if (!isRecorded(repository.getSettings().name())) {
             return;
         }
+        long nowMicros = getEpochMicros();
         updateAssignment(
                 repository,
                 () -> store.open(repository.getSettings().name()).getId().equals(repository.getId()),
-                current -> current.withCurrentEnd(/* isPending= */ true));
+                current -> List.of(
+                        createPut(repository.getSettings().name(), current.withCurrentEnd(/* isPending= */ true)),
+                        new Mutation.Put(
+                                getTenurePrefix(repository)
+                                        .concat(ByteString.copyFromUtf8(Long.toString(current.startMicros()))),
+                                encodeJson(new Tenure(current.startMicros(), current.creator(), nowMicros)))));
     }
 
     /** Follows each commit that gives up or takes {@code name}, so that a token from during its release counts as older. */
@@ -119,12 +149,14 @@ public final class NameHistory {
             updateAssignment(
                     repository,
                     () -> true,
-                    current -> new Assignment(
-                            current.repositoryId(),
-                            current.startMicros(),
-                            token,
-                            current.endMicros(),
-                            current.isEndPending()));
+                    current -> List.of(createPut(
+                            repository.getSettings().name(),
+                            new Assignment(
+                                    current.repositoryId(),
+                                    current.startMicros(),
+                                    token,
+                                    current.endMicros(),
+                                    current.isEndPending()))));
         }
     }
 
@@ -136,7 +168,13 @@ public final class NameHistory {
         Assignment assignment =
                 decodeAssignment(readConfirmedCell(repository.getSettings().name(), repository.getId()), repository);
         startMicrosByVersion.put(repository.getVersion(), assignment.startMicros());
-        return assignment.accepts(token);
+        return assignment.accepts(token) || readTenures(repository).anyMatch(tenure -> tenure.accepts(token));
+    }
+
+    private Stream<Tenure> readTenures(Repository repository) {
+        RangeQuery query = RangeQuery.ofRange(KeyRange.ofPrefix(getTenurePrefix(repository)));
+        return table.read(getPartition(repository.getSettings().name()), List.of(query)).cells().getFirst().stream()
+                .map(cell -> parseJson(cell, Tenure.class));
     }
 
     private boolean isRecorded(RepositoryName name) {
@@ -144,61 +182,104 @@ public final class NameHistory {
     }
 
     /** Checks {@code hasName} after each read of the cell, so that a later release fails the write. */
-    private void updateAssignment(Repository repository, BooleanSupplier hasName, UnaryOperator<Assignment> change) {
+    private void updateAssignment(
+            Repository repository, BooleanSupplier hasName, Function<Assignment, List<Mutation>> change) {
         RepositoryName name = repository.getSettings().name();
-        Optional<VersionedCell> cell;
+        HistoryRead read;
         do {
-            cell = readConfirmedCell(name, repository.getId());
+            read = readConfirmedCell(name, repository.getId());
         } while (hasName.getAsBoolean()
-                && !tryReplace(
+                && !tryWrite(
                         name,
-                        cell.map(VersionedCell::version).orElse(0L),
-                        change.apply(decodeAssignment(cell, repository))));
+                        List.of(new Condition.VersionEquals(
+                                getKey(name),
+                                read.cell().map(VersionedCell::version).orElse(0L))),
+                        change.apply(decodeAssignment(read, repository))));
     }
 
     /** Ends a pending release first, unless it is that of {@code holderId}, which still has the name. */
-    private Optional<VersionedCell> readConfirmedCell(RepositoryName name, @Nullable String holderId) {
+    private HistoryRead readConfirmedCell(RepositoryName name, @Nullable String holderId) {
         while (true) {
-            Optional<VersionedCell> cell = table.readCell(getPartition(name), ByteString.copyFromUtf8(name.value()));
-            Assignment stored = cell.map(NameHistory::parseAssignment).orElse(NONE);
+            HistoryRead read = readCell(name);
+            Assignment stored = parseAssignment(read);
             if (!stored.isEndPending() || stored.repositoryId().equals(holderId)) {
-                return cell;
+                return read;
             }
-            var _ = tryReplace(name, cell.orElseThrow().version(), stored.withCurrentEnd(/* isPending= */ false));
+            var _ = tryWrite(
+                    name,
+                    List.of(Condition.requireUnchanged(read.cell().orElseThrow())),
+                    List.of(createPut(name, stored.withCurrentEnd(/* isPending= */ false))));
         }
     }
 
-    private boolean tryReplace(RepositoryName name, long expectedVersion, Assignment assignment) {
-        ByteString key = ByteString.copyFromUtf8(name.value());
+    /** The first read of a partition after a lossy recovery records the time. */
+    private HistoryRead readCell(RepositoryName name) {
+        while (true) {
+            ReadResult read = table.read(
+                    getPartition(name), List.of(RangeQuery.ofKey(getKey(name)), RangeQuery.ofKey(RECOVERY_KEY)));
+            VersionedCell recovery = read.findFirst(1).orElse(NO_RECOVERY);
+            if (!isRecorded(name) || !MetadataTable.mayBeReverted(recovery, read.version())) {
+                return new HistoryRead(read.findFirst(0), parseJson(recovery, Long.class));
+            }
+            long recoveryMicros = Math.max(getEpochMicros(), parseJson(recovery, Long.class));
+            var _ = tryWrite(
+                    name,
+                    List.of(Condition.requireUnchanged(recovery), new Condition.SameGeneration(read.version())),
+                    List.of(new Mutation.Put(RECOVERY_KEY, encodeJson(recoveryMicros))));
+        }
+    }
+
+    private boolean tryWrite(RepositoryName name, List<Condition> conditions, List<Mutation> mutations) {
         try {
-            return table.write(
-                            getPartition(name),
-                            List.of(new Condition.VersionEquals(key, expectedVersion)),
-                            List.of(new Mutation.Put(key, encodeAssignment(assignment))))
-                    .isApplied();
+            return table.write(getPartition(name), conditions, mutations).isApplied();
         } catch (UnknownOutcomeException e) {
             throw new UnavailableException("storage did not confirm a write to the history of the name", e);
         }
     }
 
-    private static Assignment decodeAssignment(Optional<VersionedCell> cell, Repository repository) {
-        Assignment stored = cell.map(NameHistory::parseAssignment).orElse(NONE);
+    /** A release that a recovery has lost preceded both that recovery and the time at which {@code repository} took the name. */
+    private static Assignment decodeAssignment(HistoryRead read, Repository repository) {
+        Assignment stored = parseAssignment(read);
+        long lostEndMicros =
+                Math.min(read.recoveryMicros(), TimeUnit.MILLISECONDS.toMicros(repository.getNameEpochMillis()));
+        long endMicros = Math.max(stored.endMicros(), lostEndMicros);
         return stored.repositoryId().equals(repository.getId())
-                ? stored
-                : new Assignment(repository.getId(), stored.endMicros(), null, stored.endMicros(), false);
+                ? new Assignment(
+                        repository.getId(),
+                        Math.max(stored.startMicros(), lostEndMicros),
+                        stored.creator(),
+                        endMicros,
+                        stored.isEndPending())
+                : new Assignment(repository.getId(), endMicros, null, endMicros, false);
     }
 
-    private static Assignment parseAssignment(VersionedCell cell) {
-        return Json.parseDocument(cell.value().toByteArray(), Assignment.class);
+    private static Assignment parseAssignment(HistoryRead read) {
+        return read.cell().map(cell -> parseJson(cell, Assignment.class)).orElse(NONE);
     }
 
-    private static ByteString encodeAssignment(Assignment assignment) {
+    private static <T> T parseJson(VersionedCell cell, Class<T> type) {
+        return Json.parseDocument(cell.value().toByteArray(), type);
+    }
+
+    private static Mutation createPut(RepositoryName name, Assignment assignment) {
+        return new Mutation.Put(getKey(name), encodeJson(assignment));
+    }
+
+    private static ByteString encodeJson(Object document) {
         try (ByteString.Output value = ByteString.newOutput()) {
-            Json.writeLine(value, assignment);
+            Json.writeLine(value, document);
             return value.toByteString();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static ByteString getKey(RepositoryName name) {
+        return ByteString.copyFromUtf8(name.value());
+    }
+
+    private static ByteString getTenurePrefix(Repository repository) {
+        return ByteString.copyFromUtf8(repository.getSettings().name().value() + " " + repository.getId() + " ");
     }
 
     private static ByteString getPartition(RepositoryName name) {
