@@ -7,15 +7,19 @@ import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static dev.packtable.table.KnownIssue.assertFixed;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import dev.packtable.store.Event;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.MemoryLayout;
 import dev.packtable.store.MemoryPool;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RefCommand;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.SalvageListener;
 import dev.packtable.store.SalvagedRepository;
@@ -29,8 +33,11 @@ import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.store.runtime.Tasks;
+import dev.packtable.table.KeyRange;
 import dev.packtable.table.KnownIssue;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -39,6 +46,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -74,22 +82,55 @@ class KnownMaintenanceIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
+    void recoveryBeforeVersion3KeepsRepositoryPrivate() {
+        var metadata = (InMemoryMetadataTable) fixture.tables.metadata();
+        metadata.setClusterVersion(2);
+        fixture.store.create(new RepositorySettings(FORK, "main", true, false, List.of(), List.of()));
+        Runnable rollback = metadata.createRollback();
+        fixture.store.updateSettings(FORK, _ -> RepositorySettings.createDefault(FORK));
+        rollback.run();
+
+        boolean isPublic = fixture.store.open(FORK).getSettings().isPublic();
+
+        assertFixed("[is public]", () -> assertThat(isPublic).as("is public").isFalse());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
     void salvageKeepsRefsThatAreInNoLog() throws IOException {
-        pushTags(70);
-        fixture.store.fork(UPSTREAM, FORK);
-        fixture.store.open(UPSTREAM).clearRefLog();
-        ChunkAddress.listKeys(ChunkAddress.listParts(
-                        readState().getRecord().getSharedRefs().getLayers(0)))
+        // As in an import, whose ref updates have no events.
+        RepositoryName stagingName = new RepositoryName("_import/" + UUID.randomUUID() + "." + UUID.randomUUID());
+        fixture.store.fork(UPSTREAM, stagingName);
+        pushTags(stagingName, 70);
+        fixture.store.open(stagingName).clearRefLog();
+        fixture.store.updateSettings(stagingName, _ -> RepositorySettings.createDefault(FORK));
+        TestMaintenance.sweepTwice(fixture);
+        assertThat(countChunksWithTagNames()).isOne();
+        RepositoryState fork = RepositoryState.read(fixture.createPools(), fixture.getMemberId(FORK))
+                .orElseThrow();
+        ChunkAddress.listKeys(
+                        ChunkAddress.listParts(fork.getRecord().getSharedRefs().getLayers(0)))
                 .forEach(fixture.chunks.getValues()::remove);
+        assertThat(countChunksWithTagNames()).isZero();
+        assertThat(fork.getPool()
+                        .getMetadata()
+                        .read(fork.getId().pool(), RangeQuery.ofRange(KeyRange.ALL))
+                        .listAll())
+                .noneMatch(
+                        cell -> cell.key().concat(cell.value()).toStringUtf8().contains("refs/tags/"));
+        assertThat(fixture.store.readEvents("", 100).events())
+                .flatMap(Event::commands)
+                .extracting(RefCommand::name)
+                .containsExactly(MAIN);
 
         salvagePool();
 
         try (RepositoryStore store = fixture.createColdStore()) {
 
             assertFixed(
-                    "[inherited tags]",
+                    "[imported tags]",
                     () -> assertThat(store.open(FORK).listRefs("refs/tags/", ""))
-                            .as("inherited tags")
+                            .as("imported tags")
                             .hasSize(70));
         }
     }
@@ -147,11 +188,17 @@ class KnownMaintenanceIssuesTest {
         }
     }
 
-    private void pushTags(int count) throws IOException {
+    private long countChunksWithTagNames() {
+        return fixture.chunks.getValues().values().stream()
+                .filter(value -> new String(value, ISO_8859_1).contains("refs/tags/"))
+                .count();
+    }
+
+    private void pushTags(RepositoryName name, int count) throws IOException {
         List<RefCommand> commands = IntStream.range(0, count)
                 .mapToObj(index -> new RefCommand("refs/tags/" + index, ObjectId.zeroId(), base))
                 .toList();
-        assertThat(StoreFixture.pushCommands(fixture.store.open(UPSTREAM), commands, null))
+        assertThat(StoreFixture.pushCommands(fixture.store.open(name), commands, null))
                 .allMatch(UPDATED::equals);
     }
 

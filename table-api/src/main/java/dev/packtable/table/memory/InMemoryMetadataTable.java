@@ -84,7 +84,9 @@ public class InMemoryMetadataTable implements MetadataTable {
             synchronized (this) {
                 partitions.clear();
                 partitions.putAll(savedPartitions);
-                version += VERSIONS_PER_LOSSY_RECOVERY;
+                version += clusterVersion >= Condition.SameGeneration.CLUSTER_VERSION
+                        ? VERSIONS_PER_LOSSY_RECOVERY
+                        : VERSIONS_PER_GENERATION;
             }
         };
     }
