@@ -736,11 +736,13 @@ components:
         max_size_bytes: {type: [integer, "null"], description: The limit of size_bytes. Null or 0 sets none.}
         hidden_ref_prefixes: {type: array, items: {type: string}}
         protected_ref_prefixes: {type: array, items: {type: string}}
+        confirm_settings: {type: boolean, writeOnly: true, description: True clears has_unconfirmed_settings.}
     Repository:
       $ref: "#/components/schemas/Settings"
       properties:
         size_bytes: {type: integer, description: The uncompressed size of all that the refs reach.}
         pool: {$ref: "#/components/schemas/Pool"}
+        has_unconfirmed_settings: {type: boolean, description: Present after a tablet recovery. Only admins can then use the refs.}
     Pool:
       description: The live segments of the pool, on one replica. Every field but id needs admin permission on *.
       type: object

@@ -6,8 +6,7 @@
 - **Fix:** An ID is the address of its repository until a restore or detach. Those now store a reservation in `IdRegistry`. A
   creation follows it, fences it in its pool, checks again and replaces it.
 - **Rejected:** Listing all repositories for each creation makes a cluster restore quadratic, and misses a concurrent one.
-- **Limit:** A repository that was last detached or restored before cluster version 3 has no reservation. A model tester also
-  found that salvage revives a repository whose deletion was lost, even if its ID has been restored. No fix for that has been tried.
+- **Later fixes:** [IDs from before cluster version 3](unregistered-ids.md), and [revived repositories](revived-repository-id.md).
 - **Cost:** A creation with an `id` makes two more reads and a write, and needs the tablet of the ID's former pool. A detach
   makes one more write. Each leaves one cell for its ID.
 - **Tests:** `RepositoryIdentityTest.idThatIsInUseIsRefused` and `onlyOneOfTwoConcurrentRestoresGetsTheId`.

@@ -8,8 +8,12 @@
   result back only if it has the SHA-256 of the lost chunks. If none has, salvage prints the refs of the lower layers.
 - **Rejected:** Taking a sibling's refs whose objects the fork's bitmap has. That reveals the names of private refs, and brings
   deleted ones back. A second copy of each layer would be a new format, and can be lost with the first.
-- **Limit:** If a log was cleared, as an import does for a fork, the lost layer was the only record of its names, so no
-  repair is possible. The search also fails if the parent was deleted or detached, if the layer has changes of more than two
-  ancestors, or if the parent's hidden prefixes have changed.
+- **No fix for an import:** It clears the log and publishes no ref updates, so after a sweep the layer is the only record of its
+  names. Two imports whose refs differ only in name then leave the same cells, apart from the layer's SHA-256. Restoring the names
+  would invert that hash. `salvageKeepsRefsThatAreInNoLog` checks that no chunk, cell of the pool or event has them.
+- **A mistake:** This argument was first made for any cleared log. But clearing the log of an ordinary repository publishes it, so
+  the event feed has its updates for as long as it retains them, and unswept chunks can have them too.
+- **Limit:** Salvage searches neither of those. Its search also fails if the parent was deleted or detached, if the layer has changes
+  of more than two ancestors, or if the parent's hidden prefixes have changed. No wider search was tried.
 - **Cost:** For a layer that cannot be restored, salvage reads the log of every older member.
 - **Tests:** `SalvagerTest.restoresLayerThatAForkInherited` and the three after it.

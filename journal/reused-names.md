@@ -12,12 +12,12 @@
   a token that is issued first and then creates and pushes.
 - **A mistake:** A model tester paused a deletion until its name had been reused. It then recorded a later release, which revoked
   the next repository's tokens. The release now checks the name between its read and its conditional write.
-- **Open:** A name remembers one repository, so one that takes its name back from another loses its tokens. Keeping its old start
-  would admit the other's tokens, so a fix needs a list of intervals.
+- **Later fixes:** [A name that is taken back](name-taken-back.md), and [a lost history](lost-name-history.md).
 - **SSH keys:** A key stores when its `repositories` were set. One without that time predates cluster version 3, and so every
   recorded rename and deletion.
 - **Limit:** No fix is possible for a token without `iat`. A forge can sign the same bytes before and after the name is reused,
-  so refusing the old token also refuses the new one, which 0.2.0 documents as valid. Backups do not hold the history. A front
+  so refusing the old token also refuses the new one, which 0.2.0 documents as valid. Binding a token to the repository of its
+  first use would refuse that new token too, and would miss an old one that was never used. Backups do not hold the history. A front
   end whose clock is ahead records a future time, and no token for that exact name opens the next repository until then.
   Lowering that time on a later read would let any slow clock reopen the name to old tokens.
 - **Cost:** A creation makes one more read. A rename or deletion makes two more writes with their reads, and leaves one cell

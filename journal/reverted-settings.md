@@ -9,12 +9,15 @@
   decoded record, so a push or detach stores the restriction. Salvage lists each of these repositories.
 - **Rejected:** Letting the command rewrite the records leaves them open until it reaches them, and for good if it crashes.
   Using the existing skip would also restrict after lossless recoveries, and after those of earlier releases.
-- **Limit:** Names and ref prefixes are only reported. Their closed state would be to hide every ref, which takes all of the
-  tablet's repositories out of service. A request that reads a record before the lost write, and rewrites it after the
-  recovery, keeps the old settings. The fix needs cluster version 3. A model tester found two more gaps, for which no fix has
-  been tried. Salvage omits a repository whose record was rewritten first, as by a push of many refs. And a lost `name_history` cell
-  reads as "never reused", so an older token opens the name's next repository.
+- **Later fixes:** [Ref prefixes](reverted-ref-prefixes.md), [salvage's list](unlisted-reverted-settings.md),
+  [a write that spans the recovery](write-across-recovery.md) and [the history of names](lost-name-history.md).
 - **Cost:** The operator confirms each public repository and each key of the tablet. Every 64th other recovery of one tablet
   counts as lossy. `TabletRecord` and `RecoverTablet` have one more field each.
 - **Tests:** `SalvagerTest.recoveryRestrictsSettingsUntilTheyAreUpdated`, `SshTransportTest.recoveryDisablesKeyUntilItIsUpdated`
   and `TabletRecoveryTest.lossyRecoveryMarksCellsUntilTheyAreWritten`.
+
+## Before cluster version 3
+
+A recovery then skips 2^40 versions whether or not it loses writes, and 0.2.0 may still serve requests. Its front ends decode a
+record as it is stored, so no mark can make them refuse it, and its storage nodes would not apply a larger skip. Finalize the
+upgrade to close this. `KnownMaintenanceIssuesTest.recoveryBeforeVersion3KeepsRepositoryPrivate` shows it.
