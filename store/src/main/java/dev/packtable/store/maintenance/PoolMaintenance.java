@@ -175,7 +175,10 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
      */
     private boolean finishCollection(Lease lease, Mode mode, ProgressListener progress) {
         double minFraction = mode == Mode.ERASE ? 0 : AUTOMATIC_GARBAGE_FRACTION;
-        for (SegmentEntry entry : lease.listClaimedSegments(readPool()).reversed()) {
+        // A push during the GC can have a delta base that has died since.
+        List<SegmentEntry> entries =
+                mode == Mode.ERASE ? readPool().getManifest().getSegments() : lease.listClaimedSegments(readPool());
+        for (SegmentEntry entry : entries.reversed()) {
             Pool pool = readPool();
             Segment segment = pool.getSegment(entry);
             int deadCount = RoaringBitmap.andCardinality(
