@@ -14,7 +14,7 @@ with the audit repaired.
 
 **What it found.** In four of the seven seeds, the client abandoned a GC or compaction after 60 s. The load average was 400 on 32 cores.
 The front end's log of one seed shows such calls still running after over 100 s. Thread dumps of a later run showed requests in `Lease.acquire`, which
-has no deadline. No fix has been tried. The checker [accepts that timeout](chaos-abandoned-maintenance.md) only beside other maintenance of the same pool.
+[had no deadline](lease-wait.md). The checker [accepts that timeout](chaos-abandoned-maintenance.md) only beside other maintenance of the same pool.
 
 **Still accepted.** A refusal that describes the `source` of a write, which the history does not record, and "outlasted the grace period"
 for any request of over 5 s.

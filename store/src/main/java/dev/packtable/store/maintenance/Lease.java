@@ -1,6 +1,7 @@
 package dev.packtable.store.maintenance;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.LeaseRecords;
 import dev.packtable.store.pool.Pool;
@@ -34,6 +35,9 @@ final class Lease implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Lease.class);
     private static final Duration DURATION = Duration.ofSeconds(15);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** Outlasts the major compaction of a large pool. */
+    private static final Duration ACQUISITION_TIMEOUT = Duration.ofHours(1);
 
     /** Minor work goes on during major work, on the segments published since that began. */
     enum Kind {
@@ -95,14 +99,19 @@ final class Lease implements AutoCloseable {
         return Optional.of(lease);
     }
 
+    /** Throws {@link UnavailableException} after {@link #ACQUISITION_TIMEOUT}, or once the request is cancelled. */
     static Lease acquire(PoolMetadata metadata, StoreRuntime runtime, PoolId pool, Kind kind) {
-        while (true) {
+        long startNanos = runtime.getMonotonicNanos();
+        while (runtime.getMonotonicNanos() - startNanos < ACQUISITION_TIMEOUT.toNanos()) {
             Optional<Lease> lease = tryAcquire(metadata, runtime, pool, kind);
             if (lease.isPresent()) {
                 return lease.get();
             }
             Tasks.sleep(runtime, POLL_INTERVAL);
+            RequestContext.checkCancelled();
         }
+        throw new UnavailableException("other maintenance of pool " + pool + " did not end within "
+                + ACQUISITION_TIMEOUT.toMinutes() + " minutes");
     }
 
     static Optional<LeaseRecord> findActive(StoreRuntime runtime, List<VersionedCell> cells) {

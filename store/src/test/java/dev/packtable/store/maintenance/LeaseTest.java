@@ -1,13 +1,16 @@
 package dev.packtable.store.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.WriteResult;
 import dev.packtable.table.memory.InMemoryMetadataTable;
@@ -25,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LeaseTest {
     private static final PoolId POOL = new PoolId(1);
     private static final long DURATION_MILLIS = 15_000;
+    private static final long TIMEOUT_MILLIS = 3_600_000;
 
     private final AtomicBoolean shouldLoseReply = new AtomicBoolean();
     private final PoolMetadata metadata = new PoolMetadata(new InMemoryMetadataTable() {
@@ -73,6 +77,38 @@ class LeaseTest {
     }
 
     @Test
+    void acquireWaitsForLongMaintenance() {
+        holdMajorLeaseUntil(TIMEOUT_MILLIS - 2 * DURATION_MILLIS);
+
+        Lease.acquire(metadata, runtime, POOL, Lease.Kind.MAJOR).close();
+
+        assertThat(runtime.epochMillis).isBetween(TIMEOUT_MILLIS - 2 * DURATION_MILLIS, TIMEOUT_MILLIS);
+    }
+
+    @Test
+    void acquireIsRefusedAfterItsTimeout() {
+        holdMajorLeaseUntil(2 * TIMEOUT_MILLIS);
+
+        assertThatThrownBy(() -> Lease.acquire(metadata, runtime, POOL, Lease.Kind.MAJOR))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("other maintenance");
+
+        assertThat(runtime.epochMillis).isEqualTo(TIMEOUT_MILLIS);
+    }
+
+    @Test
+    void acquireEndsWhenItsRequestIsCancelled() {
+        holdMajorLeaseUntil(4 * DURATION_MILLIS);
+        RequestContext request = new RequestContext(
+                runtime.getMemory(), /* maxRequestBytes= */ 0, Runnable::run, () -> runtime.epochMillis >= 1_000);
+
+        assertThatThrownBy(() -> request.runRequest(() -> Lease.acquire(metadata, runtime, POOL, Lease.Kind.MAJOR)))
+                .hasMessage("the request was cancelled");
+
+        assertThat(runtime.epochMillis).isEqualTo(1_000);
+    }
+
+    @Test
     void formerHolderDoesNotReleaseTheLeaseOfItsSuccessor() {
         Lease expired = tryAcquireMajor().orElseThrow();
         runtime.epochMillis = DURATION_MILLIS;
@@ -91,6 +127,16 @@ class LeaseTest {
         assertThat(tryAcquireMajor()).isPresent();
     }
 
+    /** Takes the lease again whenever it has expired. */
+    private void holdMajorLeaseUntil(long endEpochMillis) {
+        runtime.timeoutListener = () -> {
+            if (runtime.epochMillis < endEpochMillis && runtime.epochMillis % DURATION_MILLIS == 0) {
+                assertThat(tryAcquireMajor()).isPresent();
+            }
+        };
+        runtime.timeoutListener.run();
+    }
+
     private Optional<Lease> tryAcquireMajor() {
         return Lease.tryAcquire(metadata, runtime, POOL, Lease.Kind.MAJOR);
     }
@@ -104,6 +150,11 @@ class LeaseTest {
         @Override
         public long getEpochMillis() {
             return epochMillis;
+        }
+
+        @Override
+        public long getMonotonicNanos() {
+            return epochMillis * 1_000_000;
         }
 
         @Override
