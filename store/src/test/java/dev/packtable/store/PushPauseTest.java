@@ -8,6 +8,13 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static dev.packtable.store.StoreFixture.pushCommands;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.proto.LeaseRecord;
+import dev.packtable.store.refs.PushPause;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.table.Condition;
+import dev.packtable.table.VersionedCell;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Writes that conflict with every push of their repository. */
 class PushPauseTest {
+    private static final long PAUSE_KIND = 3;
+
     private StoreFixture fixture;
     private ConstantPushes pushes;
     private ObjectId base;
@@ -44,6 +53,38 @@ class PushPauseTest {
     void forkSucceedsDuringConstantPushes() throws Exception {
         assertThat(pushes.store.fork(UPSTREAM, FORK).listRefs("refs/tags/", "")).isNotEmpty();
         pushes.assertAllApplied();
+    }
+
+    @Test
+    void commitEndsOnlyItsOwnPause() {
+        RepositoryState state = readState();
+        try (PushPause first = new PushPause();
+                PushPause second = new PushPause()) {
+            startPause(first, state);
+            startPause(second, state);
+
+            assertThat(second.tryCommit(state.startWrite(), state)).isTrue();
+            assertThat(listPauseCells()).hasSize(1);
+
+            assertThat(first.tryCommit(state.startWrite(), state)).isTrue();
+            assertThat(listPauseCells()).isEmpty();
+        }
+    }
+
+    @Test
+    void pauseDeletesExpiredCellOfFailedWriter() {
+        RepositoryState state = readState();
+        long member = state.getId().member();
+        assertThat(state.startWrite()
+                        .add(PoolCell.LEASE.createPut(LeaseRecord.getDefaultInstance(), PAUSE_KIND, member, 1, 1))
+                        .tryCommit())
+                .isTrue();
+
+        try (PushPause pause = new PushPause()) {
+            startPause(pause, state);
+        }
+
+        assertThat(listPauseCells()).isEmpty();
     }
 
     @Test
@@ -80,5 +121,24 @@ class PushPauseTest {
         assertThat(fixture.store.open(UPSTREAM).readRefLog(0, 1, _ -> {}))
                 .noneMatch(entry -> entry.commands().getFirst().name().equals(MAIN));
         pushes.assertAllApplied();
+    }
+
+    private RepositoryState readState() {
+        return RepositoryState.read(fixture.createPools(), fixture.getMemberId(UPSTREAM))
+                .orElseThrow();
+    }
+
+    private List<VersionedCell> listPauseCells() {
+        return fixture.createPools()
+                .getMetadata()
+                .read(fixture.getMemberId(UPSTREAM).pool(), PoolCell.LEASE.createQuery(PAUSE_KIND))
+                .listAll();
+    }
+
+    private static void startPause(PushPause pause, RepositoryState state) {
+        for (int i = 0; i < 3; i++) {
+            PoolWrite conflicting = state.startWrite().require(Condition.requireAbsent(PoolCell.EPOCH.getKey()));
+            assertThat(pause.tryCommit(conflicting, state)).isFalse();
+        }
     }
 }

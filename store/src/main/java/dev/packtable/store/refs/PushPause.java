@@ -9,12 +9,14 @@ import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.proto.LeaseRecord;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
+import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,19 +36,23 @@ public final class PushPause implements AutoCloseable {
     private static final Duration DURATION = Duration.ofSeconds(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+    /** The age at which the cell of a writer that has died is deleted by the next pause of its repository. */
+    private static final Duration MAX_CELL_AGE = Duration.ofMinutes(10);
+
     private int conflictCount;
     private @Nullable PauseCell cell;
 
-    private record PauseCell(Pool pool, ByteString key) {}
+    /** {@code cleanup} deletes the cells that other writers have abandoned. */
+    private record PauseCell(Pool pool, ByteString key, List<Mutation> cleanup) {}
 
     /** Returns whether {@code write} was applied. Repeated conflicts pause the pushes of {@code state} for the next attempt. */
     public boolean tryCommit(PoolWrite write, RepositoryState state) {
-        return tryCommitOrPause(write, new PauseCell(state.getPool(), getKey(state)));
+        return tryCommitOrPause(write, () -> createCell(state));
     }
 
     /** Like {@link #tryCommit}, for a write that conflicts with the pushes of every member of {@code pool}. */
     public boolean tryCommitInPool(PoolWrite write, Pool pool) {
-        return tryCommitOrPause(write, new PauseCell(pool, PoolCell.LEASE.getKey(LEASE_KIND)));
+        return tryCommitOrPause(write, () -> new PauseCell(pool, PoolCell.LEASE.getKey(LEASE_KIND), List.of()));
     }
 
     /** Ends the pause of a write that has not committed. */
@@ -68,7 +74,7 @@ public final class PushPause implements AutoCloseable {
         }
     }
 
-    private boolean tryCommitOrPause(PoolWrite write, PauseCell next) {
+    private boolean tryCommitOrPause(PoolWrite write, Supplier<PauseCell> cellFactory) {
         if (cell != null) {
             write.add(Mutation.deleteKey(cell.key()));
         }
@@ -77,20 +83,40 @@ public final class PushPause implements AutoCloseable {
             return true;
         }
         if (++conflictCount >= CONFLICTS_BEFORE_PAUSE) {
-            cell = next;
-            startPause(next.pool(), next.key());
+            startPause(cellFactory.get());
         }
         return false;
     }
 
+    /** Each writer has its own key, so that its commit ends no other writer's pause. */
+    private static PauseCell createCell(RepositoryState state) {
+        StoreRuntime runtime = state.getPool().getRuntime();
+        long member = state.getId().member();
+        long nowMillis = runtime.getEpochMillis();
+        KeyRange abandoned = new KeyRange(
+                PoolCell.LEASE.getKey(LEASE_KIND, member),
+                PoolCell.LEASE.getKey(LEASE_KIND, member, Math.max(0, nowMillis - MAX_CELL_AGE.toMillis())));
+        return new PauseCell(
+                state.getPool(),
+                PoolCell.LEASE.getKey(
+                        LEASE_KIND, member, nowMillis, runtime.getRandom().nextLong()),
+                List.of(Mutation.deleteRange(abandoned)));
+    }
+
     /** Starts or extends the pause. It cannot require an unchanged repository record, which large pushes replace. */
-    private static void startPause(Pool pool, ByteString key) {
+    private void startPause(PauseCell next) {
+        Pool pool = next.pool();
+        // An extension keeps its key, so a write that fails leaves no second cell.
+        ByteString key = cell == null || !cell.pool().getId().equals(pool.getId()) ? next.key() : cell.key();
+        cell = new PauseCell(pool, key, List.of());
+        PoolWrite write = new PoolWrite(pool);
+        next.cleanup().forEach(write::add);
         LeaseRecord lease = LeaseRecord.newBuilder()
                 .setExpiryEpochMillis(pool.getRuntime().getEpochMillis() + DURATION.toMillis())
                 .setMaxRank(pool.getManifest().getVersion())
                 .build();
         try {
-            new PoolWrite(pool).put(key, lease.toByteString()).tryCommit();
+            write.put(key, lease.toByteString()).tryCommit();
         } catch (UnknownOutcomeException e) {
             throw new UnavailableException("cannot pause the pushes in pool " + pool.getId(), e);
         }
@@ -98,7 +124,8 @@ public final class PushPause implements AutoCloseable {
 
     /** Returns the mutation that ends any pause of {@code state}. */
     static Mutation createDeletion(RepositoryState state) {
-        return Mutation.deleteKey(getKey(state));
+        return Mutation.deleteRange(
+                PoolCell.LEASE.getRange(LEASE_KIND, state.getId().member()));
     }
 
     /** Waits for up to {@link #DURATION} if {@code state} was read during a pause. */
@@ -128,9 +155,5 @@ public final class PushPause implements AutoCloseable {
         return Stream.of(cells.list(PoolCell.LEASE, LEASE_KIND, member), cells.list(PoolCell.LEASE, LEASE_KIND))
                 .anyMatch(leases ->
                         LeaseRecords.findActive(runtime, leases, DURATION).isPresent());
-    }
-
-    private static ByteString getKey(RepositoryState state) {
-        return PoolCell.LEASE.getKey(LEASE_KIND, state.getId().member());
     }
 }
