@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.packtable.frontend.admission.AdmissionLimits;
 import dev.packtable.frontend.ssh.HostKeys;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -29,6 +30,7 @@ final class SshMultiplexingTest extends FrontendTestBase {
         frontend.ssh = new FrontendConfig.Ssh(TestFrontend.ANY_PORT, directory.resolve("host_key"));
         frontend.drainTimeout = Duration.ofMinutes(10);
         frontend.clientTimeout = Duration.ofMinutes(10);
+        frontend.admission = new AdmissionLimits(16, /* largeSlots= */ 1, 4, /* slowClientSlots= */ 0, 256, 1 << 20);
         startWithOneCommit();
         runScript("ssh-keygen -q -t ed25519 -N '' -f ../key");
         frontend.callApi(
@@ -97,6 +99,33 @@ final class SshMultiplexingTest extends FrontendTestBase {
         waitUntil(() -> frontend.readGauge("packtable.requests.active") == 0);
         assertListsRefs(startUploadPack());
         assertThat(master.isAlive()).isTrue();
+    }
+
+    @Test
+    void evictionOfStalledCloneKeepsOtherCommands() throws Exception {
+        String tipId = commitFile("data", generateRandomContent(4 << 20));
+        pushAll();
+        startMaster();
+        Process stalled = startUploadPack();
+        Process queued = startUploadPack();
+        sendLines(stalled, "command=fetch", "0001", "want " + tipId, "done", "0000");
+        stalled.getInputStream().skipNBytes(1 << 10);
+
+        sendLines(queued, "command=fetch", "0001", "want " + tipId, "done", "0000");
+        queued.getOutputStream().close();
+
+        assertThat(queued.getInputStream().readAllBytes())
+                .hasSizeGreaterThan(3 << 20)
+                .endsWith("0000".getBytes(UTF_8));
+        assertThat(queued.waitFor()).isZero();
+        assertThat(frontend.registry
+                        .get("packtable.admission.evictions")
+                        .counter()
+                        .count())
+                .isOne();
+        assertThat(stalled.getInputStream().readAllBytes()).hasSizeLessThan(3 << 20);
+        assertThat(stalled.waitFor()).isNotZero();
+        assertListsRefs(startUploadPack());
     }
 
     private static void assertListsRefs(Process command) throws Exception {

@@ -4,6 +4,6 @@ package dev.packtable.frontend.request;
 public interface ClientConnection {
     boolean isOpen();
 
-    /** Closes the connection, which fails the request's blocked and later reads and writes. */
+    /** Closes the connection, or only the channel of a shared SSH connection, which fails the request's blocked and later reads and writes. */
     void disconnect();
 }

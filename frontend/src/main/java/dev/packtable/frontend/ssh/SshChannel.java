@@ -15,10 +15,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.sshd.common.io.IoInputStream;
 import org.apache.sshd.common.io.IoOutputStream;
+import org.apache.sshd.common.io.IoWriteFuture;
 import org.apache.sshd.common.util.buffer.ByteArrayBuffer;
 import org.apache.sshd.server.Environment;
 import org.apache.sshd.server.ExitCallback;
@@ -39,6 +41,7 @@ final class SshChannel implements Command, AsyncCommandStreamsAware, ClientConne
     private final ActiveRequest request = new ActiveRequest(ActiveRequest.generateId(), this);
     private final InputStream input;
     private final Semaphore inputArrivals = new Semaphore(0);
+    private volatile CountDownLatch writeEnd = new CountDownLatch(0);
     private @Nullable IoOutputStream output;
     private @Nullable IoOutputStream errorOutput;
     private @Nullable ExitCallback exitCallback;
@@ -99,8 +102,17 @@ final class SshChannel implements Command, AsyncCommandStreamsAware, ClientConne
 
     @Override
     public void disconnect() {
-        // Closing only the channel needs a packet, which a stalled client does not read.
-        channel.getSession().close(true);
+        if (GitChannelSession.countChannels(channel.getSession()) <= 1) {
+            // Closing only the channel needs a packet, which a stalled client does not read.
+            channel.getSession().close(true);
+            return;
+        }
+        // A graceful close of the channel would wait for a pending write.
+        requireNonNull(output).close(true);
+        requireNonNull(errorOutput).close(true);
+        channel.close(false);
+        // MINA does not fail a write whose packet waits for the socket.
+        writeEnd.countDown();
     }
 
     @Override
@@ -141,7 +153,16 @@ final class SshChannel implements Command, AsyncCommandStreamsAware, ClientConne
     }
 
     private void writeBytes(IoOutputStream stream, byte[] bytes) throws IOException {
-        waitForClient(() -> stream.writeBuffer(new ByteArrayBuffer(bytes)).verify(clientTimeout));
+        waitForClient(() -> {
+            CountDownLatch end = new CountDownLatch(1);
+            writeEnd = end;
+            IoWriteFuture write = stream.writeBuffer(new ByteArrayBuffer(bytes));
+            write.addListener(_ -> end.countDown());
+            if (!end.await(clientTimeout.toNanos(), TimeUnit.NANOSECONDS) || !write.isWritten()) {
+                throw new IOException("the client did not read " + bytes.length + " bytes", write.getException());
+            }
+            return write;
+        });
     }
 
     private <T> T waitForClient(ActiveRequest.ClientIo<T> io) throws IOException {
