@@ -23,8 +23,16 @@ ancestor. GC would have removed it. The reader adds the parents first, so the cl
 60 branches that each rename a directory of 22,000 files. By calculation, it also refuses one commit that moves over 350,000
 scattered objects, which no user or restore can split. That is worse than the stored bytes.
 
-**What remains.** A commit with over about 130,000 scattered introduced objects still has a page of over 256 KiB, which readers
-accept. Introduced objects are not counted (`rootCommitsDoNotExpandInStorage` is expected to fail).
+**What remains.** Introduced objects are not counted (`rootCommitsDoNotExpandInStorage` is expected to fail). Nothing fails or
+is lost. These options were considered and not built:
+
+| Option | Why not |
+| --- | --- |
+| Compress graph pages | It would shrink the test's regular bitmaps, but not those of randomly chosen files. |
+| Refer to another commit's bitmap | That commit is no ancestor, so GC can remove it. |
+| Omit the bitmap, and walk the commit's tree in each reader | A walk needs the object index, which GC, `verify` and salvage must do without. The same push would also cost every later reader a walk per commit. |
+
+A node that exceeds a chunk is [a separate bug](large-graph-node.md).
 
 **Cost.** A new field of `GraphNode`. Reachability reads the parents of each omitted span, so it takes time linear in the number of
 such commits, where it was logarithmic in the history. A compaction does not add omitted spans.

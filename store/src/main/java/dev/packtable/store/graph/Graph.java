@@ -6,6 +6,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.Limits;
 import dev.packtable.store.index.NumberedObject;
@@ -87,13 +88,19 @@ public final class Graph {
         List<SegmentEntry> entries =
                 numbers.intStream().mapToObj(pool::getSegmentOrThrow).toList();
         pool.loadSegments(entries);
-        List<byte[]> pages = pool.getChunks()
-                .readAll(IntStream.range(0, numbers.size())
-                        .mapToObj(i -> pool.getSegment(entries.get(i)).getGraphPage(numbers.getInt(i)))
-                        .toList());
-        return IntStream.range(0, numbers.size())
-                .mapToObj(i -> GraphPage.parseNode(pages.get(i), numbers.getInt(i)))
+        List<List<ChunkAddress>> pages = IntStream.range(0, numbers.size())
+                .mapToObj(i -> pool.getSegment(entries.get(i)).getGraphPage(numbers.getInt(i)))
                 .toList();
+        List<byte[]> chunks =
+                pool.getChunks().readAll(pages.stream().flatMap(List::stream).toList());
+        List<GraphNode> nodes = new ArrayList<>(numbers.size());
+        int start = 0;
+        for (int i = 0; i < numbers.size(); i++) {
+            int end = start + pages.get(i).size();
+            nodes.add(GraphPage.parseNode(chunks.subList(start, end), numbers.getInt(i)));
+            start = end;
+        }
+        return nodes;
     }
 
     public RoaringBitmap computeReachable(Collection<NumberedObject> tips) {

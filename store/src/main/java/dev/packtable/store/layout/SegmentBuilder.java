@@ -53,7 +53,10 @@ public final class SegmentBuilder {
         deltas = new DeltaPlan(pool, content);
         this.chunks = chunks;
         writer = new SegmentWriter(
-                chunks, pool.getScratch(), content.storedEntries().cardinality());
+                chunks,
+                pool.getScratch(),
+                content.storedEntries().cardinality(),
+                pool.getMetadata().getClusterVersion());
     }
 
     /** Returns once all chunks of the segment are durable. */

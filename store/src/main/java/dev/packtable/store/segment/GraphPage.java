@@ -4,6 +4,7 @@ import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.RecordPage;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** The format of a page of graph nodes, which are sorted by number. */
 public final class GraphPage {
@@ -25,12 +26,20 @@ public final class GraphPage {
         page.append(ByteBuffer.wrap(node.toByteArray()));
     }
 
-    public static GraphNode parseNode(byte[] bytes, int number) {
-        RecordPage page = new RecordPage(bytes);
+    /** The concatenation of {@code parts} is the page. */
+    public static GraphNode parseNode(List<byte[]> parts, int number) {
+        RecordPage page = new RecordPage(parts.size() == 1 ? parts.getFirst() : joinParts(parts));
         int row = page.findFirstRow(i -> page.getInt(i, NUMBER_COLUMN) >= number);
         if (row == page.getRowCount() || page.getInt(row, NUMBER_COLUMN) != number) {
             throw new IllegalStateException("object number " + number + " has no graph node");
         }
         return Codecs.parseRecord(GraphNode.parser(), page.getRecord(row));
+    }
+
+    private static byte[] joinParts(List<byte[]> parts) {
+        ByteBuffer page =
+                ByteBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
+        parts.forEach(page::put);
+        return page.array();
     }
 }

@@ -90,7 +90,7 @@ public final class Segment {
 
     /** Returns the cells of the header, the locator and the graph data. */
     public List<CellKey> listMetadataKeys() {
-        return ChunkAddress.listKeys(Stream.of(headerParts, locator.pages(), graph.pages())
+        return ChunkAddress.listKeys(Stream.of(headerParts, locator.pages(), graph.listChunks())
                 .flatMap(List::stream)
                 .toList());
     }
@@ -221,9 +221,9 @@ public final class Segment {
         return selected.get();
     }
 
-    /** Returns the page that {@link GraphPage#parseNode} needs for the commit or tag {@code number}. */
-    public ChunkAddress getGraphPage(int number) {
-        return graph.pages().get(graph.findPage(number));
+    /** Returns the chunks of the page that {@link GraphPage#parseNode} needs for the commit or tag {@code number}. */
+    public List<ChunkAddress> getGraphPage(int number) {
+        return graph.listParts(graph.findPage(number));
     }
 
     private void visitLocations(RoaringBitmap subset, LocationVisitor visitor) {

@@ -32,6 +32,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class SegmentWriter {
 
+    private static final int MIN_CLUSTER_VERSION_FOR_SPLIT_PAGES = 3;
     private static final int MIN_GROUP_CHUNK_BYTES = 32 << 10;
     private static final int MAX_ENTRY_OVERHEAD_BYTES = EntryHeader.MAX_BYTES + 5 * Integer.BYTES;
 
@@ -44,10 +45,12 @@ public final class SegmentWriter {
     private final RoaringBitmap refDeltaBases = new RoaringBitmap();
     private final ScratchSpace scratch;
     private final LongBuffer locatorRows;
+    private final boolean canSplitPages;
     private int inlineBytes;
     private boolean hasTipTreeObjects;
 
-    public SegmentWriter(ChunkWriter chunks, ScratchSpace scratch, int expectedObjectCount) {
+    public SegmentWriter(ChunkWriter chunks, ScratchSpace scratch, int expectedObjectCount, int clusterVersion) {
+        canSplitPages = clusterVersion >= MIN_CLUSTER_VERSION_FOR_SPLIT_PAGES;
         this.scratch = scratch;
         this.chunks = chunks;
         locatorRows = scratch.allocateLongs(expectedObjectCount);
@@ -148,9 +151,21 @@ public final class SegmentWriter {
                     || (long) page.getSizeBytes() + GraphPage.getMaxAddedBytes(nodes.get(i + 1))
                             > ChunkStore.MAX_CHUNK_BYTES) {
                 int firstNumber = nodes.get(i + 1 - page.getRowCount()).getNumber();
-                header.addGraphPages(storePage(firstNumber, page.build()));
+                header.addGraphPages(storeGraphPage(firstNumber, page.build()));
             }
         }
+    }
+
+    private PageRecord storeGraphPage(int firstNumber, byte[] page) {
+        if (!canSplitPages || !chunks.getRuntime().exceeds(Threshold.CHUNK_BYTES, page.length)) {
+            return storePage(firstNumber, page);
+        }
+        List<ChunkPointer> parts = chunks.writeParts(ByteBuffer.wrap(page));
+        return PageRecord.newBuilder()
+                .setFirstNumber(firstNumber)
+                .setPage(parts.getFirst())
+                .addAllContinuations(parts.subList(1, parts.size()))
+                .build();
     }
 
     private PageRecord storePage(int firstNumber, byte[] page) {

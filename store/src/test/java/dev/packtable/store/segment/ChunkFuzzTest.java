@@ -106,7 +106,7 @@ public final class ChunkFuzzTest {
 
     private static StoredValue writeSegment(InMemoryContentTable table, List<TestObject> objects) {
         ChunkWriter chunkWriter = createChunkStore(table).createWriter(new WriteId(new PoolId(1), 1, 1));
-        SegmentWriter writer = new SegmentWriter(chunkWriter, SCRATCH, objects.size());
+        SegmentWriter writer = new SegmentWriter(chunkWriter, SCRATCH, objects.size(), /* clusterVersion= */ 3);
         objects.forEach(object -> writer.addObject(object.info(), false, object.entry(), ObjectId::zeroId));
         SegmentHeader header = writer.finish(objects.stream()
                 .map(TestObject::createNode)
@@ -126,7 +126,7 @@ public final class ChunkFuzzTest {
         for (TestObject expected : objects) {
             int number = expected.info().number();
             assertThat(readObject(chunks, segment.locate(number))).isEqualTo(expected);
-            assertThat(GraphPage.parseNode(chunks.read(segment.getGraphPage(number)), number))
+            assertThat(GraphPage.parseNode(chunks.readAll(segment.getGraphPage(number)), number))
                     .isEqualTo(expected.createNode());
         }
     }

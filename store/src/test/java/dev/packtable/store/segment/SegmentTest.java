@@ -21,8 +21,8 @@ import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.ContentTable;
 import dev.packtable.table.DataLossException;
-import dev.packtable.table.KnownIssue;
 import dev.packtable.table.memory.InMemoryContentTable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
@@ -35,12 +35,12 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Selections from a segment of four locator pages, in which every third object is a tree. */
 class SegmentTest {
     private static final int OBJECT_COUNT = 4 * LocatorPage.MAX_ROW_COUNT;
+    private static final WriteId WRITE_ID = new WriteId(new PoolId(1), 1, 1);
 
     private final InMemoryContentTable table = new InMemoryContentTable();
     private final ChunkStore chunks = new ChunkStore(
@@ -85,25 +85,50 @@ class SegmentTest {
 
     @Test
     void largeGraphNodeStartsANewPage() {
-        assertThat(writeGraphPages(createNode(1, 15_000), createNode(2, 255_000)))
+        assertThat(writeNodes(2, List.of(createNode(1, 15_000), createNode(2, 255_000)))
+                        .getGraphPagesList())
                 .hasSize(2)
                 .allMatch(SegmentTest::fitsChunk);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
-    void graphNodeOfAnySizeIsStoredInChunks() {
-        List<PageRecord> pages = writeGraphPages(createNode(1, 300_000));
+    @ParameterizedTest
+    @ValueSource(ints = {300_000, ContentTable.MAX_VALUE_BYTES + 1})
+    void graphNodeOfAnySizeIsStoredInChunks(int introducedBytes) {
+        List<GraphNode> nodes = List.of(createNode(1, 10), createNode(2, introducedBytes), createNode(3, 10));
+        table.getValues().clear();
 
-        KnownIssue.assertFixed("[pages]", () -> assertThat(pages).as("pages").allMatch(SegmentTest::fitsChunk));
+        Segment segment = new Segment(chunks, createEmptyHeaderPointer(), writeNodes(3, nodes));
+
+        assertThat(table.getValues().values()).allMatch(chunk -> chunk.length <= ChunkStore.MAX_CHUNK_BYTES);
+        assertThat(segment.listAllKeys())
+                .containsExactlyInAnyOrderElementsOf(table.getValues().keySet());
+        for (GraphNode node : nodes) {
+            assertThat(GraphPage.parseNode(chunks.readAll(segment.getGraphPage(node.getNumber())), node.getNumber()))
+                    .isEqualTo(node);
+        }
     }
 
-    private List<PageRecord> writeGraphPages(GraphNode... nodes) {
-        SegmentWriter writer = new SegmentWriter(
-                chunks.createWriter(new WriteId(new PoolId(1), 1, 1)),
-                new ScratchSpace(Path.of("target", "scratch"), StoreFixture.RUNTIME),
-                0);
-        return writer.finish(List.of(nodes)).getGraphPagesList();
+    @Test
+    void graphPageIsNotSplitBeforeVersion3() {
+        assertThat(writeNodes(2, List.of(createNode(1, 300_000))).getGraphPagesList())
+                .singleElement()
+                .matches(page -> page.getContinuationsCount() == 0 && !fitsChunk(page));
+    }
+
+    private SegmentHeader writeNodes(int clusterVersion, List<GraphNode> nodes) {
+        ChunkWriter chunkWriter = chunks.createWriter(WRITE_ID);
+        SegmentHeader header = new SegmentWriter(
+                        chunkWriter,
+                        new ScratchSpace(Path.of("target", "scratch"), StoreFixture.RUNTIME),
+                        0,
+                        clusterVersion)
+                .finish(nodes);
+        chunkWriter.flush();
+        return header;
+    }
+
+    private static StoredValue createEmptyHeaderPointer() {
+        return StoredValue.newBuilder().setWriteId(WRITE_ID.toBytes()).build();
     }
 
     private static boolean fitsChunk(PageRecord page) {
@@ -111,16 +136,21 @@ class SegmentTest {
     }
 
     private static GraphNode createNode(int number, int introducedBytes) {
+        byte[] introduced = new byte[introducedBytes];
+        new Random(number).nextBytes(introduced);
         return GraphNode.newBuilder()
                 .setNumber(number)
-                .setIntroduced(ByteString.copyFrom(new byte[introducedBytes]))
+                .setIntroduced(ByteString.copyFrom(introduced))
                 .build();
     }
 
     private Segment writeSegment() {
-        ChunkWriter chunkWriter = chunks.createWriter(new WriteId(new PoolId(1), 1, 1));
+        ChunkWriter chunkWriter = chunks.createWriter(WRITE_ID);
         SegmentWriter writer = new SegmentWriter(
-                chunkWriter, new ScratchSpace(Path.of("target", "scratch"), StoreFixture.RUNTIME), OBJECT_COUNT);
+                chunkWriter,
+                new ScratchSpace(Path.of("target", "scratch"), StoreFixture.RUNTIME),
+                OBJECT_COUNT,
+                /* clusterVersion= */ 3);
         DeltaSource.Entry entry = new DeltaSource.Entry(DeltaSource.NO_BASE, new Payload(ByteBuffer.allocate(100), 0));
         for (int number : IntArrays.shuffle(IntStream.range(0, OBJECT_COUNT).toArray(), new Random(1))) {
             ObjectInfo info = new ObjectInfo(ObjectId.zeroId(), number, 0, DeltaSource.NO_BASE, 0, 0, getType(number));
