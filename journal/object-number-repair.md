@@ -71,7 +71,5 @@ has no ref log of its own. After a push of the lost commit, all 15 repositories 
 
 ## Not covered
 
-- A push into a damaged repository could link a new commit to a tree or blob under a number that was never published,
-  because the bitmap and a stale index cell agreed on it. The wrong number is then in an immutable graph node. `verify` names
-  the repository, and salvage moves the ref back.
-- Dead history of which compaction has dropped a part is not restored, even if that part was pushed again under other numbers.
+A wrong number of a tree or blob in a graph node has [its own repair](wrong-number-in-graph-node.md). Dead history is not restored if
+compaction has dropped a commit that a stored commit has as its parent, even if that parent was pushed again under another number.

@@ -9,8 +9,10 @@ import static dev.packtable.store.StoreFixture.UPDATED;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
+import dev.packtable.store.layout.TestPack;
 import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.proto.EpochRecord;
@@ -20,6 +22,7 @@ import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.table.Mutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Verify and salvage in pools whose object numbers are inconsistent. */
@@ -288,6 +292,54 @@ class PoolRepairTest {
 
         assertRepaired(fixture.runMaintenance(FORK, GC, COMPACT, VERIFY), FORK);
         fixture.assertCloneIsExact(FORK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void verifyRepairsCommitWhoseFileHasANewNumber(boolean areRefsDangling) throws IOException {
+        ObjectId blob = pushCommitsAndDropTheirFile();
+        if (areRefsDangling) {
+            damageFork(ObjectState.DEAD);
+        }
+        List<ObjectId> expectedTips = StoreFixture.listTips(fixture.store.open(FORK));
+        var expectedLog = fixture.store.open(FORK).readRefLog(0, 10, _ -> {});
+        try (RepositoryStore store = fixture.createColdStore()) {
+            new TestPack().addObject(OBJ_BLOB, history.readObject(blob)).pushTag(store.open(UPSTREAM), blob);
+
+            assertRepaired(store.runMaintenance(FORK, Set.of(GC, VERIFY), ProgressListener.NONE), FORK);
+
+            assertThat(StoreFixture.listTips(store.open(FORK))).isEqualTo(expectedTips);
+            assertThat(store.open(FORK).readRefLog(0, 10, _ -> {})).isEqualTo(expectedLog);
+            for (RepositoryName name : List.of(UPSTREAM, FORK)) {
+                fixture.assertCloneIsExact(name);
+                assertRepaired(store.runMaintenance(name, Set.of(VERIFY), ProgressListener.NONE));
+            }
+        }
+    }
+
+    @Test
+    void verifyReportsCommitWhoseFileHasNoNumber() throws IOException {
+        pushCommitsAndDropTheirFile();
+        var forkId = fixture.getMemberId(FORK);
+
+        assertThat(fixture.runMaintenance(FORK, VERIFY).affectedRepositories()).containsExactly(FORK);
+        assertThat(fixture.getMemberId(FORK)).isEqualTo(forkId);
+    }
+
+    /** Returns a blob that two commits and two tags of the fork reach, under a number that no segment holds. */
+    private ObjectId pushCommitsAndDropTheirFile() throws IOException {
+        ObjectId blob = history.createBlob("dropped");
+        fixture.push(FORK, "refs/tags/blob", blob);
+        var blobSegment = readState(FORK).getPool().getManifest().getSegments().getLast();
+        ObjectId commit = history.createCommit(Map.of("directory/d", "dropped"), forkTip);
+        fixture.push(FORK, MAIN, history.createCommit(Map.of("e", "child"), commit));
+        fixture.push(FORK, "refs/tags/annotated", history.createTag(blob, OBJ_BLOB));
+        assertThat(readState(FORK)
+                        .startWrite()
+                        .add(Mutation.deleteKey(blobSegment.key()))
+                        .tryCommit())
+                .isTrue();
+        return blob;
     }
 
     private void assertEachObjectIsStoredOnce() throws IOException {

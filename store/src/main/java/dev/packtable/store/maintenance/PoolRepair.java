@@ -2,24 +2,31 @@ package dev.packtable.store.maintenance;
 
 import static dev.packtable.store.maintenance.LostData.tryRead;
 
+import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
+import dev.packtable.table.DataLossException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs {@link MaintenanceTask#VERIFY}: every repair that loses nothing. Not thread-safe. One instance makes one pass. Each
  * repair is a conditional write, so an interrupted pass can be repeated.
  */
 final class PoolRepair {
+    private static final Logger LOG = LoggerFactory.getLogger(PoolRepair.class);
+
     private final PoolMaintenance maintenance;
     private final UncachedPools uncachedPools;
     private final PoolMembers members;
@@ -88,11 +95,30 @@ final class PoolRepair {
 
     private void verifyMember(RepositoryState initialMember) {
         RepositoryState member = refRepair.repairMember(initialMember);
+        if (tryRepairByDetach(member)) {
+            return;
+        }
         List<RefEntry> danglingRefs =
                 tryRead(() -> refRepair.listDanglingRefs(member)).orElse(List.of());
         if (!verifier.verifyMember(member, danglingRefs)) {
             affectedNames.add(member.getSettings().name());
         }
+    }
+
+    /** Returns whether {@code member} had wrong numbers in its graph data, and is now in a new pool. */
+    private boolean tryRepairByDetach(RepositoryState member) {
+        if (verifier.hasLostChunks() || refRepair.isConsistent(member) || !refRepair.isHistoryStored(member)) {
+            return false;
+        }
+        RepositoryName name = member.getSettings().name();
+        try {
+            detacher.accept(name, progress);
+        } catch (DataLossException | DanglingReferenceException | InvalidRequestException e) {
+            LOG.error("cannot repair {} by a detach: {}", name, e.getMessage());
+            return false;
+        }
+        repairedNames.add(name);
+        return true;
     }
 
     /** Graph data is immutable and names objects by number, so only a copy in a new pool can merge two numbers. */

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -84,6 +85,13 @@ final class RefRepair {
                 .orElse(false);
     }
 
+    /** Returns whether the pool stores all that the refs of {@code member} reach, under any numbers. */
+    boolean isHistoryStored(RepositoryState member) {
+        return tryRead(() -> member.getRefs().listAll().map(RefEntry::getId).collect(Collectors.toSet()))
+                .flatMap(tipIds -> RepairClosure.findObjects(member.getPool(), tipIds, storedIds))
+                .isPresent();
+    }
+
     /** A tree has no graph node, and its walk finds only live objects. So those must be live before its ref is repaired. */
     private Optional<PoolWrite> planTreeRestoration(RepositoryState member) {
         Pool pool = member.getPool();
@@ -91,7 +99,9 @@ final class RefRepair {
         listDanglingRefs(member).stream()
                 .filter(ref -> ref.getTarget().type() == OBJ_TREE)
                 .flatMap(ref ->
-                        tryRead(() -> storedIds.findTreeClosure(pool, ref.getId())).orElse(Optional.empty()).stream())
+                        tryRead(() -> storedIds.findTreeClosure(pool, List.of(ref.getId())))
+                                .orElse(Optional.empty())
+                                .stream())
                 .forEach(closure -> dead.or(RoaringBitmap.and(closure, pool.getDead())));
         if (dead.isEmpty()) {
             return Optional.empty();

@@ -79,10 +79,10 @@ final class StoredIds {
         return objectsById;
     }
 
-    /** Returns a tree and all below it, live or dead, or nothing unless all of that is stored. Each level costs one scan. */
-    Optional<RoaringBitmap> findTreeClosure(Pool pool, ObjectId treeId) {
+    /** Returns trees or blobs and all below them, live or dead, or nothing unless all is stored. Each level costs one scan. */
+    Optional<RoaringBitmap> findTreeClosure(Pool pool, Collection<ObjectId> rootIds) {
         RoaringBitmap closure = new RoaringBitmap();
-        for (Set<ObjectId> level = Set.of(treeId); !level.isEmpty(); ) {
+        for (Set<ObjectId> level = Set.copyOf(rootIds); !level.isEmpty(); ) {
             Map<ObjectId, List<NumberedObject>> copies = findObjects(pool, level);
             Set<ObjectId> nextLevel = new HashSet<>();
             for (ObjectId id : level) {

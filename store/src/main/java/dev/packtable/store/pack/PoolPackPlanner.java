@@ -35,9 +35,14 @@ public record PoolPackPlanner(Pool pool, TrailerCache trailers) {
         if (!live.contains(selected)) {
             return Optional.empty();
         }
-        ClientBases bases = new ClientBases(pool, selected, RoaringBitmap.and(common, live), DeltaSource.NO_BASE);
+        return Optional.of(planObjects(selected, RoaringBitmap.and(common, live)));
+    }
+
+    /** Plans a pack of the stored objects {@code selected}, whose deltas may need {@code clientObjects}. */
+    public PackResponse planObjects(RoaringBitmap selected, RoaringBitmap clientObjects) {
+        ClientBases bases = new ClientBases(pool, selected, clientObjects, DeltaSource.NO_BASE);
         PackPlan plan = new PackPlan(pool, selected, bases, /* useOffsetDeltas= */ true);
-        return Optional.of(new PackStreamer(plan, new ShallowUpdate(List.of(), List.of()), trailers));
+        return new PackStreamer(plan, new ShallowUpdate(List.of(), List.of()), trailers);
     }
 
     private RoaringBitmap computeCommon(List<NumberedObject> haves) {

@@ -6,6 +6,7 @@ import dev.packtable.store.Deepen;
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ObjectFilter;
+import dev.packtable.store.PackResponse;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushPolicy;
 import dev.packtable.store.PushRequest;
@@ -16,8 +17,11 @@ import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.ingest.PushOutcome;
 import dev.packtable.store.ingest.PushProcessor;
+import dev.packtable.store.maintenance.RepairClosure;
 import dev.packtable.store.pack.FetchPlanner;
+import dev.packtable.store.pack.PoolPackPlanner;
 import dev.packtable.store.pack.TrailerCache;
+import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.refs.RefEntry;
@@ -182,7 +186,7 @@ final class RefCopier {
                 commands, true, /* isAdmin= */ true, PushPolicy.ALLOW_ALL, "", Set.of(), /* isImport= */ true);
         try (FileChannel pack = source.getPool().getScratch().createFile()) {
             OutputStream output = new BufferedOutputStream(Channels.newOutputStream(pack));
-            new FetchPlanner(source, fetch).planPack(trailers).writeTo(output);
+            planPack(fetch).writeTo(output);
             output.flush();
             PushOutcome outcome = pushes.push(copy, copy, request, Channels.newInputStream(pack.position(0)), progress);
             if (outcome.results().stream().anyMatch(RefResult.Rejected.class::isInstance)) {
@@ -192,5 +196,16 @@ final class RefCopier {
             throw ScratchSpace.wrapFailure(e);
         }
         copy = copyReader.get();
+    }
+
+    /** If the source has wrong object numbers, this finds its objects by ID, and ignores the haves. */
+    private PackResponse planPack(FetchRequest fetch) {
+        try {
+            return new FetchPlanner(source, fetch).planPack(trailers);
+        } catch (DanglingReferenceException e) {
+            RoaringBitmap objects =
+                    RepairClosure.findObjects(source.getPool(), fetch.wants()).orElseThrow(() -> e);
+            return new PoolPackPlanner(source.getPool(), trailers).planObjects(objects, new RoaringBitmap());
+        }
     }
 }

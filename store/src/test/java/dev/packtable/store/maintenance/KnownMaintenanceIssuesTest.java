@@ -1,7 +1,6 @@
 package dev.packtable.store.maintenance;
 
 import static dev.packtable.store.MaintenanceTask.GC;
-import static dev.packtable.store.MaintenanceTask.VERIFY;
 import static dev.packtable.store.StoreFixture.FORK;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
@@ -9,7 +8,6 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static dev.packtable.table.KnownIssue.assertFixed;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import dev.packtable.store.Event;
 import dev.packtable.store.MaintenanceReport;
@@ -26,8 +24,6 @@ import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.chunk.ChunkAddress;
-import dev.packtable.store.layout.TestPack;
-import dev.packtable.store.refs.RefDamage;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.StoreRuntime;
@@ -35,7 +31,6 @@ import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.KnownIssue;
-import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
@@ -56,7 +51,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.roaringbitmap.RoaringBitmap;
 
 /** The README's known issues of GC, the sweep, detach, verify and salvage. */
 class KnownMaintenanceIssuesTest {
@@ -135,34 +129,6 @@ class KnownMaintenanceIssuesTest {
         }
     }
 
-    /** Release 0.1.0 could publish refs with wrong object numbers, after which a compaction dropped their objects. */
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
-    void verifyRepairsCommitWhoseFileHasANewNumber() throws IOException {
-        RoaringBitmap baseNumbers = readState().getReachable();
-        fixture.store.fork(UPSTREAM, FORK);
-        ObjectId blob = history.createBlob("b");
-        fixture.push(UPSTREAM, "refs/tags/blob", blob);
-        var blobSegment = readState().getPool().getManifest().getSegments().getLast();
-        fixture.push(UPSTREAM, MAIN, history.createCommit(Map.of("b", "b"), base));
-        RefDamage.replaceNumbers(readState(), number -> baseNumbers.contains(number) ? number : number + 1_000_000);
-        assertThat(readState()
-                        .startWrite()
-                        .add(Mutation.deleteKey(blobSegment.key()))
-                        .tryCommit())
-                .isTrue();
-        try (RepositoryStore store = fixture.createColdStore()) {
-            new TestPack().addObject(OBJ_BLOB, history.readObject(blob)).pushTag(store.open(FORK), blob);
-
-            var unrepaired = store.runMaintenance(UPSTREAM, Set.of(VERIFY), ProgressListener.NONE)
-                    .affectedRepositories();
-
-            assertFixed(
-                    "[unrepaired]",
-                    () -> assertThat(unrepaired).as("unrepaired").isEmpty());
-        }
-    }
-
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
     void gcAcceptsSegmentOfLargerFrontend() throws IOException {
@@ -200,11 +166,6 @@ class KnownMaintenanceIssuesTest {
                 .toList();
         assertThat(StoreFixture.pushCommands(fixture.store.open(name), commands, null))
                 .allMatch(UPDATED::equals);
-    }
-
-    private RepositoryState readState() {
-        return RepositoryState.read(fixture.createPools(), fixture.getMemberId(UPSTREAM))
-                .orElseThrow();
     }
 
     private void salvagePool() {
