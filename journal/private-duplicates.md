@@ -69,4 +69,48 @@ order. So that fix would cost every push CPU and leave the leak, and it was not 
 
 Without copies, a response would have to take its order, delta bases and compression from the repository's own objects alone.
 The store does not record which objects a private sibling also reached, so that applies to every response from a pool with a
-private member, which would then never copy a stored entry. It was not built or measured.
+private member, which would then never copy a stored entry. The next section tries that for forks only.
+
+## Canonical entries for a fork's own objects
+
+This was built as a prototype, measured, and not merged. It stores nothing new. A fork's response had two sections:
+
+1. The history of the commits and tags that upstream's branches and tags reach too, copied as before. No other object was a base there.
+2. All other objects, by generation and ID of the commit that introduced them, and then by ID. Each was compressed again, as a delta
+   against the first parent's version of its path if the client had that. The entries were cached.
+
+`packSizeHidesSiblingContent` and `packOrderHidesSiblingContent` passed, and `git index-pack --strict` accepted the clones below.
+The fork has this project's history of 13,373 objects, and upstream lacks its last commits. Each cell is "stored entries / prototype",
+on in-memory tables. CPU times are the ranges of four runs on 2 busy cores, with only the JVM's first compiler tier.
+
+| The fork's own commits, objects | Clone, MB | Cold clone, round trips | Cold clone, CPU ms | Warm clone, CPU ms | Cold fetch of 3 commits, round trips |
+| --- | --- | --- | --- | --- | --- |
+| 10, 127 | 4.23 / 4.31 | 6 / 48 | 90-250 / 150-320 | 7-16 / 7-14 | 6 / 21 |
+| 100, 2,864 | 4.26 / 4.83 | 6 / 212 | 110-150 / 480-740 | 6-9 / 14-24 | 9 / 15 |
+| 490, 13,292 | 4.23 / 4.17 | 7 / 369 | 90-120 / 1,750-2,200 | 5-8 / 51-75 | 17 / 37 |
+
+Prefetching could save round trips, but not the CPU. A limit on the second section would end the protection, since a guesser can pad a push.
+The guess also stayed confirmable in two ways:
+
+| With the prototype | Wrong guess | Right guess |
+| --- | --- | --- |
+| Pack from the fork, bytes | 64 | 64 |
+| Pack from upstream, once a pull request has copied the fork's ref there, bytes | 108 | 64 |
+| Table calls of the push, with empty caches | 13 | 18 |
+
+So every long-lived fork would have paid, and anyone who can open a pull request or time a push would still have confirmed a guess.
+
+## What cannot be hidden
+
+Assume that an object has one entry in its pool, and that a push does not replace it.
+
+**The pack.** Take two pools that differ only in whether a private member pushed X, in an encoding that the server keeps, before a
+guesser pushes X in another encoding. Their entries of X differ, so the guesser's responses are equal only if X is encoded again and placed by a rule that
+ignores its stored position. In the second pool, X is an ordinary new object of the guesser's repository. That must therefore be done for every object that
+any member pushes, upstream included, which rules out copying stored entries. Encoding each object once at its push is not enough: a useful delta and
+a cheap order both depend on the history that the object was first pushed with.
+
+**The push.** A new object needs a durable write, and a duplicate needs a comparison with a verified copy. Equal durations would need every push
+to do both, with reads as slow as those of a copy that may be cached or not, and at the end of a delta chain of any length.
+
+Both end with a pool per private repository, which `detach` provides.

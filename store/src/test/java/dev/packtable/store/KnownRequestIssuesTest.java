@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.Deflater;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.AfterEach;
@@ -64,6 +65,18 @@ class KnownRequestIssuesTest {
 
         assertFixed(
                 "[pack size]", () -> assertThat(rightGuessBytes).as("pack size").isEqualTo(wrongGuessBytes));
+    }
+
+    /** Counts table calls, which determine the duration of a small push. */
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void pushDurationHidesSiblingContent(@TempDir Path directory) throws IOException {
+        int wrongGuessCallCount = countTableCallsOfGuess(directory, 1234);
+        int rightGuessCallCount = countTableCallsOfGuess(directory, 7391);
+
+        assertFixed(
+                "[table calls]",
+                () -> assertThat(rightGuessCallCount).as("table calls").isEqualTo(wrongGuessCallCount));
     }
 
     /** Every entry has the same encoding, whoever pushed it first. */
@@ -124,6 +137,19 @@ class KnownRequestIssuesTest {
 
     private static String formatSettings(int pin) {
         return "# settings\n".repeat(5) + "PIN=" + pin;
+    }
+
+    private static int countTableCallsOfGuess(Path directory, int guess) throws IOException {
+        StoreFixture pool = new StoreFixture(directory);
+        pool.store.fork(UPSTREAM, FORK);
+        pool.push(UPSTREAM, MAIN, pool.history.createCommit(Map.of("settings", formatSettings(7391))));
+        pool.store.close();
+        byte[] content = formatSettings(guess).getBytes(ISO_8859_1);
+        AtomicInteger callCount = new AtomicInteger();
+        try (RepositoryStore store = pool.createHookedStore(callCount::incrementAndGet)) {
+            new TestPack().addObject(OBJ_BLOB, content).pushTag(store.open(FORK), TestPack.computeBlobId(content));
+            return callCount.get();
+        }
     }
 
     private byte[] pushAndFetchUncompressed(String text) throws IOException {
