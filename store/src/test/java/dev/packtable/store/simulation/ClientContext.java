@@ -11,4 +11,5 @@ record ClientContext(
         Model model,
 
         EventConsumer events,
-        RefusalChecker refusals) {}
+        RefusalChecker refusals,
+        int initialClusterVersion) {}

@@ -20,6 +20,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A push, or a call of the ref API, which is a push without a pack. */
 final class PushOperation extends Operation {
+    private static final Duration QUARANTINE_RETENTION = Duration.ofSeconds(30);
+    private static final int DETACHABLE_QUARANTINE_CLUSTER_VERSION = 3;
+
     private final Kind kind;
     private final RepositoryName sourceName;
     private final CommandFactory commandFactory;
@@ -92,6 +96,12 @@ final class PushOperation extends Operation {
                 && source.settings().isPublic()
                 && streamStatesSinceRequest(source)
                         .anyMatch(state -> !state.settings().isPublic());
+    }
+
+    /** Returns whether some front end may regard the quarantine as abandoned, and so keep nothing for it. */
+    boolean mayHaveExpiredQuarantine() {
+        return context.faults().hasClockJumped()
+                || context.scheduler().getTimeNanos() - getStartNanos() >= QUARANTINE_RETENTION.toNanos();
     }
 
     /** Returns the objects whose copies in the pool a quarantine may need. */
@@ -237,12 +247,13 @@ final class PushOperation extends Operation {
             List<ModelObject> objects = random.selectSubset(graph.listObjects(pack.objects()), 0.3);
             Optional<Repository> opened = repository.openQuarantine(quarantine.getId());
             if (opened.isEmpty()) {
+                boolean isDetached = listStates(name).stream()
+                        .anyMatch(state -> !state.pool().equals(target.pool()));
+                boolean mustFollowDetach = context.initialClusterVersion() >= DETACHABLE_QUARANTINE_CLUSTER_VERSION
+                        && !mayHaveExpiredQuarantine();
                 // A front end whose clock is ahead deletes the quarantine as abandoned.
                 checkInvariant(
-                        context.faults().hasClockJumped()
-                                || wasAbsent(name)
-                                || listStates(name).stream()
-                                        .anyMatch(state -> !state.pool().equals(target.pool())),
+                        context.faults().hasClockJumped() || wasAbsent(name) || (isDetached && !mustFollowDetach),
                         "the open quarantine of %s is absent",
                         target);
                 return;

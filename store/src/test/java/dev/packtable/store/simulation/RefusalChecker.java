@@ -33,6 +33,7 @@ record RefusalChecker(Scheduler scheduler, Duration gracePeriod, StepChecker ste
         }
         if (message.equals("GC removed objects of the pool during the push")) {
             return operation instanceof PushOperation push
+                    && (push.mayHaveExpiredQuarantine() || hasOutlastedGracePeriod(push))
                     && hasGcRemovedAny(push, _ -> push.computeQuarantineDependencies());
         }
         if (message.startsWith("the detach lost its lease")) {

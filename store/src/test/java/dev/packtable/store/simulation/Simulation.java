@@ -99,7 +99,8 @@ final class Simulation {
                 new PackCodec(graph, random),
                 model,
                 events,
-                new RefusalChecker(scheduler, options.gracePeriod(), checker));
+                new RefusalChecker(scheduler, options.gracePeriod(), checker),
+                metadata.getClusterVersion());
         workload = new Workload(context, focus);
     }
 
