@@ -5,7 +5,7 @@
   then shared `id:` grants, LFS objects and events. A lost detach had the same effect.
 - **Cause:** `Salvager` did not consult `IdRegistry`.
 - **Fix:** Salvage looks up each member's ID, and registers it again if its reservation was lost. Of two repositories with one ID,
-  the one that joined its pool earlier gets a new ID, and appears in the feed as a creation.
+  the one that was created first, or else the source of the detach, gets a new ID. It appears in the feed as a creation.
 - **Rejected:** Deleting the revived one could discard the only copy of its refs. Trusting the registry gives the ID to the wrong
   one if the recovery has reset that too. Checking only nameless repositories misses one whose name was reset with it.
 - **Limit:** If the name was reset too, both have the ID from the recovery until the salvage.

@@ -78,8 +78,11 @@ public record RepositorySettings(
     }
 
     public boolean isHidden(String refName) {
-        return isUnconfirmed
-                || (!hiddenRefPrefixes.isEmpty() && hiddenRefPrefixes.stream().anyMatch(refName::startsWith));
+        return isUnconfirmed || hasHiddenPrefix(refName);
+    }
+
+    public boolean hasHiddenPrefix(String refName) {
+        return !hiddenRefPrefixes.isEmpty() && hiddenRefPrefixes.stream().anyMatch(refName::startsWith);
     }
 
     /** Refuses a request that must omit hidden refs. An answer without any ref would make mirrors delete theirs. */

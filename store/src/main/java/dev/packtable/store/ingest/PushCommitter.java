@@ -75,8 +75,9 @@ record PushCommitter(RepositoryState state, StagedPush push, String subject) {
         }
         RepositorySettings settings = state.getSettings();
         return push.commands().stream()
-                .filter(command ->
-                        !command.isDelete() && command.name().startsWith(R_HEADS) && !settings.isHidden(command.name()))
+                .filter(command -> !command.isDelete()
+                        && command.name().startsWith(R_HEADS)
+                        && !settings.hasHiddenPrefix(command.name()))
                 .min(CommandSet.orderByDefaultBranch(state))
                 .map(command -> record.toBuilder()
                         .setDefaultBranch(Codecs.encodeRefName(command.name().substring(R_HEADS.length())))

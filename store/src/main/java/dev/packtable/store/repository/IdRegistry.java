@@ -67,7 +67,7 @@ record IdRegistry(Pools pools, MetadataTable metadata, NameRegistry names) {
             }
             List<RepositoryState> page = names.list(
                     "", cell.map(found -> found.value().toStringUtf8()).orElse(""), BACKFILL_PAGE_SIZE);
-            Parallel.map(
+            var _ = Parallel.map(
                     pools.getRuntime(),
                     page.stream().filter(RepositoryState::hasForeignId).toList(),
                     this::registerId);

@@ -22,6 +22,8 @@ import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.KeyScan;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +36,9 @@ import java.util.stream.Stream;
  */
 public final class Salvager {
     private static final int NAME_PAGE_SIZE = 1000;
+    private static final Comparator<RepositoryState> OLDEST_FIRST = Comparator.<RepositoryState>comparingLong(
+                    state -> MemberId.parse(state.getCreatedAs()).getEpochMillis())
+            .thenComparingLong(state -> state.getId().getEpochMillis());
 
     private final Pools pools;
     private final ContentTable chunks;
@@ -136,8 +141,7 @@ public final class Salvager {
             if (rival.isEmpty() || readMember(id).isEmpty()) {
                 return;
             }
-            RepositoryState earlier =
-                    rival.get().getId().getEpochMillis() < id.getEpochMillis() ? rival.get() : state.orElseThrow();
+            RepositoryState earlier = Collections.min(List.of(state.orElseThrow(), rival.get()), OLDEST_FIRST);
             if (tryReplaceId(earlier)) {
                 listener.onChange(new SalvagedRepository(earlier.getSettings().name(), Set.of(Loss.ID), List.of()));
             }

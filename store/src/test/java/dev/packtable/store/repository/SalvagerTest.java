@@ -27,6 +27,7 @@ import dev.packtable.store.SalvagedRepository.Loss;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.table.CellKey;
@@ -373,6 +374,38 @@ class SalvagerTest {
                 .extracting(Event::type)
                 .startsWith(Event.Type.CREATE);
         assertIdsAreUniqueAndReserved(3);
+    }
+
+    @Test
+    void revivedRepositoryDoesNotKeepItsIdThroughADetach() {
+        fixture.store.fork(UPSTREAM, FORK);
+        String id = fixture.store.open(FORK).getId();
+        Runnable rollback = createPartialRollback("repository_name/.*");
+        waitForNextMillisecond();
+        fixture.store.delete(FORK);
+        RepositoryName restoredName = new RepositoryName("test/restored");
+        fixture.store.create(RepositorySettings.createDefault(restoredName), id);
+        PoolId restoredPool = fixture.getMemberId(restoredName).pool();
+        rollback.run();
+        fixture.runMaintenance(FORK, MaintenanceTask.DETACH);
+
+        try (var store = (TableRepositoryStore) fixture.createColdStore()) {
+            var listener = new RecordingListener(new ArrayList<>(), packDirectory, packFiles);
+            store.createSalvager().salvagePool(restoredPool, ProgressListener.NONE, listener);
+        }
+
+        assertThat(fixture.store.open(restoredName).getId()).isEqualTo(id);
+        assertIdsAreUniqueAndReserved(3);
+    }
+
+    @Test
+    void firstPushChoosesTheDefaultBranchOfAnUnconfirmedRepository() throws IOException {
+        fixture.store.create(RepositorySettings.createDefault(FORK));
+        getMetadata().createRollback().run();
+
+        fixture.push(FORK, TOPIC, base);
+
+        assertThat(fixture.store.open(FORK).getSettings().getHeadTarget()).isEqualTo(TOPIC);
     }
 
     @Test
