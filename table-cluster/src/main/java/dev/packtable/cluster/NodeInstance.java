@@ -74,8 +74,18 @@ final class NodeInstance implements AutoCloseable {
                 new ValueFiles(config.dataDirectory().resolve("content", "values"), this::reportFailure);
         closeActions.push(valueFiles::close);
         NodeContext.Disk disk = new NodeContext.Disk(
-                openStore("raft", Math.min(budgetBytes / 4, 64 << 20), state.raftWatermark, () -> {}),
-                openStore("content", budgetBytes / 2, state.contentWatermark, valueFiles::sync),
+                openStore(
+                        "raft",
+                        Math.min(budgetBytes / 4, 64 << 20),
+                        state.raftWatermark,
+                        state.formerRaftWatermark,
+                        () -> {}),
+                openStore(
+                        "content",
+                        budgetBytes / 2,
+                        state.contentWatermark,
+                        /* formerWatermark= */ null,
+                        valueFiles::sync),
                 valueFiles,
                 freeDiskBytes);
         int threadCount = Math.clamp(
@@ -115,7 +125,12 @@ final class NodeInstance implements AutoCloseable {
         return Math.min(config.memoryBudgetBytes() / 4, Runtime.getRuntime().maxMemory() / 16);
     }
 
-    private SequencedStore openStore(String name, long memoryBytes, Watermark watermark, Runnable beforeCommit)
+    private SequencedStore openStore(
+            String name,
+            long memoryBytes,
+            Watermark watermark,
+            @Nullable Watermark formerWatermark,
+            Runnable beforeCommit)
             throws IOException {
         Path directory = Directories.create(config.dataDirectory().resolve(name));
         RocksStore rocks = new RocksStore(directory, memoryBytes, beforeCommit, failure -> {
@@ -127,7 +142,10 @@ final class NodeInstance implements AutoCloseable {
         closeActions.push(rocks::close);
         rocksStores.add(rocks);
         SequencedStore store = new SequencedStore(
-                rocks, addFailureReporting(watermark), config.self().id());
+                rocks,
+                addFailureReporting(watermark),
+                formerWatermark == null ? null : addFailureReporting(formerWatermark),
+                config.self().id());
         if (store.getOrigin() == SequencedStore.Origin.LOST_WRITES) {
             LOG.warn("the {} store is behind its watermark; it will catch up from its peers", name);
         }

@@ -12,11 +12,13 @@ import java.nio.file.StandardOpenOption;
 /** What a node keeps outside its data directory: its ID and a watermark for each store. One process can open it at a time. */
 final class StateDirectory implements AutoCloseable {
     final WatermarkFile raftWatermark;
+    final WatermarkFile formerRaftWatermark;
     final WatermarkFile contentWatermark;
 
     StateDirectory(Path directory, String nodeId) throws IOException {
         claimDirectory(directory, nodeId);
         raftWatermark = new WatermarkFile(directory.resolve("raft.watermark"));
+        formerRaftWatermark = new WatermarkFile(directory.resolve("raft.former-watermark"));
         contentWatermark = new WatermarkFile(directory.resolve("content.watermark"));
         Directories.sync(directory);
     }
@@ -36,6 +38,7 @@ final class StateDirectory implements AutoCloseable {
     @Override
     public void close() throws IOException {
         contentWatermark.close();
+        formerRaftWatermark.close();
         raftWatermark.close();
     }
 }

@@ -11,6 +11,7 @@ import dev.packtable.cluster.placement.MapEditor;
 import dev.packtable.cluster.placement.SeedVote;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.Heartbeat;
 import dev.packtable.cluster.proto.MapRecord;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.NodeReport;
@@ -216,7 +217,7 @@ public final class Node {
             catchUp.startPass();
             lostValues.startPass();
             pullHints();
-            peerWatermarks.persistIfDue();
+            peerWatermarks.persistIfDue(content.getMap().getClusterId());
         } else {
             peers.fetchMapFromSeed(this::receiveMap);
         }
@@ -302,7 +303,7 @@ public final class Node {
         }
     }
 
-    Pong answerPing(Ping ping) {
+    Pong answerPing(Ping ping, long senderClusterId) {
         TabletMap map = content.getMap();
         Pong.Builder pong = Pong.newBuilder()
                 .setInitialMembersChecksum(peers.getInitialMembersChecksum())
@@ -322,9 +323,13 @@ public final class Node {
             pong.addAllUnregisteredAddresses(peers.exchangeAddresses(ping.getSender()));
         }
         if (ping.hasHeartbeat()) {
-            String peerId = ping.getHeartbeat().getNodeId();
-            boolean peerRestarted = peerWatermarks.isNewBoot(ping.getHeartbeat());
-            peerWatermarks.checkAndRecord(ping.getHeartbeat()).ifPresent(pong::setLostSequences);
+            Heartbeat heartbeat = ping.getHeartbeat().toBuilder()
+                    .setClusterId(senderClusterId)
+                    .build();
+            String peerId = heartbeat.getNodeId();
+            long clusterId = getNewestMap().getClusterId();
+            boolean peerRestarted = peerWatermarks.isNewBoot(heartbeat, clusterId);
+            peerWatermarks.checkAndRecord(heartbeat, clusterId).ifPresent(pong::setLostSequences);
             pong.setHasHints(content.getHints().hasHints(peerId));
             if (ping.getMapEpoch() > getNewestMap().getEpoch()) {
                 peers.pingAt(ping.getSender());

@@ -73,7 +73,7 @@ public final class RequestDispatcher implements RequestHandler {
 
     /** A process that does not know its cluster's ID learns it from a ping, or from the operator who recovers it. */
     private void checkClusterId(Request request) {
-        long ownId = node.content.getMap().getClusterId();
+        long ownId = (request.hasPing() ? node.getNewestMap() : node.content.getMap()).getClusterId();
         long senderId = request.getClusterId();
         if (senderId == ownId) {
             return;
@@ -135,8 +135,8 @@ public final class RequestDispatcher implements RequestHandler {
                         .write(groupId, request.getMetadataWrite())
                         .thenApply(outcome -> Reply.of(Response.newBuilder().setWriteOutcome(outcome)));
             case PING ->
-                CompletableFuture.completedFuture(
-                        Reply.of(Response.newBuilder().setPong(node.answerPing(request.getPing()))));
+                CompletableFuture.completedFuture(Reply.of(
+                        Response.newBuilder().setPong(node.answerPing(request.getPing(), request.getClusterId()))));
             case REGISTER_NODE -> updateMap(editor -> editor.registerNode(request.getRegisterNode()));
             case RAISE_CLUSTER_VERSION -> raiseClusterVersion(request.getRaiseClusterVersion());
             case ABANDON_NODE -> updateMap(editor -> editor.abandonNode(request.getAbandonNode()));

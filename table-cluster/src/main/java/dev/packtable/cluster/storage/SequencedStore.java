@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * watermark has lost acknowledged writes: it was emptied, rolled back or truncated. So has one with a gap in its
  * {@link WriteChain}.
  *
+ * <p>The numbers of a store that follows such a loss start after a gap. The watermark from before that gap can be kept, to
+ * recognize the former store if it returns whole.
+ *
  * <p>The key {@code 00 00} holds the format version, the sequence number and the node's ID.
  */
 public final class SequencedStore implements KeyValueStore {
@@ -39,6 +42,7 @@ public final class SequencedStore implements KeyValueStore {
 
     private final KeyValueStore store;
     private final Watermark watermark;
+    private final @Nullable Watermark formerWatermark;
     private final WriteChain chain;
     private final byte[] nodeId;
     private final Origin origin;
@@ -47,17 +51,28 @@ public final class SequencedStore implements KeyValueStore {
     private long lastSequence;
 
     public SequencedStore(FlushableStore store, Watermark watermark, String nodeId) {
+        this(store, watermark, null, nodeId);
+    }
+
+    /**
+     * With {@code formerWatermark}, a store that returns whole after one other has replaced it is {@link Origin#INTACT}. That is safe only if
+     * the owner acted under another identity meanwhile, so that nobody expects the other store's writes from this one.
+     */
+    public SequencedStore(
+            FlushableStore store, Watermark watermark, @Nullable Watermark formerWatermark, String nodeId) {
+        this.formerWatermark = formerWatermark;
         this.nodeId = nodeId.getBytes(UTF_8);
         this.store = store;
         this.watermark = watermark;
         long storedSequence = readSequence(store, nodeId);
         chain = new WriteChain(store);
         if (chain.hasGap()) {
+            raiseFormerWatermark(storedSequence + 1);
             watermark.raise(storedSequence + 1);
         }
         chain.resumeAt(storedSequence);
         if (storedSequence < watermark.get()) {
-            origin = Origin.LOST_WRITES;
+            origin = isFormerStore(storedSequence) ? Origin.INTACT : Origin.LOST_WRITES;
             bootSequence = watermark.get() + SEQUENCE_GAP;
         } else {
             origin = storedSequence == 0 ? Origin.NEW : Origin.INTACT;
@@ -65,6 +80,23 @@ public final class SequencedStore implements KeyValueStore {
             markDurable(storedSequence);
         }
         lastSequence = bootSequence;
+    }
+
+    /** The first write to the former store adds a second gap, after which no copy of it qualifies. */
+    private boolean isFormerStore(long storedSequence) {
+        long formerSequence = formerWatermark == null ? 0 : formerWatermark.get();
+        long gapEnd = formerSequence + SEQUENCE_GAP;
+        return formerSequence > 0
+                && formerSequence <= storedSequence
+                && storedSequence < gapEnd
+                && gapEnd < watermark.get()
+                && watermark.get() < gapEnd + SEQUENCE_GAP;
+    }
+
+    private void raiseFormerWatermark(long sequence) {
+        if (formerWatermark != null) {
+            formerWatermark.raise(sequence);
+        }
     }
 
     private static long readSequence(KeyValueStore store, String nodeId) {
@@ -107,7 +139,10 @@ public final class SequencedStore implements KeyValueStore {
     /** If this store booted behind what a peer had seen before, makes the next boot find {@link Origin#LOST_WRITES}. */
     public synchronized void recordPeerWatermark(long rememberedSequence) {
         if (rememberedSequence > bootSequence) {
-            watermark.raise(Math.max(rememberedSequence, lastSequence) + SEQUENCE_GAP);
+            long sequence = Math.max(rememberedSequence, lastSequence) + SEQUENCE_GAP;
+            // Otherwise this store could pass for a former one.
+            raiseFormerWatermark(sequence);
+            watermark.raise(sequence);
         }
     }
 
@@ -138,6 +173,9 @@ public final class SequencedStore implements KeyValueStore {
 
     private void markDurable(long sequence) {
         if (watermark.get() < sequence) {
+            if (origin == Origin.LOST_WRITES && watermark.get() < bootSequence) {
+                raiseFormerWatermark(bootSequence - SEQUENCE_GAP);
+            }
             // The stored number covers all writes that shared this one's fsync, so they share the watermark's too.
             watermark.raise(readSequence(store, new String(nodeId, UTF_8)));
         }

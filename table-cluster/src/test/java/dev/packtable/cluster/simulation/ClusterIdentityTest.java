@@ -7,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.packtable.table.KnownIssue;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterIdentityTest {
@@ -27,6 +31,49 @@ class ClusterIdentityTest {
         assertThat(cluster.client.collectNodeReports().reports().isReachable("node-0"))
                 .isFalse();
         assertThat(other.client.getValue()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void emptiedNodeThatTwoClustersDialHarmsNeither(int busierIndex) {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3);
+        SimulatedCluster other = new SimulatedCluster(cluster.simulation, 3, 2);
+        List<SimulatedCluster> clusters = List.of(cluster, other);
+        IntStream.range(0, 20).forEach(index -> clusters.get(busierIndex).client.putValue("value " + index));
+        cluster.client.putValue("own");
+        other.client.putValue("other");
+        other.getNode("node-0").kill();
+        SimulatedNode emptied = cluster.getNode("node-0");
+        emptied.emptyDisk();
+        // Slow answers from its seeds keep the node without a cluster ID while both clusters ping it.
+        cluster.network.interceptor = (targetId, _) -> Duration.ofMillis(targetId.equals("node-0") ? 0 : 1500);
+        emptied.start();
+        other.network.redirect("node-0", cluster.network);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.network.interceptor = (_, _) -> Duration.ZERO;
+
+        assertThat(cluster.client.getValue()).isEqualTo("own");
+        assertThat(other.client.getValue()).isEqualTo("other");
+        cluster.runUntilCaughtUp();
+    }
+
+    @Test
+    void nodeWithoutClusterIdDoesNotDiscreditItsNamesakeInAnotherCluster() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3);
+        SimulatedCluster other = new SimulatedCluster(cluster.simulation, 3, 2);
+        cluster.client.putValue("value");
+        SimulatedNode namesake = cluster.getNode("node-0");
+        SimulatedProcess process = namesake.process;
+        other.getNode("node-1").kill();
+        other.network.redirect("node-1", cluster.network);
+        other.getNode("node-0").emptyDisk();
+
+        other.getNode("node-0").start();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(process.isKilled())
+                .as("whether the node discarded its stores")
+                .isFalse();
     }
 
     /** Returns a cluster whose fastest seed, node-0, has been replaced by a node of another cluster. */

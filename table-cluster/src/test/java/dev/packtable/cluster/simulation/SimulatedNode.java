@@ -52,8 +52,8 @@ final class SimulatedNode {
                 .setHost(id)
                 .setPort(1)
                 .build();
-        raftStore = new SimulatedStore(cluster.simulation);
-        contentStore = new SimulatedStore(cluster.simulation);
+        raftStore = new SimulatedStore(cluster.simulation, /* keepsFormerWatermark= */ true);
+        contentStore = new SimulatedStore(cluster.simulation, /* keepsFormerWatermark= */ false);
         emptyDiskImage = takeImage(false);
         newMachineImage = takeImage(true);
     }

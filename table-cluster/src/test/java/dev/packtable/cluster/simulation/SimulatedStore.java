@@ -34,13 +34,16 @@ final class SimulatedStore implements FlushableStore {
 
     private final Simulation simulation;
     private final AtomicLong watermark = new AtomicLong();
+    private final AtomicLong formerWatermark = new AtomicLong();
+    private final boolean keepsFormerWatermark;
     private SimulatedProcess process;
     private long lastSyncNanos;
     private NavigableMap<byte[], byte[]> entriesAtPreviousFlush = new TreeMap<>(entries);
     private NavigableMap<byte[], byte[]> entriesAtLastFlush = entriesAtPreviousFlush;
     private final List<Batch> writeAheadLog = new ArrayList<>();
 
-    SimulatedStore(Simulation simulation) {
+    SimulatedStore(Simulation simulation, boolean keepsFormerWatermark) {
+        this.keepsFormerWatermark = keepsFormerWatermark;
         this.simulation = simulation;
     }
 
@@ -52,28 +55,35 @@ final class SimulatedStore implements FlushableStore {
         }
         return new SequencedStore(
                 this,
-                new Watermark() {
-                    @Override
-                    public long get() {
-                        return watermark.get();
-                    }
-
-                    @Override
-                    public void raise(long sequence) {
-                        watermark.accumulateAndGet(sequence, Math::max);
-                    }
-                },
+                createWatermark(watermark),
+                keepsFormerWatermark ? createWatermark(formerWatermark) : null,
                 nodeId);
+    }
+
+    private static Watermark createWatermark(AtomicLong value) {
+        return new Watermark() {
+            @Override
+            public long get() {
+                return value.get();
+            }
+
+            @Override
+            public void raise(long sequence) {
+                value.accumulateAndGet(sequence, Math::max);
+            }
+        };
     }
 
     /** Returns an action that restores the present entries and, if {@code includeWatermark}, the present watermark. */
     Runnable takeImage(boolean includeWatermark) {
         NavigableMap<byte[], byte[]> savedEntries = new TreeMap<>(entries);
         long savedWatermark = watermark.get();
+        long savedFormerWatermark = formerWatermark.get();
         return () -> {
             restoreEntries(savedEntries);
             if (includeWatermark) {
                 watermark.set(savedWatermark);
+                formerWatermark.set(savedFormerWatermark);
             }
         };
     }

@@ -1,0 +1,25 @@
+# An intact disk was erased when it returned
+
+**Found by:** a model tester of the replicated table.
+
+**Symptom:** Two nodes started once without their data disks. When the disks were mounted again, both nodes deleted their Raft
+logs, and an acknowledged push was lost. The runbook said that recovering a disk loses nothing.
+
+**Cause:** The first write to the empty store raised the watermark by 2^40, so the former store was behind it.
+
+**Fix:** That write first saves the previous watermark in `raft.former-watermark`. A Raft store that has reached the saved value is
+intact, as long as the watermark has jumped only once since. The two stores have different endpoint IDs, so to Raft the former
+one was paused and the other one is lost.
+
+The content store still counts as having lost writes, since a quorum names it by its node's ID. It keeps its cells, and
+`recover-tablet` merges them.
+
+**Options not taken:** Delaying the first write until every group has a leader elsewhere would stop the repair of a node whenever
+one of its groups lacks a quorum. Renaming the logs instead of deleting them would leave files that no command can use.
+
+**Not covered:** A start without `state_dir` too, or on two different empty directories. The node then cannot know how far its
+former store had come.
+
+**Cost:** One more file in `state_dir`.
+
+**Test:** `ReturningDiskTest`
