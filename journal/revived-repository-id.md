@@ -2,7 +2,8 @@
 
 - **Found by:** a model tester of recovery.
 - **Symptom:** A repository was deleted and its ID restored. A recovery undid the deletion, and salvage gave the old one a name. Both
-  then shared `id:` grants, LFS objects and events. A lost detach had the same effect.
+  then shared `id:` grants, LFS objects and events. A lost detach had the same effect, after which `export`, `backup create`
+  and `verify` omitted one of the two and exited with 0.
 - **Cause:** `Salvager` did not consult `IdRegistry`.
 - **Fix:** Salvage looks up each member's ID, and registers it again if its reservation was lost. Of two repositories with one ID,
   the one that was created first, or else the source of the detach, gets a new ID. It appears in the feed as a creation.

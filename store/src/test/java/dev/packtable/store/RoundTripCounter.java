@@ -37,8 +37,7 @@ public final class RoundTripCounter {
 
     private <T> T wrapTable(Class<T> type, T table) {
         return createProxy(type, (_, method, arguments) -> {
-            // The client has the cluster version in its cached tablet map.
-            if (!method.getName().equals("getClusterVersion")) {
+            if (!StoreFixture.CACHED_TABLE_METHODS.contains(method.getName())) {
                 awaitRoundTrip();
             }
             return method.invoke(table, arguments);

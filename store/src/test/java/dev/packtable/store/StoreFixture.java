@@ -37,6 +37,9 @@ public final class StoreFixture {
     public static final String MAIN = "refs/heads/main";
     public static final RefResult UPDATED = new RefResult.Updated();
 
+    /** A client answers these from its tablet map, without a request. */
+    static final Set<String> CACHED_TABLE_METHODS = Set.of("getClusterVersion", "getDeletionFence");
+
     public final InMemoryContentTable chunks = new InMemoryContentTable();
     public final InMemoryContentTable objectIndex = new InMemoryContentTable();
     public final Tables tables = new Tables(chunks, objectIndex, new InMemoryMetadataTable());
@@ -172,7 +175,7 @@ public final class StoreFixture {
         return (MetadataTable) Proxy.newProxyInstance(
                 MetadataTable.class.getClassLoader(),
                 new Class<?>[] {MetadataTable.class},
-                (_, method, arguments) -> method.getName().equals("getClusterVersion")
+                (_, method, arguments) -> CACHED_TABLE_METHODS.contains(method.getName())
                         ? clusterVersion
                         : method.invoke(table, arguments));
     }

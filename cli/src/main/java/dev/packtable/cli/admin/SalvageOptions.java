@@ -44,6 +44,13 @@ final class SalvageOptions {
             List<PoolId> pools = names.isEmpty()
                     ? salvager.listPools()
                     : names.stream().map(salvager::findPool).distinct().toList();
+            if (names.isEmpty()) {
+                salvager.listDanglingNames()
+                        .forEach(
+                                name -> System.out.println(
+                                        name
+                                                + ": no repository has this reserved name; if the forge has one, restore it from a backup or a clone"));
+            }
             Set<RepositoryName> changedNames = new HashSet<>();
             int failureCount = 0;
             for (int index = 0; index < pools.size(); index++) {

@@ -5,6 +5,7 @@ import dev.packtable.store.NameTakenException;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.StaleSnapshotException;
+import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
@@ -18,6 +19,7 @@ import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.Condition;
+import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,20 +53,24 @@ final class NameRegistry {
 
     private final Pools pools;
     private final MetadataTable metadata;
+    private final ContentTable chunks;
     private final SharedCache cache;
     private final StoreRuntime runtime;
 
-    NameRegistry(Pools pools, MetadataTable metadata, SharedCache cache, StoreRuntime runtime) {
+    NameRegistry(Pools pools, Tables tables, SharedCache cache, StoreRuntime runtime) {
         this.pools = pools;
-        this.metadata = metadata;
+        metadata = tables.metadata();
+        chunks = tables.chunks();
         this.cache = cache;
         this.runtime = runtime;
     }
 
+    /** A recovery can leave two records with one name, of which the reservation decides. So it ends the use of the cache. */
     RepositoryState getState(RepositoryName name) {
-        MemberId cachedId = cache.getIfPresent(new NameKey(name));
+        MemberId cachedId = cache.getIfPresent(new NameKey(name, chunks.getDeletionFence()));
         return Optional.ofNullable(cachedId)
                 .flatMap(id -> findRepository(name, id))
+                .filter(state -> !state.getRecord().getHasUnconfirmedSettings())
                 .orElseGet(() -> resolveName(name).state());
     }
 
@@ -93,6 +100,7 @@ final class NameRegistry {
     }
 
     private Optional<ResolvedName> tryResolveName(RepositoryName name) {
+        NameKey cacheKey = new NameKey(name, chunks.getDeletionFence());
         Optional<Reservation> previous = Optional.empty();
         // The reservation is read again, because the repository can move to another pool between the two reads.
         for (var current = readReservation(name);
@@ -101,7 +109,7 @@ final class NameRegistry {
             Optional<RepositoryState> repository =
                     findRepository(name, current.get().id());
             if (repository.isPresent()) {
-                cache.put(new NameKey(name), repository.get().getId());
+                cache.put(cacheKey, repository.get().getId());
                 return Optional.of(new ResolvedName(current.get(), repository.get()));
             }
             previous = current;
@@ -198,6 +206,24 @@ final class NameRegistry {
         return found;
     }
 
+    /** Returns the reserved names that lead to no repository. */
+    List<RepositoryName> listDanglingNames(int pageSize) {
+        return Stream.iterate(
+                        readFromAllPartitions(new RangeQuery(KeyRange.ALL, 0, pageSize)),
+                        page -> !page.isEmpty(),
+                        page -> readFromAllPartitions(new RangeQuery(
+                                KeyRange.ALL.startAfter(toKey(page.getLast().name())), 0, pageSize)))
+                .flatMap(page -> Parallel.map(
+                        runtime,
+                        page,
+                        reservation -> Optional.of(reservation.name())
+                                .filter(name ->
+                                        findState(name, reservation.id()).isEmpty()))
+                        .stream())
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
     /** Returns all members of {@code pool}, whether or not a name leads to them. */
     List<MemberId> listMembers(PoolId pool) {
         return listMembers(pool, _ -> true);
@@ -292,7 +318,8 @@ final class NameRegistry {
         }
     }
 
-    private record NameKey(RepositoryName name) implements SharedCache.Key<MemberId> {
+    /** {@code recoveryEpoch} rises with each recovery of a metadata tablet. */
+    private record NameKey(RepositoryName name, long recoveryEpoch) implements SharedCache.Key<MemberId> {
         @Override
         public int getSizeBytes(MemberId value) {
             return 100 + name.value().length();

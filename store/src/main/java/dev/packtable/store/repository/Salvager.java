@@ -66,6 +66,11 @@ public final class Salvager {
         return names.getState(name).getId().pool();
     }
 
+    /** Returns the names whose repository is lost, and those that an unfinished creation, rename or deletion has left. */
+    public List<RepositoryName> listDanglingNames() {
+        return names.listDanglingNames(NAME_PAGE_SIZE);
+    }
+
     /** Returns every pool that has a named repository or a chunk, since either can be lost. */
     public List<PoolId> listPools() {
         Stream<PoolId> named = Stream.iterate(

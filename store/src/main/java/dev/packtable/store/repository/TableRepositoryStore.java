@@ -99,7 +99,7 @@ public final class TableRepositoryStore implements RepositoryStore {
         pools = new Pools(tables, runtime, caches, new ScratchSpace(options.scratchDirectory(), runtime), hasher);
         memory = new MemoryBudget(runtime.getMemory());
         trailers = new TrailerCache(tables.metadata(), caches.derived(), runtime, options.gracePeriod());
-        names = new NameRegistry(pools, tables.metadata(), caches.derived(), runtime);
+        names = new NameRegistry(pools, tables, caches.derived(), runtime);
         pushes = new PushProcessor(runtime, memory, options.maxPackBytes(), names::refreshState);
         ids = new IdRegistry(pools, tables.metadata(), names);
         events = new EventFeed(tables.metadata(), pools, names::findState, runtime);

@@ -32,6 +32,7 @@ import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.KeyRange;
+import dev.packtable.table.KnownIssue;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.memory.InMemoryMetadataTable;
@@ -59,6 +60,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SalvagerTest {
     private static final String TOPIC = "refs/heads/topic";
@@ -408,6 +410,55 @@ class SalvagerTest {
         assertThat(fixture.store.open(FORK).getSettings().getHeadTarget()).isEqualTo(TOPIC);
     }
 
+    /** The recovery resets only the reservation, so no record shows it. */
+    @Test
+    void cachedNameDoesNotOutliveALostReservation() {
+        Runnable rollback = createPartialRollback("repository_name/.*");
+        fixture.store.create(RepositorySettings.createDefault(FORK));
+        fixture.store.open(FORK);
+        rollback.run();
+        fixture.chunks.raiseDeletionFence();
+
+        String id = fixture.createColdStore()
+                .create(RepositorySettings.createDefault(FORK))
+                .getId();
+
+        assertThat(fixture.store.open(FORK).getId()).isEqualTo(id);
+    }
+
+    /** The front end has not learned of the recovery yet. */
+    @Test
+    void cachedNameDoesNotOpenARevivedRepository() {
+        fixture.store.open(UPSTREAM);
+        Runnable rollback = createPartialRollback("");
+        RepositoryStore other = fixture.createColdStore();
+        other.delete(UPSTREAM);
+        String id = other.create(RepositorySettings.createDefault(UPSTREAM)).getId();
+        rollback.run();
+        getMetadata().createRollback().run();
+
+        assertThat(fixture.store.open(UPSTREAM).getId()).isEqualTo(id);
+    }
+
+    @Test
+    void listsNameWhosePoolIsLost() {
+        detachAndLoseNewPool();
+
+        assertThat(((TableRepositoryStore) fixture.createColdStore())
+                        .createSalvager()
+                        .listDanglingNames())
+                .containsExactly(FORK);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void salvageKeepsRepositoryWhoseNewPoolIsLost() {
+        detachAndLoseNewPool();
+        salvageAllPools();
+
+        KnownIssue.assertFixed("not found", () -> assertThat(readRefs(FORK)).isEqualTo(Map.of(MAIN, base)));
+    }
+
     @Test
     void sourceOfALostDetachGetsANewId() {
         fixture.store.fork(UPSTREAM, FORK);
@@ -485,6 +536,16 @@ class SalvagerTest {
 
     private InMemoryMetadataTable getMetadata() {
         return (InMemoryMetadataTable) fixture.tables.metadata();
+    }
+
+    private void detachAndLoseNewPool() {
+        fixture.store.fork(UPSTREAM, FORK);
+        fixture.runMaintenance(FORK, MaintenanceTask.DETACH);
+        getMetadata()
+                .write(
+                        fixture.getMemberId(FORK).pool().toBytes(),
+                        List.of(),
+                        List.of(Mutation.deleteRange(KeyRange.ALL)));
     }
 
     private void hideMainAndLoseThat() {
