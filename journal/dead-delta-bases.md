@@ -25,7 +25,11 @@ budget. The search now starts when the segment would double.
 **What remains.** A Git delta has one base. Files that are different selections of the dead file's blocks have no small encoding
 against each other, so GC on request stores them whole: erasure comes first. They never take more than their uncompressed size,
 which `max_size_bytes` counts. A copy of the base with its unused bytes zeroed would avoid that. It was not built, because it needs
-an object ID and number that no push created, and caches and repairs take a number's content to be immutable.
+an object ID and number that no push created, and caches and repairs take a number's content to be immutable. It would also weaken
+the erasure: if live files together copy all of a deleted file, that copy is the deleted file.
+
+No choice among live bases helps in general. Of n files that each copy k of N blocks at random, two share about k²/N blocks. With one
+base each, they take about n k (1 - k/N) blocks, where the dead base took N.
 
 **Cost.** Up to 5 delta computations for each such delta, on one thread. A compaction that keeps dead bases reads its input twice.
 The format is unchanged.

@@ -9,9 +9,9 @@ history several pushes had grown beyond the memory or expansion limit of one.
 under temporary refs, recursively, and deletes those at the end. No name leads to the copy until the move, so no client sees them.
 Each part has its own refs: moving one ref along the history would make the previous side branch unreachable, and send it again.
 
-**What remains.** One commit cannot be split, and GC rewrites a segment as a whole. Both fit a front end with the memory of the
-one that wrote them. A smaller one refuses them above 18 million objects at 2 GiB, or fewer for a commit. Rewriting a segment in
-parts was not built: the parts would share one range of ranks, which the manifest format does not allow.
+**What remains.** One commit cannot be split. It fits a front end with the memory of the one that accepted it, and a smaller one
+refuses the detach (`detachAcceptsCommitOfLargerFrontend` is expected to fail). Copying its subtrees first would not help, since the
+connectivity check still holds all that the commit adds.
 
 **Cost.** Each attempt that is too large first writes its whole pack to scratch space.
 

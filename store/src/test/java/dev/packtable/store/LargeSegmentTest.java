@@ -80,18 +80,22 @@ class LargeSegmentTest {
         assertThat(runtime.getMemory().getReservedBytes(MemoryUse.INGEST)).isZero();
     }
 
-    @Test
-    void garbageCollectionNeedsOnlyTheMemoryOfTheObjects() throws IOException {
+    /** A compaction with these heaps holds 225, 450 and all objects at once. */
+    @ParameterizedTest
+    @ValueSource(ints = {100_000, 200_000, 300_000})
+    void gcAcceptsSegmentOfLargerFrontend(int heapBytes) throws IOException {
         pushHistory(fixture.store);
-        fixture.push(UPSTREAM, SECRET, commits.get(COMMIT_COUNT - 2));
+        fixture.push(UPSTREAM, SECRET, commits.get(COMMIT_COUNT - 11));
+        long formerBytes = fixture.store.open(UPSTREAM).getPoolStatistics().storedBytes();
 
-        assertThatThrownBy(() -> collectGarbage(200_000))
-                .isExactlyInstanceOf(InvalidRequestException.class)
-                .hasMessageEndingWith("use a front end with a larger memory_limit");
-        collectGarbage(250_000);
+        collectGarbage(heapBytes);
 
-        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(OBJECT_COUNT - 3);
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(OBJECT_COUNT - 30);
+        assertThat(fixture.store.open(UPSTREAM).getPoolStatistics().storedBytes())
+                .isLessThan(2 * formerBytes);
         fixture.assertCloneIsExact(UPSTREAM);
+        assertThat(fixture.runMaintenance(UPSTREAM, VERIFY).affectedRepositories())
+                .isEmpty();
     }
 
     /** The history does not fit one push with this heap, and one push has at most 125 refs. */

@@ -69,7 +69,10 @@ public final class ChunkStore {
 
     /** Deletes the chunks of {@code writer}, which the caller must never have tried to publish. */
     public void deleteUnpublished(ChunkWriter writer) {
-        table.delete(writer.abortWrite(), table.getDeletionFence());
+        List<CellKey> keys = writer.abortWrite();
+        if (!keys.isEmpty()) {
+            table.delete(keys, table.getDeletionFence());
+        }
     }
 
     public byte[] read(ChunkAddress address) {

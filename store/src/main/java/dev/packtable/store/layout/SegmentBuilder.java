@@ -42,30 +42,39 @@ public final class SegmentBuilder {
     private final SegmentContent content;
     private final SpooledPack pack;
     private final DeltaPlan deltas;
-    private final ChunkWriter chunks;
     private final SegmentWriter writer;
     private long payloadBytes;
 
-    private SegmentBuilder(Pool pool, ChunkWriter chunks, SegmentContent content) {
+    private SegmentBuilder(Pool pool, SegmentWriter writer, SegmentContent content) {
         this.pool = pool;
         this.content = content;
         pack = content.pack();
         deltas = new DeltaPlan(pool, content);
-        this.chunks = chunks;
-        writer = new SegmentWriter(
-                chunks,
-                pool.getScratch(),
-                content.storedEntries().cardinality(),
-                pool.getMetadata().getClusterVersion());
+        this.writer = writer;
     }
 
     /** Returns once all chunks of the segment are durable. */
     public static Result writeSegment(
             Pool pool, ChunkWriter chunks, SegmentContent content, ProgressListener progress) {
-        return new SegmentBuilder(pool, chunks, content).write(progress);
+        SegmentWriter writer =
+                createWriter(pool, chunks, content.storedEntries().cardinality());
+        appendEntries(pool, writer, content, progress);
+        return finishSegment(chunks, writer, content.nodes(), content.superseded());
     }
 
-    private Result write(ProgressListener listener) {
+    /** Starts a segment for {@link #appendEntries} and {@link #finishSegment}. */
+    public static SegmentWriter createWriter(Pool pool, ChunkWriter chunks, int maxObjectCount) {
+        return new SegmentWriter(
+                chunks, pool.getScratch(), maxObjectCount, pool.getMetadata().getClusterVersion());
+    }
+
+    /** Writes the entries of {@code content}, without its graph nodes. */
+    public static void appendEntries(
+            Pool pool, SegmentWriter writer, SegmentContent content, ProgressListener progress) {
+        new SegmentBuilder(pool, writer, content).write(progress);
+    }
+
+    private void write(ProgressListener listener) {
         IntBuffer order = computeOrder();
         ProgressCounter progress = new ProgressCounter(listener, "Storing objects", order.limit());
         for (int start = 0; start < order.limit(); ) {
@@ -88,7 +97,7 @@ public final class SegmentBuilder {
                 progress.increment();
             }
         }
-        return finish();
+        pack.getSpool().verifyChecksum();
     }
 
     private IntBuffer computeOrder() {
@@ -189,9 +198,10 @@ public final class SegmentBuilder {
                 () -> deltas.getBaseId(entry));
     }
 
-    private Result finish() {
-        pack.getSpool().verifyChecksum();
-        SegmentHeader header = writer.finish(content.nodes());
+    /** Returns once all chunks are durable. {@code nodes} and {@code superseded} are those of all appended entries. */
+    public static Result finishSegment(
+            ChunkWriter chunks, SegmentWriter writer, List<GraphNode> nodes, RoaringBitmap superseded) {
+        SegmentHeader header = writer.finish(nodes);
         StoredValue storedHeader = chunks.writeValue(header.toByteString());
         chunks.flush();
         RoaringBitmap numbers = Codecs.decodeBitmap(header.getNumbers());
@@ -200,13 +210,12 @@ public final class SegmentBuilder {
                 .setMinNumber(numbers.isEmpty() ? 0 : numbers.first())
                 .setMaxNumber(numbers.isEmpty() ? 0 : numbers.last())
                 .setObjectCount(numbers.getCardinality())
-                .setNodeCount(content.nodes().size())
-                .setNodeBytes(content.nodes().stream()
-                        .mapToLong(GraphNode::getSerializedSize)
-                        .sum())
+                .setNodeCount(nodes.size())
+                .setNodeBytes(
+                        nodes.stream().mapToLong(GraphNode::getSerializedSize).sum())
                 .setChunkCount(chunks.getChunkCount())
                 .setStoredBytes(chunks.getWrittenBytes())
-                .setIsSuperseding(!content.superseded().isEmpty())
+                .setIsSuperseding(!superseded.isEmpty())
                 .build();
         return new Result(record, Codecs.decodeBitmap(header.getExternalBases()));
     }

@@ -8,6 +8,7 @@ import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.layout.Upstream;
 import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
@@ -16,6 +17,7 @@ import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ProgressCounter;
 import dev.packtable.store.support.ScratchIntMap;
 import java.nio.IntBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
@@ -54,6 +56,21 @@ final class CompactionInput {
         pack.getSpool().seal();
         input.linkBases();
         return input;
+    }
+
+    /** Divides {@code objects} into parts of up to {@code maxObjectCount} consecutive entries. */
+    static List<RoaringBitmap> splitInStoredOrder(Pool pool, RoaringBitmap objects, int maxObjectCount) {
+        List<RoaringBitmap> parts = new ArrayList<>();
+        int objectCount = 0;
+        for (ChunkSelection selection : pool.selectEntries(objects)) {
+            for (ObjectInfo object : new PoolObjects(pool).readInfos(selection)) {
+                if (objectCount++ % maxObjectCount == 0) {
+                    parts.add(new RoaringBitmap());
+                }
+                parts.getLast().add(object.number());
+            }
+        }
+        return parts;
     }
 
     /** Resolves every delta, and hashes every object again. */

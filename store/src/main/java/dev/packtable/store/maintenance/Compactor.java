@@ -26,6 +26,8 @@ import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.RarePath;
+import dev.packtable.store.segment.SegmentWriter;
+import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.store.support.MemoryBudget.Item;
 import dev.packtable.table.Condition;
@@ -36,6 +38,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +56,11 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         ERASE
     }
 
-    /** {@code kept} and {@code droppable} divide the objects that {@code inputs} serve. */
+    /**
+     * {@code kept} and {@code droppable} divide the objects that {@code inputs} serve. A part has only some of the kept ones.
+     *
+     * @param writtenBases the droppable objects that earlier parts have kept as delta bases
+     */
     private record Job(
             Pool pool,
             List<SegmentEntry> inputs,
@@ -61,7 +68,19 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
             RoaringBitmap kept,
             RoaringBitmap droppable,
             Mode mode,
+            boolean isPart,
+            RoaringBitmap writtenBases,
             ProgressListener progress) {
+        Job createPart(RoaringBitmap partObjects, RoaringBitmap earlierBases) {
+            return new Job(
+                    pool, inputs, writeId, partObjects, droppable, mode, /* isPart= */ true, earlierBases, progress);
+        }
+
+        List<SegmentEntry> listOlderSegments() {
+            List<SegmentEntry> segments = pool.getManifest().getSegments();
+            return segments.subList(0, segments.indexOf(inputs.getFirst()));
+        }
+
         /** Returns the dead bases in other segments that no compaction can drop, since an input lists them. */
         RoaringBitmap listExternalDeadBases() {
             RoaringBitmap bases = new RoaringBitmap();
@@ -85,8 +104,17 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         WriteId writeId = pool.createWriteId();
         RoaringBitmap served = findServedObjects(pool, inputs);
         RoaringBitmap droppable = findDroppableObjects(pool, inputs, served);
-        Job job = new Job(pool, inputs, writeId, RoaringBitmap.andNot(served, droppable), droppable, mode, progress);
-        SegmentBuilder.Result output = writeOutput(job, /* retainedBases= */ new RoaringBitmap());
+        Job job = new Job(
+                pool,
+                inputs,
+                writeId,
+                RoaringBitmap.andNot(served, droppable),
+                droppable,
+                mode,
+                /* isPart= */ false,
+                /* writtenBases= */ new RoaringBitmap(),
+                progress);
+        SegmentBuilder.Result output = writeSegment(job);
         MeterRegistry metrics = pool.getRuntime().getMetrics();
         metrics.counter("packtable.maintenance.compaction.written.bytes")
                 .increment((double) output.record().getStoredBytes());
@@ -104,48 +132,23 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         return true;
     }
 
-    /**
-     * Writes a segment whose deltas need no dead object outside of it, except {@code retainedBases}. If that is empty and
-     * the segment would be far larger than its inputs, it starts again with the bases that the mode allows.
-     */
-    private SegmentBuilder.Result writeOutput(Job job, RoaringBitmap retainedBases) {
-        Pool pool = job.pool();
-        RoaringBitmap spooledBases = RoaringBitmap.and(retainedBases, job.droppable());
-        RoaringBitmap retainableBases;
-        try (SpooledPack pack =
-                new SpooledPack(pool, memory, job.kept().getLongCardinality() + spooledBases.getCardinality())) {
-            CompactionInput input = CompactionInput.read(pool, job.kept(), spooledBases, pack);
-            if (isLarge(pool, job.inputs())) {
-                input.verifyIds(job.progress());
-            }
-            SegmentContent content = planContent(
-                    pool, job.inputs(), job.kept(), input, job.mode() != Mode.NO_DELTA_SEARCH, job.progress());
-            CompactionInput.dropUnusedBases(content, job.kept().getCardinality());
-            DeltaRebaser rebaser = new DeltaRebaser(pool, content, RoaringBitmap.andNot(pool.getDead(), retainedBases));
-            retainableBases = retainedBases.isEmpty() && rebaser.exceedsBudget()
-                    ? findRetainableBases(job, input)
-                    : new RoaringBitmap();
-            if (retainableBases.isEmpty()) {
-                return writeSegment(job, rebaser.getContent());
-            }
-        }
-        return writeOutput(job, retainableBases);
+    /** Returns how many objects a compaction holds at once. It leaves some of the memory budget to pushes. */
+    int getMaxObjectCount() {
+        return memory.getMaxObjectCount() / 10 * 9;
     }
 
-    /** Only a blob can be stored without graph data and without the objects that it refers to. */
-    private static RoaringBitmap findRetainableBases(Job job, CompactionInput input) {
-        RoaringBitmap deadBlobs = job.pool()
-                .filterByType(RoaringBitmap.or(job.droppable(), job.listExternalDeadBases()), type -> type == OBJ_BLOB);
-        return job.mode() == Mode.ERASE ? input.findContainedBases(deadBlobs) : deadBlobs;
-    }
-
-    private static SegmentBuilder.Result writeSegment(Job job, SegmentContent content) {
+    private SegmentBuilder.Result writeSegment(Job job) {
         Pool pool = job.pool();
         ChunkWriter chunks = holdsDeadObjects(pool, job.inputs())
                 ? pool.getChunks().createReservedSpaceWriter(job.writeId())
                 : pool.getChunks().createWriter(job.writeId());
         try {
-            return SegmentBuilder.writeSegment(pool, chunks, content, job.progress());
+            return job.kept().getCardinality() > getMaxObjectCount()
+                    ? writeInParts(job, chunks)
+                    : writeContent(
+                            job,
+                            /* retainedBases= */ new RoaringBitmap(),
+                            content -> SegmentBuilder.writeSegment(pool, chunks, content, job.progress()));
         } catch (RuntimeException e) {
             // The output may have filled the reserved space, which the GC of other pools needs.
             try {
@@ -155,6 +158,64 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
             }
             throw e;
         }
+    }
+
+    /**
+     * Rewrites a segment that a process with more memory wrote. Each part reads its bases in other parts from the input, as
+     * if they were in another segment. Stored order keeps those few.
+     */
+    private SegmentBuilder.Result writeInParts(Job job, ChunkWriter chunks) {
+        Pool pool = job.pool();
+        SegmentWriter writer = SegmentBuilder.createWriter(
+                pool, chunks, job.kept().getCardinality() + job.droppable().getCardinality());
+        RoaringBitmap writtenBases = new RoaringBitmap();
+        for (RoaringBitmap part : CompactionInput.splitInStoredOrder(pool, job.kept(), getMaxObjectCount() / 2)) {
+            RoaringBitmap written = writeContent(
+                    job.createPart(part, writtenBases),
+                    /* retainedBases= */ new RoaringBitmap(),
+                    content -> {
+                        SegmentBuilder.appendEntries(pool, writer, content, job.progress());
+                        return Codecs.collectBitmap(
+                                content.storedEntries().stream().map(content.numbers()::get));
+                    });
+            writtenBases.or(RoaringBitmap.andNot(written, part));
+        }
+        return SegmentBuilder.finishSegment(chunks, writer, readNodes(pool, job.kept()), findSuperseded(job));
+    }
+
+    /**
+     * Passes to {@code writer} entries whose deltas need no dead object outside of them, except {@code retainedBases}. If
+     * that is empty and they would be far larger than their inputs, it starts again with the bases that the mode allows.
+     */
+    private <T> T writeContent(Job job, RoaringBitmap retainedBases, Function<SegmentContent, T> writer) {
+        Pool pool = job.pool();
+        RoaringBitmap spooledBases = RoaringBitmap.and(retainedBases, job.droppable());
+        spooledBases.andNot(job.writtenBases());
+        RoaringBitmap retainableBases;
+        try (SpooledPack pack =
+                new SpooledPack(pool, memory, job.kept().getLongCardinality() + spooledBases.getCardinality())) {
+            CompactionInput input = CompactionInput.read(pool, job.kept(), spooledBases, pack);
+            if (isLarge(pool, job.inputs())) {
+                input.verifyIds(job.progress());
+            }
+            SegmentContent content = planContent(job, input);
+            CompactionInput.dropUnusedBases(content, job.kept().getCardinality());
+            DeltaRebaser rebaser = new DeltaRebaser(pool, content, RoaringBitmap.andNot(pool.getDead(), retainedBases));
+            retainableBases = retainedBases.isEmpty() && rebaser.exceedsBudget()
+                    ? findRetainableBases(job, input)
+                    : new RoaringBitmap();
+            if (retainableBases.isEmpty()) {
+                return writer.apply(rebaser.getContent());
+            }
+        }
+        return writeContent(job, retainableBases, writer);
+    }
+
+    /** Only a blob can be stored without graph data and without the objects that it refers to. */
+    private static RoaringBitmap findRetainableBases(Job job, CompactionInput input) {
+        RoaringBitmap deadBlobs = job.pool()
+                .filterByType(RoaringBitmap.or(job.droppable(), job.listExternalDeadBases()), type -> type == OBJ_BLOB);
+        return job.mode() == Mode.ERASE ? input.findContainedBases(deadBlobs) : deadBlobs;
     }
 
     /** Returns false if this process's heap is too small for the graph nodes that a delta search holds. */
@@ -215,23 +276,28 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         }
     }
 
-    private static SegmentContent planContent(
-            Pool pool,
-            List<SegmentEntry> inputs,
-            RoaringBitmap kept,
-            CompactionInput input,
-            boolean maySearchDeltas,
-            ProgressListener progress) {
-        List<SegmentEntry> segments = pool.getManifest().getSegments();
-        List<SegmentEntry> olderSegments = segments.subList(0, segments.indexOf(inputs.getFirst()));
-        RoaringBitmap graphObjects = pool.filterGraphObjects(kept);
+    private static List<GraphNode> readNodes(Pool pool, RoaringBitmap objects) {
+        RoaringBitmap graphObjects = pool.filterGraphObjects(objects);
         List<GraphNode> nodes = new GraphNodeList(pool.getScratch(), graphObjects.getCardinality());
         new Graph(pool).forEachNode(graphObjects, nodes::add);
-        RoaringBitmap superseded =
-                inputs.stream().anyMatch(segment -> segment.record().getIsSuperseding())
-                        ? RoaringBitmap.and(kept, pool.listNumbers(olderSegments))
-                        : new RoaringBitmap();
-        if (!isLarge(pool, inputs)) {
+        return nodes;
+    }
+
+    private static RoaringBitmap findSuperseded(Job job) {
+        return job.inputs().stream().anyMatch(segment -> segment.record().getIsSuperseding())
+                ? RoaringBitmap.and(job.kept(), job.pool().listNumbers(job.listOlderSegments()))
+                : new RoaringBitmap();
+    }
+
+    private static SegmentContent planContent(Job job, CompactionInput input) {
+        Pool pool = job.pool();
+        List<SegmentEntry> inputs = job.inputs();
+        List<SegmentEntry> segments = pool.getManifest().getSegments();
+        List<SegmentEntry> olderSegments = job.listOlderSegments();
+        List<GraphNode> nodes = job.isPart() ? List.of() : readNodes(pool, job.kept());
+        RoaringBitmap superseded = findSuperseded(job);
+        // A new base from a hint or a search could close a cycle with the deltas of another part.
+        if (job.isPart() || !isLarge(pool, inputs)) {
             return input.toContent(Upstream.createEmpty(), superseded, nodes);
         }
         // A newer segment pays for its tip tree with whole copies. A searchable pool is soon merged as a whole instead.
@@ -244,7 +310,7 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         // An older segment can have deltas against a superseding one, so a new delta could close a cycle.
         boolean mayCloseCycle = inputs.size() < segments.size()
                 && segments.stream().anyMatch(segment -> segment.record().getIsSuperseding());
-        if (!maySearchDeltas
+        if (job.mode() == Mode.NO_DELTA_SEARCH
                 || mayCloseCycle
                 || !CompactionPolicy.isSearchable(pool.getRuntime(), inputs)
                 || !tryReserveSearch(content)) {
@@ -253,11 +319,11 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         RoaringBitmap olderObjects = RoaringBitmap.andNot(pool.listNumbers(olderSegments), pool.getDead());
         try {
             // Those deltas outlast the superseding flag, which ends when the lost copy is dropped.
-            if (hasDeltasAgainst(pool, olderSegments, kept)) {
+            if (hasDeltasAgainst(pool, olderSegments, job.kept())) {
                 return content;
             }
             return content.withEncoding(DeltaSearch.findEncoding(
-                    pool, content, upstream, olderObjects, input.findForeignEntries(upstream), progress));
+                    pool, content, upstream, olderObjects, input.findForeignEntries(upstream), job.progress()));
         } catch (DataLossException e) {
             LOG.error(
                     "the compaction of pool {} keeps its stored deltas; run verify: {}", pool.getId(), e.getMessage());

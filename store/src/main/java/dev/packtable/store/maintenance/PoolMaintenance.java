@@ -32,7 +32,7 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
 
     boolean isCompactionDue(Pool pool) {
         return !CompactionPolicy.selectDue(
-                        runtime, pool.getManifest().getSegments(), /* claimedRank= */ 0, getMaxObjectCount())
+                        runtime, pool.getManifest().getSegments(), /* claimedRank= */ 0, compactor.getMaxObjectCount())
                 .isEmpty();
     }
 
@@ -132,7 +132,7 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                 .map(LeaseRecord::getMaxRank)
                 .orElse(0L);
         return CompactionPolicy.selectDue(
-                runtime, read.pool().getManifest().getSegments(), claimedRank, getMaxObjectCount());
+                runtime, read.pool().getManifest().getSegments(), claimedRank, compactor.getMaxObjectCount());
     }
 
     /** Called under the minor lease, so that no running minor compaction replaces an input and wastes the work. */
@@ -144,7 +144,10 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                 compactReadable(
                         pool,
                         CompactionPolicy.selectDue(
-                                runtime, lease.listClaimedSegments(pool), /* claimedRank= */ 0, getMaxObjectCount()),
+                                runtime,
+                                lease.listClaimedSegments(pool),
+                                /* claimedRank= */ 0,
+                                compactor.getMaxObjectCount()),
                         Mode.DEFAULT);
             }
         }));
@@ -165,7 +168,7 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
     private boolean compactClaimed(Lease lease, ProgressListener progress) {
         Pool pool = readPool();
         List<SegmentEntry> inputs =
-                CompactionPolicy.selectLargestMergeable(lease.listClaimedSegments(pool), getMaxObjectCount());
+                CompactionPolicy.selectLargestMergeable(lease.listClaimedSegments(pool), compactor.getMaxObjectCount());
         return inputs.isEmpty() || compactor.compact(pool, inputs, progress);
     }
 
@@ -207,10 +210,5 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
 
     private PoolRead readWithMajorLease() {
         return pools.readOrThrow(poolId, RangeQuery.ofKey(Lease.Kind.MAJOR.getKey()));
-    }
-
-    /** Leaves some of the memory budget to pushes. */
-    private int getMaxObjectCount() {
-        return compactor.memory().getMaxObjectCount() / 10 * 9;
     }
 }

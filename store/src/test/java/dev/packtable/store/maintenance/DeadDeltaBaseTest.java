@@ -10,15 +10,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import dev.packtable.store.MaintenanceTask;
+import dev.packtable.store.MemoryLayout;
+import dev.packtable.store.MemoryPool;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.layout.TestPack;
+import dev.packtable.store.pool.Pool;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
+import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.table.KnownIssue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -89,6 +93,28 @@ class DeadDeltaBaseTest {
         fixture.runMaintenance(UPSTREAM, GC);
 
         assertThat(isSecretStored()).isFalse();
+        fixture.assertCloneIsExact(fixture.createColdStore().open(UPSTREAM));
+    }
+
+    /** The compaction holds 45 of the 61 objects at once. */
+    @Test
+    void rewriteInPartsStoresASharedDeadBaseOnce() throws IOException {
+        pushDissimilarDeltas();
+        deleteBase(/* isOneSegment= */ true);
+        PoolMaintenance maintenance = TestMaintenance.create(fixture);
+        new GarbageCollector(
+                        maintenance.pools().readOrThrow(maintenance.poolId()).pool())
+                .collect();
+        Pool pool = maintenance.pools().readOrThrow(maintenance.poolId()).pool();
+        var memory = new MemoryBudget(new MemoryPool(MemoryLayout.forHeap(20_000), _ -> {}));
+
+        assertThat(new Compactor(memory, maintenance.compactor().deletions())
+                        .compact(pool, pool.getManifest().getSegments(), ProgressListener.NONE))
+                .isTrue();
+
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(61);
+        assertStorageIsBounded();
+        sweepTwice();
         fixture.assertCloneIsExact(fixture.createColdStore().open(UPSTREAM));
     }
 

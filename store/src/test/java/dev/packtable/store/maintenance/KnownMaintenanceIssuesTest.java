@@ -1,6 +1,6 @@
 package dev.packtable.store.maintenance;
 
-import static dev.packtable.store.MaintenanceTask.GC;
+import static dev.packtable.store.MaintenanceTask.DETACH;
 import static dev.packtable.store.StoreFixture.FORK;
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPDATED;
@@ -131,14 +131,13 @@ class KnownMaintenanceIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
-    void gcAcceptsSegmentOfLargerFrontend() throws IOException {
+    void detachAcceptsCommitOfLargerFrontend() throws IOException {
         ObjectId tip = history.createCommit(
                 IntStream.range(0, 6_000).boxed().collect(Collectors.toMap("file%d"::formatted, Object::toString)),
                 base);
-        fixture.push(UPSTREAM, MAIN, history.createCommit(Map.of("a", "garbage"), tip));
         fixture.push(UPSTREAM, MAIN, tip);
 
-        assertFixed("objects exceed the limit", () -> runWithSmallHeap(GC));
+        assertFixed("objects exceed the limit", () -> runWithSmallHeap(DETACH));
     }
 
     private void runWithSmallHeap(MaintenanceTask task) {
