@@ -2,6 +2,7 @@ package dev.packtable.frontend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.packtable.store.MaintenanceTask;
@@ -18,8 +19,10 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.net.URI;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 
 /** REST calls whose repository or source changes while they run. */
 final class ConcurrentChangeApiTest extends FrontendTestBase {
@@ -83,6 +86,47 @@ final class ConcurrentChangeApiTest extends FrontendTestBase {
         } finally {
             forge.stop(0);
         }
+    }
+
+    @Test
+    void mergeFromOwnRepositorySucceedsBesidePush() throws Exception {
+        String tipId = startWithOneCommit();
+        commitFile("file", "first");
+        String push = "-C work push -q " + frontend.getGitUrl() + " main:topic";
+        runGit(push);
+        commitFile("file", "second");
+        runBeforeSecondOpen(() -> runGit(push));
+
+        frontend.callApi(
+                        "POST",
+                        APP + "/-/merge",
+                        ("{'source':'acme/app','ref':'refs/heads/main','old_id':'%s','revision':'topic','message':'m',"
+                                        + "'author':{'name':'A','email':'a@example.com'}}")
+                                .formatted(tipId))
+                .assertStatus(200);
+    }
+
+    @Test
+    void refUpdateFromOwnRepositorySucceedsBesideDetach() throws Exception {
+        String tipId = startWithOneCommit();
+        runBeforeSecondOpen(
+                () -> frontend.store.runMaintenance(UPSTREAM, Set.of(MaintenanceTask.DETACH), ProgressListener.NONE));
+
+        frontend.callApi(
+                        "POST",
+                        APP + "/-/refs",
+                        "{'source':'acme/app','updates':[{'name':'refs/heads/topic','old_id':'%s','new_id':'%s'}]}"
+                                .formatted(ZERO_ID, tipId))
+                .assertStatus(200);
+    }
+
+    private void runBeforeSecondOpen(Executable change) {
+        AtomicInteger openCount = new AtomicInteger();
+        frontend.interceptor.beforeCall = methodName -> {
+            if (methodName.equals("open") && openCount.incrementAndGet() == 2) {
+                assertDoesNotThrow(change);
+            }
+        };
     }
 
     private void setPublic(boolean isPublic) {

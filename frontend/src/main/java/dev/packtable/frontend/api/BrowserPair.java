@@ -9,7 +9,8 @@ record BrowserPair(RepositoryBrowser target, RepositoryBrowser source, Repositor
     /** {@code sourceName} is empty for no source. The caller must be able to read both repositories. */
     static BrowserPair open(ApiCall call, RepositoryAccess access, String sourceName) {
         RepositoryBrowser target = openBrowser(call, access, call.getRepositoryName());
-        if (sourceName.isEmpty()) {
+        // A second read of the same repository could have other refs, or be in another pool.
+        if (sourceName.isEmpty() || sourceName.equals(call.getRepositoryName().value())) {
             return new BrowserPair(target, target, target);
         }
         RepositoryBrowser source = openBrowser(call, access, new RepositoryName(sourceName));

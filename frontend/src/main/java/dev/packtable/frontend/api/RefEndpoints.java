@@ -109,8 +109,10 @@ final class RefEndpoints {
             throw new InvalidRequestException("updates must have 1 to " + MAX_UPDATE_COUNT + " elements");
         }
         call.permit().acquireSlot(Workload.PUSH);
-        Repository source =
-                body.source() == null ? null : access.openReadable(call.grant(), new RepositoryName(body.source()));
+        Repository source = body.source() == null
+                        || body.source().equals(call.getRepositoryName().value())
+                ? null
+                : access.openReadable(call.grant(), new RepositoryName(body.source()));
         Repository repository = access.openReadable(call.grant(), call.getRepositoryName());
         permissionCheck.accept(repository);
         PushRequest request = pushAuthorizer.createRequest(
