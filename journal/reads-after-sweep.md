@@ -11,9 +11,20 @@ A push, fork or maintenance request starts again from the current state, and `ve
 **Rejected.** Relocating each entry of a delta chain would mix the encodings of two manifests, so a whole object is read again.
 Moving a read to the current refs would break a response that has already announced a ref, a version or a shallow boundary.
 
-**Open.** A read still gets 503 if the sweep deletes a ref layer before it is read, or the pool that the repository has left. The
-new layer has other refs, and the new pool has other numbers. Pinning the old data would take a metadata write for each read.
+**After a detach.** The new pool has other numbers, but the same IDs. If the former pool has lost an object, `ObjectFinder` computes what the
+request's refs reach in the new pool, and reads the copy. So files, trees and archives go on, and an object that was pushed later stays unknown.
+It still gives 503 if a ref has lost history since, or if it cannot read the request's ref layers.
 
-**Cost.** One metadata read for each relocation.
+**Open.** A pack, a history query or a listing of refs still gets 503 in these cases:
 
-**Test.** `StaleSnapshotTest.readSurvivesSweepOfCompactedSegments` and `verifySurvivesSweepOfCompactedSegments`.
+- The repository has left its pool, whose data is gone. A planned pack is a set of that pool's numbers, and only the deleted chunks map them to IDs.
+  A pack that has not started could be planned again, but it would have been queued for longer than the queue's timeout and the default grace period.
+- The sweep has deleted a ref layer that it has yet to read. The merged layer has later updates, and the ref log that could undo them can be cleared.
+
+Pinning the old data would take a metadata write for each read, and a clock to end the pins of a failed front end.
+`packSurvivesSweepOfThePoolThatADetachLeft` and `listingSurvivesSweepOfItsRefLayer` are expected to fail.
+
+**Cost.** One metadata read for each relocation. After a detach, each lookup first fails in the former pool.
+
+**Test.** `StaleSnapshotTest.readSurvivesSweepOfCompactedSegments`, `verifySurvivesSweepOfCompactedSegments`,
+`readSurvivesSweepOfThePoolThatADetachLeft` and `readAfterSweptDetachIsRefusedIfRefsHaveLostHistory`.

@@ -15,3 +15,10 @@ hold the requests of every pusher for one slow detach. Front ends of 0.2.0 ignor
 **Cost.** Pushes wait while such a write retries. Each read of a repository has one more key.
 
 **Test.** `PushPauseTest` and `PoolRepairTest.repairSucceedsDuringConstantPushesToAnotherMember`.
+`KnownRequestIssuesTest.slowDetachSucceedsDuringConstantPushes` is expected to fail.
+
+**Checked again** by another model, which read `PushPause`, `Detacher` and `AdmissionController`. A fix is possible, but only at the pushes' cost.
+The move must be conditional on every ref, so no push may commit during the last attempt. A waiting push holds its slot, and the push queue
+times out after 10 s, so a longer pause of a busy repository would refuse pushes for the sake of a request that can be repeated. A shorter
+attempt would need incremental copies of the ref log and of the comparison of refs, which were not built. The check also found that
+[one writer ended the pause of others](shared-push-pause.md).

@@ -15,17 +15,25 @@ import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.layout.TestPack;
 import dev.packtable.store.maintenance.TestMaintenance;
+import dev.packtable.store.repository.TableRepositoryStore;
+import dev.packtable.store.runtime.InlineRuntime;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.table.KnownIssue;
+import dev.packtable.table.MetadataTable;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.ReadResult;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.AfterEach;
@@ -36,6 +44,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The README's known issues of pushes, fetches and deletions. */
 class KnownRequestIssuesTest {
+
+    private static final int LAYER_TAG_COUNT = 1_000;
 
     private StoreFixture fixture;
     private TestHistory history;
@@ -122,17 +132,80 @@ class KnownRequestIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
-    void readSurvivesSweepOfThePoolThatADetachLeft() throws IOException {
+    void packSurvivesSweepOfThePoolThatADetachLeft() throws IOException {
         try (RepositoryStore store = fixture.createColdStore()) {
             Repository repository = store.open(UPSTREAM);
             TestMaintenance.deletePoolAfter(fixture, () -> fixture.runMaintenance(UPSTREAM, DETACH));
             TestMaintenance.sweepTwice(fixture);
 
-            assertFixed(
-                    "was deleted",
-                    () -> assertThat(repository.findObject(base).orElseThrow().openStream())
-                            .hasBinaryContent(history.readObject(base)));
+            assertFixed("was deleted", () -> fixture.assertCloneIsExact(repository));
         }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void listingSurvivesSweepOfItsRefLayer() throws IOException {
+        createTags("old");
+        try (RepositoryStore store = fixture.createColdStore()) {
+            Repository repository = store.open(UPSTREAM);
+            createTags("new");
+            TestMaintenance.sweepTwice(fixture);
+
+            assertFixed(
+                    "outlasted the grace period",
+                    () -> assertThat(repository.listRefs("refs/tags/", "")).hasSize(LAYER_TAG_COUNT));
+        }
+    }
+
+    /** The pushes' waits end at once, as if each attempt of the detach took longer than a push waits. */
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void slowDetachSucceedsDuringConstantPushes(@TempDir Path directory) {
+        StoreOptions options = StoreFixture.createOptions(directory, false);
+        ByteString pool = fixture.getMemberId(UPSTREAM).pool().toBytes();
+        AtomicInteger pushCount = new AtomicInteger();
+        try (var pusher = new TableRepositoryStore(fixture.tables, options, createRuntimeWithoutWaits())) {
+            var metadata = (MetadataTable) Proxy.newProxyInstance(
+                    MetadataTable.class.getClassLoader(),
+                    new Class<?>[] {MetadataTable.class},
+                    (_, method, arguments) -> {
+                        if (method.getName().equals("write") && arguments[0].equals(pool)) {
+                            boolean isCreation = pushCount.getAndIncrement() % 2 == 0;
+                            StoreFixture.pushPack(
+                                    pusher.open(UPSTREAM),
+                                    "refs/tags/busy",
+                                    isCreation ? base : ObjectId.zeroId(),
+                                    null);
+                        }
+                        return method.invoke(fixture.tables.metadata(), arguments);
+                    });
+            try (var store = fixture.createStore(
+                    new Tables(fixture.chunks, fixture.objectIndex, metadata), false, ObjectHasher.SHA_1)) {
+                assertFixed(
+                        "detaching conflicted with other writes",
+                        () -> store.runMaintenance(UPSTREAM, Set.of(DETACH), ProgressListener.NONE));
+            }
+        }
+    }
+
+    private static StoreRuntime createRuntimeWithoutWaits() {
+        return new InlineRuntime() {
+            @Override
+            public long getEpochMillis() {
+                return StoreFixture.RUNTIME.getEpochMillis();
+            }
+
+            @Override
+            public void schedule(Duration delay, Runnable task) {}
+        };
+    }
+
+    private void createTags(String prefix) throws IOException {
+        List<RefCommand> commands = IntStream.range(0, LAYER_TAG_COUNT)
+                .mapToObj(index -> new RefCommand("refs/tags/" + prefix + index, ObjectId.zeroId(), base))
+                .toList();
+        assertThat(StoreFixture.pushCommands(fixture.store.open(UPSTREAM), commands, null))
+                .containsOnly(StoreFixture.UPDATED);
     }
 
     private static String formatSettings(int pin) {

@@ -124,6 +124,37 @@ class StaleSnapshotTest {
     }
 
     @Test
+    void readSurvivesSweepOfThePoolThatADetachLeft() throws IOException {
+        Repository repository = coldStore.open(UPSTREAM);
+        GitObject foundEarlier = repository.findObject(base).orElseThrow();
+        ObjectId later = history.createCommit(Map.of("b", "b"), base);
+        fixture.push(UPSTREAM, MAIN, later);
+        detachAndSweep();
+
+        assertThat(foundEarlier.openStream()).hasBinaryContent(history.readObject(base));
+        for (ObjectId id : history.listReachable(List.of(base))) {
+            assertThat(repository.findObject(id).orElseThrow().openStream()).hasBinaryContent(history.readObject(id));
+        }
+        assertThat(repository.findObject(later)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readAfterSweptDetachIsRefusedIfRefsHaveLostHistory(boolean hasReadBefore) throws IOException {
+        ObjectId topic = history.createCommit(Map.of("b", "b"), base);
+        fixture.push(UPSTREAM, TOPIC, topic);
+        Repository repository = coldStore.open(UPSTREAM);
+        detachAndSweep();
+        if (hasReadBefore) {
+            assertThat(repository.findObject(topic)).isPresent();
+        }
+
+        fixture.push(UPSTREAM, TOPIC, ObjectId.zeroId());
+
+        assertThatThrownBy(() -> repository.findObject(topic)).isInstanceOf(StaleSnapshotException.class);
+    }
+
+    @Test
     void refLogFollowsDetach() {
         Repository repository = fixture.store.open(UPSTREAM);
         fixture.runMaintenance(UPSTREAM, DETACH);
@@ -296,6 +327,11 @@ class StaleSnapshotTest {
                 new PushRequest(List.of(command), false, /* isAdmin= */ true, policy, "test"),
                 new ByteArrayInputStream(pack),
                 ProgressListener.NONE);
+    }
+
+    private void detachAndSweep() {
+        TestMaintenance.deletePoolAfter(fixture, () -> fixture.runMaintenance(UPSTREAM, DETACH));
+        TestMaintenance.sweepTwice(fixture);
     }
 
     private void collectTopic() {

@@ -199,7 +199,7 @@ record TableRepository(
     }
 
     private Map<ObjectId, GitObject> findPublishedObjects(Collection<ObjectId> ids) {
-        return StoredObject.createAll(state.getPool(), ids, state.findReachable(ids));
+        return new ObjectFinder(state, names).findObjects(ids);
     }
 
     private static List<ObjectId> listMissing(Collection<ObjectId> ids, Map<ObjectId, GitObject> found) {

@@ -1,0 +1,107 @@
+package dev.packtable.store.repository;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.packtable.store.GitObject;
+import dev.packtable.store.RepositoryVersion;
+import dev.packtable.store.StaleSnapshotException;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.graph.Graph;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.index.ObjectIndex;
+import dev.packtable.store.refs.RefEntry;
+import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.support.BitmapCacheKey;
+import java.io.InputStream;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Reads by ID the objects that {@code state} reaches. If the repository has been detached since, and its former pool no longer
+ * stores them, it reads their copies in the new pool. Thread-safe.
+ */
+record ObjectFinder(RepositoryState state, NameRegistry names) {
+    Map<ObjectId, GitObject> findObjects(Collection<ObjectId> ids) {
+        try {
+            Map<ObjectId, GitObject> found = StoredObject.createAll(state.getPool(), ids, state.findReachable(ids));
+            found.replaceAll((id, object) -> new MovableObject(this, id, object));
+            return found;
+        } catch (StaleSnapshotException e) {
+            return findCopies(ids, e);
+        }
+    }
+
+    /** Throws {@code failure} unless the repository has moved, and still reaches all that {@code state} does. */
+    private Map<ObjectId, GitObject> findCopies(Collection<ObjectId> ids, StaleSnapshotException failure) {
+        try {
+            RepositoryState current = names.refreshState(state);
+            PoolId pool = current.getId().pool();
+            if (!pool.equals(state.getId().pool())) {
+                RoaringBitmap reachable = current.getPool()
+                        .getCaches()
+                        .derived()
+                        .get(new ReachableKey(state.getVersion(), pool), () -> computeReachableIn(current));
+                if (current.getReachable().contains(reachable)) {
+                    Map<ObjectId, NumberedObject> found = new HashMap<>(current.findReachable(ids));
+                    found.values().removeIf(object -> !reachable.contains(object.number()));
+                    return StoredObject.createAll(current.getPool(), ids, found);
+                }
+            }
+        } catch (StaleSnapshotException e) {
+            failure.addSuppressed(e);
+        }
+        throw failure;
+    }
+
+    /** Returns what the refs of {@code state} reach, by the numbers of the pool of {@code current}. */
+    private RoaringBitmap computeReachableIn(RepositoryState current) {
+        RoaringBitmap reachable = new RoaringBitmap();
+        Graph graph = new Graph(current.getPool());
+        state.getRefs()
+                .listAll()
+                .map(RefEntry::getId)
+                .gather(Gatherers.windowFixed(ObjectIndex.BATCH_SIZE))
+                .forEach(tipIds -> {
+                    Map<ObjectId, NumberedObject> tips = current.findReachable(tipIds);
+                    if (!tips.keySet().containsAll(tipIds)) {
+                        throw new StaleSnapshotException("a ref has lost history during the request");
+                    }
+                    graph.addReachable(reachable, tips.values());
+                });
+        return reachable;
+    }
+
+    private record MovableObject(ObjectFinder finder, ObjectId id, GitObject original) implements GitObject {
+        @Override
+        public int getType() {
+            return original.getType();
+        }
+
+        @Override
+        public long getSize() {
+            return read(GitObject::getSize);
+        }
+
+        @Override
+        public InputStream openStream() {
+            return read(GitObject::openStream);
+        }
+
+        private <T> T read(Function<GitObject, T> reader) {
+            try {
+                return reader.apply(original);
+            } catch (StaleSnapshotException e) {
+                return reader.apply(
+                        requireNonNull(finder.findCopies(List.of(id), e).get(id)));
+            }
+        }
+    }
+
+    private record ReachableKey(RepositoryVersion version, PoolId pool) implements BitmapCacheKey {}
+}
