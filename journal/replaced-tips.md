@@ -20,6 +20,20 @@ the refs again, and cannot delay the force push until the fetch, since it does n
 parents, and the client sends only its ID. Answering means reading an object that the repository does not reach, and shows that the
 pool has it. After a GC the commit is not stored at all. The client can fetch the parents by ID.
 
+### Checked again: `ref-in-want`
+
+Another model found that this argument omits the v2 capability `ref-in-want`. With it, git sends ref names, and the server resolves them during the fetch,
+which P6 allows. It was tried with git 2.56 as both client and stateless HTTP server, with the change made just before the fetch request:
+
+| Change | Command | Without | With `ref-in-want` |
+| --- | --- | --- | --- |
+| Force push and prune | `fetch` of all branches, `clone --mirror` | not our ref | succeeds |
+| Force push and prune | `clone`, also with `--single-branch` | not our ref | fails in the client, with "update_ref failed for ref 'HEAD'" |
+| A branch is merged and deleted | `clone`, `clone --mirror`, `fetch` of it or of all branches | succeeds | unknown ref |
+
+So it does not fix the clone, and breaks a more common race: the server gets no ID for the deleted branch. It was not built. The argument for
+`--unshallow` holds, since the client names that commit only by its ID.
+
 ## A design that was built and removed
 
 It served objects that no ref reaches, and so weakened P6.

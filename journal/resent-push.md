@@ -32,3 +32,9 @@ bytes in the same state get the same answer. So a fix needs a value that differs
   "outcome unknown". That broke P4 without any fault: 3 of the chaos seeds 31001 to 31006 failed, since two clients had
   deleted the same tags or created the same branch. The change was undone.
 - **Rejected:** Answering `ok` would let both racing pushes win.
+
+## Checked again
+
+Another model read `Curl_retry_request`, and found no further carrier. It resends only while no byte of the response has arrived, headers included, so a
+front end could send its headers before it commits. That is no fix: it cannot know that they have passed the proxy, and a lost connection can lose them
+too. `Expect: 100-continue` would give such proof, but only the client can send it.
