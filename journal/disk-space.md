@@ -17,7 +17,7 @@ These causes come from reading the code. That run was not repeated.
 
 A ballast file that the node deletes in an emergency was not built. Whatever filled the disk would take that space too, and 60 nodes on one machine would preallocate gigabytes. Punching holes in value files would free space without a copy, but Java has no portable call for it.
 
-`FullDiskTest` fills a tmpfs under three nodes. Writes are refused, every acknowledged cell stays readable, and the nodes recover when the file is deleted, also after a restart in between.
+`FullDiskSlowSuite` fills a tmpfs under three nodes. It mounts that in a user namespace, and took 32 s on a busy machine with 2 cores. Writes are refused, every acknowledged cell stays readable, and the nodes recover when the file is deleted, also after a restart in between.
 
 ## Freeing space
 

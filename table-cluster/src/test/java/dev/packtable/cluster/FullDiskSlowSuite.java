@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.cluster.storage.Directories;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellVerifier;
 import dev.packtable.table.Mutation;
@@ -24,41 +23,49 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Fills a real file system under a cluster. It needs a small one of its own, which only root can create:
- * {@code mount -t tmpfs -o size=128m tmpfs DIR}, and then {@code -DsmallDisk=DIR}.
- */
-@EnabledIfSystemProperty(named = "smallDisk", matches = ".+")
-class FullDiskTest {
+/** Fills a real file system under a cluster. */
+class FullDiskSlowSuite {
     private static final ByteString KEY = ByteString.copyFromUtf8("key");
 
     private final RandomGenerator random = new SplittableRandom(1);
     private final List<Cell> acknowledged = new ArrayList<>();
+    private Process mountProcess;
     private Path directory;
     private LocalCluster cluster;
     private TableClient client;
 
     @BeforeEach
-    void startCluster() throws IOException {
-        directory = Files.createTempDirectory(Path.of(System.getProperty("smallDisk")), "cluster");
-        assertThat(directory.toFile().getTotalSpace())
-                .as("size of the file system")
-                .isLessThan(1L << 30);
+    void startCluster(@TempDir Path mountPoint) throws IOException {
+        mountSmallFileSystem(mountPoint);
         cluster = new LocalCluster(directory, 3);
         client = cluster.connect();
         writeCells(client);
         client.getMetadataTable().write(KEY, List.of(), List.of(new Mutation.Put(KEY, KEY)));
     }
 
+    /** Mounts a tmpfs in a user namespace, which needs no privileges. It lasts until the process's input is closed. */
+    private void mountSmallFileSystem(Path mountPoint) throws IOException {
+        String script = "mount -t tmpfs -o size=128m tmpfs \"$0\" && echo mounted && exec cat";
+        mountProcess = new ProcessBuilder(
+                        "unshare", "--map-root-user", "--mount", "sh", "-c", script, mountPoint.toString())
+                .redirectErrorStream(true)
+                .start();
+        assertThat(mountProcess.inputReader().readLine()).isEqualTo("mounted");
+        directory = Path.of("/proc/" + mountProcess.pid() + "/root" + mountPoint);
+        assertThat(directory.toFile().getTotalSpace())
+                .as("size of the file system")
+                .isEqualTo(128 << 20);
+    }
+
     @AfterEach
     void stopCluster() throws IOException {
         Files.deleteIfExists(directory.resolve("filler"));
         cluster.close();
-        Directories.deleteRecursively(directory);
+        mountProcess.getOutputStream().close();
     }
 
     private void writeCells(TableClient writer) {
