@@ -44,13 +44,6 @@ final class SalvageOptions {
             List<PoolId> pools = names.isEmpty()
                     ? salvager.listPools()
                     : names.stream().map(salvager::findPool).distinct().toList();
-            if (names.isEmpty()) {
-                salvager.listDanglingNames()
-                        .forEach(
-                                name -> System.out.println(
-                                        name
-                                                + ": no repository has this reserved name; if the forge has one, restore it from a backup or a clone"));
-            }
             Set<RepositoryName> changedNames = new HashSet<>();
             int failureCount = 0;
             for (int index = 0; index < pools.size(); index++) {
@@ -63,6 +56,13 @@ final class SalvageOptions {
                     System.out.printf("pool %s: not salvaged: %s%n", pool, e);
                     failureCount++;
                 }
+            }
+            if (names.isEmpty() && failureCount == 0) {
+                salvager.listDanglingNames()
+                        .forEach(
+                                name -> System.out.println(
+                                        name
+                                                + ": no repository has this reserved name; if the forge has one, restore it from a backup or a clone"));
             }
             System.out.printf(
                     "Pools checked: %d. Repositories changed: %d. Failures: %d.%n",
