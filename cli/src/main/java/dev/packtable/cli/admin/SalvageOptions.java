@@ -45,7 +45,7 @@ final class SalvageOptions {
                     ? salvager.listPools()
                     : names.stream().map(salvager::findPool).distinct().toList();
             Set<RepositoryName> changedNames = new HashSet<>();
-            int failureCount = 0;
+            int failureCount = names.isEmpty() ? saveAbsentPools(salvager) : 0;
             for (int index = 0; index < pools.size(); index++) {
                 PoolId pool = pools.get(index);
                 System.err.printf("[%d/%d] checking pool %s%n", index + 1, pools.size(), pool);
@@ -58,11 +58,10 @@ final class SalvageOptions {
                 }
             }
             if (names.isEmpty() && failureCount == 0) {
-                salvager.listDanglingNames()
-                        .forEach(
-                                name -> System.out.println(
-                                        name
-                                                + ": no repository has this reserved name; if the forge has one, restore it from a backup or a clone"));
+                for (RepositoryName name : salvager.listDanglingNames()) {
+                    System.out.printf(
+                            "%s: no repository has this reserved name; restore it if the forge has one%n", name);
+                }
             }
             System.out.printf(
                     "Pools checked: %d. Repositories changed: %d. Failures: %d.%n",
@@ -71,6 +70,22 @@ final class SalvageOptions {
                 throw new CommandException("the salvage is incomplete; repeat it with 'packtable cluster salvage'");
             }
         }
+    }
+
+    /** Comes first, because the sweep deletes their chunks. Returns the number of failures. */
+    private int saveAbsentPools(Salvager salvager) throws IOException {
+        int failureCount = 0;
+        for (var entry : salvager.listAbsentPools().entrySet()) {
+            PoolId pool = entry.getKey();
+            System.out.printf("pool %s: has chunks but no metadata; it was lost or recently deleted%n", pool);
+            try {
+                salvager.saveAbsentPool(entry.getValue(), new SalvagePrinter(pool, packDirectory, new HashSet<>()));
+            } catch (RuntimeException e) {
+                System.out.printf("pool %s: not saved: %s%n", pool, e);
+                failureCount++;
+            }
+        }
+        return failureCount;
     }
 
     private static TableRepositoryStore openStore(FrontendSettings settings, TableClient client) throws IOException {

@@ -37,14 +37,27 @@ final class SalvagedPack {
         this.numbers = numbers;
     }
 
+    @FunctionalInterface
+    interface EntryWriter {
+        void writeEntries(OutputStream output) throws IOException;
+    }
+
     /** Returns once the content of {@code file} is durable. */
-    void writeTo(Path file) throws IOException {
-        findDuplicates();
+    static void writePack(Path file, int objectCount, EntryWriter entries) throws IOException {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             var output = new DigestOutputStream(
                     new BufferedOutputStream(Channels.newOutputStream(channel)), Codecs.createDigest("SHA-1"));
-            output.write(PackHeader.of(numbers.getCardinality() - omittedNumbers.getCardinality())
-                    .encode());
+            output.write(PackHeader.of(objectCount).encode());
+            entries.writeEntries(output);
+            output.write(output.getMessageDigest().digest());
+            output.flush();
+            channel.force(true);
+        }
+    }
+
+    void writeTo(Path file) throws IOException {
+        findDuplicates();
+        writePack(file, numbers.getCardinality() - omittedNumbers.getCardinality(), output -> {
             for (ChunkSelection selection : objects.pool().selectEntries(numbers)) {
                 for (ObjectInfo object : objects.readInfos(selection)) {
                     if (!omittedNumbers.contains(object.number())) {
@@ -52,10 +65,7 @@ final class SalvagedPack {
                     }
                 }
             }
-            output.write(output.getMessageDigest().digest());
-            output.flush();
-            channel.force(true);
-        }
+        });
     }
 
     private void findDuplicates() {

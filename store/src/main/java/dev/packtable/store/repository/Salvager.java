@@ -8,6 +8,7 @@ import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.SalvagedRepository.Loss;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
+import dev.packtable.store.maintenance.LostPoolPack;
 import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolWrite;
@@ -20,14 +21,19 @@ import dev.packtable.store.refs.SettingsChanges;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.KeyScan;
+import dev.packtable.table.CellKey;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -79,10 +85,31 @@ public final class Salvager {
                         page -> names.list("", page.getLast().getRecord().getName(), NAME_PAGE_SIZE))
                 .flatMap(List::stream)
                 .map(state -> state.getId().pool());
-        Stream<PoolId> withChunks = KeyScan.readPages(chunks, KeyRange.ALL)
-                .flatMap(List::stream)
-                .map(key -> WriteId.parse(key.column()).pool());
-        return Stream.concat(named, withChunks).distinct().toList();
+        return Stream.concat(named, scanChunkKeys().map(Salvager::getPool))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the chunks of each pool without metadata. It was lost, or else deleted and not swept yet. */
+    public Map<PoolId, List<CellKey>> listAbsentPools() {
+        Map<PoolId, Boolean> isAbsentByPool = new HashMap<>();
+        return scanChunkKeys()
+                .filter(key -> isAbsentByPool.computeIfAbsent(
+                        getPool(key), pool -> pools.read(pool).isEmpty()))
+                .collect(Collectors.groupingBy(Salvager::getPool));
+    }
+
+    /** Writes a pack of the readable objects in {@code keys}, which are those of one {@linkplain #listAbsentPools absent pool}. */
+    public void saveAbsentPool(List<CellKey> keys, SalvageListener listener) throws IOException {
+        new LostPoolPack(pools.getChunks()).saveObjects(keys, listener);
+    }
+
+    private Stream<CellKey> scanChunkKeys() {
+        return KeyScan.readPages(chunks, KeyRange.ALL).flatMap(List::stream);
+    }
+
+    private static PoolId getPool(CellKey key) {
+        return WriteId.parse(key.column()).pool();
     }
 
     /**

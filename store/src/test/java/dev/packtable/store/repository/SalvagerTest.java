@@ -27,6 +27,7 @@ import dev.packtable.store.SalvagedRepository.Loss;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RepositoryState;
@@ -441,6 +442,24 @@ class SalvagerTest {
     }
 
     @Test
+    void savesObjectsOfALostPool() throws IOException {
+        ObjectId tip = createLargeCommit(new Random(1), base, 300_000);
+        fixture.push(UPSTREAM, MAIN, tip);
+        detachAndLoseNewPool();
+
+        saveAbsentPools();
+
+        assertThat(listSavedObjects()).containsExactlyInAnyOrderElementsOf(history.listReachable(List.of(tip)));
+
+        packFiles.clear();
+        fixture.chunks.getValues().values().removeIf(value -> value.length == ChunkStore.MAX_CHUNK_BYTES);
+        saveAbsentPools();
+        assertThat(listSavedObjects())
+                .contains(base, tip)
+                .hasSize(history.listReachable(List.of(tip)).size() - 1);
+    }
+
+    @Test
     void listsNameWhosePoolIsLost() {
         detachAndLoseNewPool();
 
@@ -536,6 +555,15 @@ class SalvagerTest {
 
     private InMemoryMetadataTable getMetadata() {
         return (InMemoryMetadataTable) fixture.tables.metadata();
+    }
+
+    private void saveAbsentPools() throws IOException {
+        try (var store = (TableRepositoryStore) fixture.createColdStore()) {
+            Salvager salvager = store.createSalvager();
+            for (List<CellKey> keys : salvager.listAbsentPools().values()) {
+                salvager.saveAbsentPool(keys, new RecordingListener(List.of(), packDirectory, packFiles));
+            }
+        }
     }
 
     private void detachAndLoseNewPool() {
@@ -647,7 +675,7 @@ class SalvagerTest {
                 default -> {
                     commits.add(
                             random.nextInt(12) == 0
-                                    ? createLargeCommit(random, parent)
+                                    ? createLargeCommit(random, parent, 70_000)
                                     : history.createRandomCommit(random, parent));
                     fixture.push(name, random.nextBoolean() ? MAIN : TOPIC, commits.getLast());
                 }
@@ -656,8 +684,8 @@ class SalvagerTest {
     }
 
     /** Returns a commit whose segment has chunks outside its header. */
-    private ObjectId createLargeCommit(Random random, ObjectId parent) throws IOException {
-        byte[] content = new byte[70_000];
+    private ObjectId createLargeCommit(Random random, ObjectId parent, int fileBytes) throws IOException {
+        byte[] content = new byte[fileBytes];
         random.nextBytes(content);
         return history.createCommit(Map.of("large", new String(content, ISO_8859_1)), parent);
     }
