@@ -170,6 +170,9 @@ public final class AdminClient {
                     .filter(snapshot.reports()::isReachable)
                     .forEach(answeredNodeIds::add);
             Tablet tablet = snapshot.map().getTablet(tabletId);
+            if (snapshot.reports().isQuorumUncertain(tablet) && !deadline.isExpired()) {
+                return retryRecovery(deadline, tabletId, answeredNodeIds);
+            }
             Recovery recovery = selectSurvivor(tablet, snapshot);
             return prepareRecovery(scheduler, snapshot, recovery, answeredNodeIds)
                     .thenCompose(error -> {
@@ -179,11 +182,15 @@ public final class AdminClient {
                         if (deadline.isExpired()) {
                             throw new UnavailableException(error.get());
                         }
-                        return scheduler
-                                .sleep(POLL_PERIOD)
-                                .thenCompose(_ -> recoverWhenReported(deadline, tabletId, answeredNodeIds));
+                        return retryRecovery(deadline, tabletId, answeredNodeIds);
                     });
         });
+    }
+
+    private CompletableFuture<Recovery> retryRecovery(Deadline deadline, long tabletId, Set<String> answeredNodeIds) {
+        return deadline.getScheduler()
+                .sleep(POLL_PERIOD)
+                .thenCompose(_ -> recoverWhenReported(deadline, tabletId, answeredNodeIds));
     }
 
     /** Merges the replicas of a content tablet. Returns an error message if the recovery must be tried again later. */

@@ -10,6 +10,7 @@ import dev.packtable.cluster.proto.MapRecord;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.Ping;
 import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.rpc.NodeCaller;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.rpc.Transport;
@@ -191,9 +192,13 @@ public final class ClusterConnection implements NodeCaller {
                         Futures.onSuccess(sendPing(node, Ping.newBuilder().setAbandonedNodeId(nodeId)), _ -> {}));
     }
 
-    /** A seed's address may have passed to another node. */
+    /** The address of a seed, or one in the cached map, may have passed to another node. */
     private CompletableFuture<Reply> fetchMap(NodeRecord node) {
-        return sendPing(node, Ping.newBuilder().setAnyNode(!isInMap(node)));
+        boolean isInMap = isInMap(node);
+        return sendPing(node, Ping.newBuilder().setAnyNode(!isInMap))
+                .thenCompose(reply -> isInMap && reply.getStatus() == Status.NOT_SENT
+                        ? sendPing(node, Ping.newBuilder().setAnyNode(true))
+                        : CompletableFuture.completedFuture(reply));
     }
 
     private boolean isInMap(NodeRecord node) {

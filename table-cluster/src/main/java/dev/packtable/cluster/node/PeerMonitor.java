@@ -3,6 +3,7 @@ package dev.packtable.cluster.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.packtable.cluster.placement.ClusterVersions;
+import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.Heartbeat;
 import dev.packtable.cluster.proto.MapRecord;
@@ -146,8 +147,17 @@ final class PeerMonitor implements RaftNetwork {
     boolean isAdmittedBy(Set<String> peerIds) {
         return peerIds.stream().allMatch(this::isVerifiedBy)
                 || (!isBootstrapping()
-                        && peerIds.stream().anyMatch(this::isVerifiedBy)
+                        && (peerIds.stream().anyMatch(this::isVerifiedBy) || isSoleSurvivor())
                         && peerIds.stream().allMatch(nodeId -> getPeer(nodeId).attempted));
+    }
+
+    /** Such a node may have no peer left that could verify it, and no node can join until it runs. */
+    private boolean isSoleSurvivor() {
+        Tablet placement = mapSupplier.get().getTablet(TabletMap.PLACEMENT_GROUP_ID);
+        return placement.getRecord().getRecoveryEpoch() > 0
+                && placement.getReplicas().equals(List.of(context.getNodeId()))
+                && context.disk().raftStore().getOrigin() == SequencedStore.Origin.INTACT
+                && context.disk().contentStore().getOrigin() == SequencedStore.Origin.INTACT;
     }
 
     private boolean isBootstrapping() {

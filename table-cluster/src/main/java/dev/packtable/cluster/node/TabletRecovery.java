@@ -114,6 +114,9 @@ final class TabletRecovery {
     }
 
     private void checkReplicas(Tablet tablet, ClusterReports reports) {
+        if (reports.isQuorumUncertain(tablet)) {
+            throw RpcException.ofRefusal(tablet + " may have a quorum: a node is starting or has another tablet map");
+        }
         if (reports.hasQuorum(tablet)) {
             throw new IllegalArgumentException("%s has a quorum and needs no recovery: node %s reaches %s"
                     .formatted(

@@ -105,6 +105,12 @@ public final class ClusterReports {
                 || !getNodeReport(nodeId).getAdmitted();
     }
 
+    /** Returns whether {@link #hasQuorum} is true, but has assumed that some replica is intact. */
+    public boolean isQuorumUncertain(Tablet tablet) {
+        return hasQuorum(tablet)
+                && tablet.getHosts().stream().anyMatch(nodeId -> isReachable(nodeId) && isUnknown(tablet, nodeId));
+    }
+
     /**
      * Returns an error message if a recovery from {@code survivorId} would discard a replica whose state is unknown, on a
      * node for which {@code hasAnswered} is true.

@@ -14,6 +14,8 @@ import dev.packtable.table.WriteResult;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the nodes check before they carry out an operator's recovery. */
 class TabletRecoveryTest {
@@ -155,5 +157,35 @@ class TabletRecoveryTest {
         client.await(client.admin.recoverTablet(client.process, SimulatedCluster.METADATA_GROUP_ID));
 
         client.putValue("recovered");
+    }
+
+    /** The survivor can also restart in the middle of the command, which recovers the placement group first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soleSurvivorRestartsWithoutAnyPeer(boolean isRecoveryFinished) {
+        client.putValue("kept");
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        cluster.getNodesExcept(survivor).forEach(SimulatedNode::kill);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        recoverPlacementGroup();
+        if (isRecoveryFinished) {
+            recoverRemainingTablets();
+        }
+
+        survivor.kill();
+        survivor.start();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        recoverRemainingTablets();
+
+        assertThat(client.getValue()).isEqualTo("kept");
+        cluster.addNode();
+        cluster.addNode();
+        cluster.runUntilConverged(3);
+    }
+
+    private void recoverRemainingTablets() {
+        for (long tabletId : client.collectNodeReports().listTabletsWithoutQuorum()) {
+            client.await(client.admin.recoverTablet(client.process, tabletId));
+        }
     }
 }

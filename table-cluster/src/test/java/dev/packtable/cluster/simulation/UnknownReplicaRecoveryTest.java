@@ -149,6 +149,21 @@ class UnknownReplicaRecoveryTest {
         assertRecoveryKeepsData();
     }
 
+    /** Until it is admitted, the restarted node may be intact, and the tablet may have a quorum. */
+    @Test
+    void commandWaitsForEmptiedNodeThatIsStarting() {
+        recoverOnlyPlacementGroup();
+        cluster.network.interceptor = (_, request) ->
+                Duration.ofMillis(request.getPing().getHeartbeat().getNodeId().equals(emptied.id) ? 1500 : 0);
+        emptied.kill();
+        emptied.start();
+        assertThat(client.collectNodeReports().listTabletsWithoutQuorum()).doesNotContain(METADATA_GROUP_ID);
+
+        recoverTablet(METADATA_GROUP_ID);
+
+        assertThat(client.getValue()).isEqualTo("kept");
+    }
+
     @Test
     void tabletsWhoseReplicasAreAllEmptyAreRecovered() {
         recoverOnlyPlacementGroup();
