@@ -10,6 +10,8 @@
 
 **Cost.** One field in `Pong`, which 0.2.0 ignores. A delete that only peers on 0.2.0 hold waits until one is upgraded.
 
+The classes of release 0.2.0 were run on the three new fields of pings and their answers. They accept `Ping.abandoned_node_id`, `Pong.supports_hint_paging` and `Pong.unregistered_addresses`, and refuse `after_sequence`. By reading, none of the three is stored, and a pull that a rolled-back peer refuses is repeated after its next ping.
+
 **Test.** `FullNodeTest.missedDeleteIsAppliedBehindMoreThanOnePageOfRefusedWrites`, at cluster versions 2 and 3.
 
 The review also suspected that a deferred hint restores a deleted cell. A hint holds only keys, so it restores a cell only while a peer still has it, which `ContentTable.delete` allows. `deferredWriteRestoresNoDeletedCell` passed without any change.

@@ -12,6 +12,16 @@
 
 **No fix exists inside a partition.** Take two runs. In the first, B and C are destroyed. In the second, a partition separates them from the command and the survivor A at the same instant. A and the command receive the same messages in both, for any length of time, so they act alike. Recovery exists for the first run, and so proceeds in the second. Nor can B and C stop serving in the second, since for them it equals the loss of A alone. Only knowledge from outside tells the runs apart, which is why the runbook's first step stops the lost nodes. `recoveryIsRefusedInsideAMinorityPartition` is expected to fail.
 
+A second model checked that argument, and found no gap. A refused connection would show that a process is down, but a destroyed machine and a partition both time out. It also considered keeping the data of B and C when they learn of the recovery. None of these was built:
+
+| Option | Why not |
+| --- | --- |
+| They stop instead of deleting it | That also stops their other tablets, and follows every intended recovery after which a node returns. |
+| They hand their cells to the survivor | Salvage has moved the refs back by then, so the sweep deletes those chunks. A late index cell can name an object number that has been reused. |
+| They keep a copy of their stores | The pushes stay invisible, since two metadata histories cannot be merged. It would pin a node's whole data on its disk, for a restore that no command performs. |
+
+The cells of replicas that the command does reach [are now kept](recovery-of-damaged-replicas.md).
+
 **Cost.** One more round of pings per tablet, which times out after 2 s.
 
 **Tests.** `TabletRecoveryTest`.

@@ -10,6 +10,8 @@
 
 **Still open.** If the other cluster has more answering seeds, the process adopts it. A majority cannot be required: recovery from two lost nodes, and a cluster whose initial members were replaced, both start from one seed. A front end has no disk on which to remember the ID. No check of the answers can help: the process's configuration, with the same secret and one address that leads to the other cluster, is also a valid configuration for that cluster, which it must then join. Only a setting that differs between the clusters excludes this, and the secret is one. `newClientRefusesOtherClusterWhileAllItsSeedsAreDown` is expected to fail.
 
+A second model checked that argument against `SeedVote`, and found no gap. Comparing the initial members' IDs and zones would not separate two clusters that were configured from one template. Comparing addresses would refuse a cluster whose nodes have moved. A longer wait would only postpone the choice. A setting for the cluster ID would help only those who set it, like a separate secret.
+
 **Cost.** The first map takes the answers of most seeds. Without those it takes up to 2 s, the timeout of a ping.
 
 **Test.** `ClusterIdentityTest`.

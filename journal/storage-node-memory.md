@@ -23,4 +23,21 @@
 
 The growth of 111 MiB was within the 144 MiB that RocksDB may use there, so the run neither shows nor excludes a leak. A second run with 32 writers failed, because other processes had saturated the machine.
 
-**Next step.** Run that load until the caches have been full for some time. No test shows the bug yet.
+A third run lasted 26 minutes, with budgets of 32 MiB, a pre-touched heap of 192 MiB and 4 writers. Each step wrote, read and deleted 6 content cells, and replaced 3 metadata cells of 1,500 bytes.
+
+| Minutes | Steps | Live heap | Resident anonymous memory |
+| --- | --- | --- | --- |
+| 0 | 0 | 17 MiB | 251 MiB |
+| 4 | 1,291 | 48 MiB | 303 MiB |
+| 12 | 4,141 | 55 MiB | 320 MiB |
+| 20 | 6,472 | 54 MiB | 324 MiB |
+| 26 | 8,635 | 55 MiB | 324 MiB |
+
+With a constant amount of data, the table's memory levelled off. The run had only 5 steps a second, so it does not exclude a leak of under about 1 KiB per step.
+
+A second reading found no leak either, and two more things that fill slowly:
+
+- The serial collector keeps promoted garbage until the old generation is full, so resident memory rises steadily toward the heap's limit.
+- The event feed is metadata, so its 16 shards of up to 32 MiB are on the heap of three nodes each, and again in each group's last snapshot. They fill in about 6 days at 20,000 pushes an hour, which is too slow to explain 4 MiB a minute. The heap that a full feed needs has not been measured.
+
+**Next step.** Repeat the first load test, and record the live heap beside the resident memory. No test shows the bug yet.

@@ -18,6 +18,8 @@
 
 Letting A and B elect by themselves, with a vote in C's name, was rejected by reasoning. The promotion's log entry does not say which voter leaves next. If a leader C has appended the removal of A, which A and B need not know, then C and D are a quorum of B, C and D, and both pairs could elect a leader in one term. `PartialMembershipChangeTest` reaches that state. The tablet map names the source, but each node's copy can be stale. A fix is possible with joint consensus, whose entry names both sets of voters. MicroRaft does not implement it.
 
+A second model reviewed this, and built nothing either. The vote in C's name would be safe if the promotion's entry named C, and if no leader could then remove a voter other than C or D. That needs a new field in the log, and another order of steps for a move whose A loses its disk or is cancelled. An error there loses writes, whereas this bug only waits, so it needs more validation than a last change before a release can get. Fencing C before D's promotion would leave two voters, like option 1. The review did find that [a promotion in the leader's own zone](promotion-in-shared-zone.md) could commit writes there alone.
+
 **Cost.** Up to one more leadership transfer per move. Reports have two new fields, which 0.2.0 ignores. A leader that runs 0.2.0 still has the bug.
 
 **Tests.** `ZoneLossDuringMoveTest`. Five cases fail on the former code. The sixth fails when the rule on acknowledgements is removed. What remains has a case that is expected to fail.
