@@ -730,7 +730,7 @@ components:
         id: {type: string, description: "Immutable. Only a restore, by an admin of *, sets it on creation."}
         name: {type: string, examples: [acme/app]}
         default_branch: {type: string}
-        default_branch_base64: {type: string, description: "The bytes of a default_branch that is not UTF-8. A request must have both fields."}
+        default_branch_base64: {type: string, description: "The bytes of a default_branch that is not UTF-8. A request must have both fields. With them, it can also name a branch that starts with refs/heads/ or has over 1,000 characters."}
         public: {type: boolean}
         allow_force_push: {type: boolean}
         max_size_bytes: {type: [integer, "null"], description: The limit of size_bytes. Null or 0 sets none.}

@@ -340,6 +340,23 @@ class BackupGuardTest extends BackupTestBase {
     }
 
     @Test
+    void restoreKeepsDefaultBranchThatOnlyAPushCanChoose() throws Exception {
+        GitClient source = createSource("d/source", Map.of(MAIN, history.get(0)));
+        List<String> branches = List.of("refs/heads/main", ("b".repeat(200) + "/").repeat(5) + "main");
+        for (int index = 0; index < branches.size(); index++) {
+            cluster.getApi().createRepository(new RepositoryName("d/" + index), null);
+            source.run("push", cluster.getGitUrl("d/" + index), "main:refs/heads/" + branches.get(index));
+        }
+        createSnapshot();
+
+        otherCluster.run("backup", "restore", outputDirectory, "d/0", "d/1");
+
+        assertThat(otherCluster.getApi().describeRepositories("d/"))
+                .map(repository -> repository.get("default_branch").asText())
+                .isEqualTo(branches);
+    }
+
+    @Test
     void commandsRetryTheRequestsThatPrecedeTheirTransfers() throws Exception {
         Set<String> refusedTargets = ConcurrentHashMap.newKeySet();
         try (LoadBalancer proxy = LoadBalancer.intercept(cluster.getFrontend(), exchange -> {

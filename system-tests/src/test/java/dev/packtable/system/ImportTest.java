@@ -14,8 +14,10 @@ import dev.packtable.table.UnavailableException;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Migration from a forge: its layouts, its failures, and catching up with it. */
@@ -99,6 +101,28 @@ class ImportTest extends TransferTestBase {
         assertThat(result.errorOutput()).contains("retrying in");
         assertThat(cluster.listNames()).containsExactly("a/app");
         source.assertMirroredBy(cluster.getGitUrl("a/app"));
+    }
+
+    @Test
+    void unreadableRefDirectoryDeletesNoBranch() throws Exception {
+        GitClient source = createSource("a/app", Map.of(MAIN, history.get(1)));
+        source.run("update-ref", "refs/heads/team/topic", history.get(0).getId());
+        cluster.run("import", sourceDirectory);
+        Path refDirectory = source.directory().resolve("refs/heads/team");
+        Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(refDirectory);
+        Files.setPosixFilePermissions(refDirectory, Set.of());
+        ProcessBuilder update =
+                Packtable.createProcess(cluster.addEndpointOptions("import", sourceDirectory, "--update"));
+        if (Files.isReadable(refDirectory)) {
+            update.command().addAll(0, List.of("setpriv", "--bounding-set=-dac_override,-dac_read_search"));
+        }
+
+        Execution execution = Execution.run(update, new byte[0]);
+
+        Files.setPosixFilePermissions(refDirectory, permissions);
+        assertThat(cluster.listRefs("a/app")).containsKey("refs/heads/team/topic");
+        execution.expectFailure();
+        assertThat(execution.output()).contains("a/app: failed", refDirectory.toString());
     }
 
     @Test

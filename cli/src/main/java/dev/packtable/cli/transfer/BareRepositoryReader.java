@@ -8,7 +8,12 @@ import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.support.Json;
 import dev.packtable.frontend.request.Latin1Strings;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +45,7 @@ record BareRepositoryReader(Path directory, @Nullable String expectedId) impleme
         // This fails on a broken ref, which a listing would silently omit.
         git.run("rev-list", "--all", "--max-count=0");
         Map<String, String> refs = git.listLocalRefs();
+        requireReadableRefDirectories();
         ObjectNode description =
                 metadata.isPresent() ? metadata.get().repository().deepCopy() : readRefRestrictions(git, refs.keySet());
         git.findHeadBranch()
@@ -48,6 +54,23 @@ record BareRepositoryReader(Path directory, @Nullable String expectedId) impleme
                 .toFields()
                 .forEach(description::put);
         return new SourceRepository.Content(git, refs, description);
+    }
+
+    /** Git takes a directory that it cannot open for an empty one. */
+    private void requireReadableRefDirectories() throws IOException {
+        Files.walkFileTree(
+                directory.resolve("refs"),
+                Set.of(FileVisitOption.FOLLOW_LINKS),
+                Integer.MAX_VALUE,
+                new SimpleFileVisitor<>() {
+                    @Override
+                    public FileVisitResult visitFileFailed(Path path, IOException failure) {
+                        if (failure instanceof NoSuchFileException) {
+                            return FileVisitResult.CONTINUE;
+                        }
+                        throw new CommandException("its refs cannot be read: " + failure);
+                    }
+                });
     }
 
     private ObjectNode readRefRestrictions(Git git, Set<String> refNames) throws IOException, InterruptedException {

@@ -8,12 +8,14 @@ import dev.packtable.frontend.request.Latin1Strings;
 import java.util.Base64;
 import java.util.Map;
 import java.util.UUID;
+import org.eclipse.jgit.lib.Repository;
 
 /** The default branch in a repository's settings. Each {@code char} of {@code name} is one byte. */
 record DefaultBranch(String name) {
     static final String TEXT_FIELD = "default_branch";
     static final String BASE64_FIELD = "default_branch_base64";
 
+    private static final int MAX_TEXT_BYTES = 1_000;
     private static final String PLACEHOLDER_PREFIX = "packtable-import-";
 
     static DefaultBranch parse(JsonNode settings) {
@@ -41,7 +43,12 @@ record DefaultBranch(String name) {
 
     Map<String, String> toFields() {
         String text = Latin1Strings.toText(name);
-        String base64 = Latin1Strings.toBase64UnlessUtf8(name);
-        return base64 == null ? Map.of(TEXT_FIELD, text) : Map.of(TEXT_FIELD, text, BASE64_FIELD, base64);
+        // Without the bytes, the API refuses what looks like a mistake. Release 0.2.0 knows only the text.
+        return Latin1Strings.isUtf8(name)
+                        && name.length() <= MAX_TEXT_BYTES
+                        && !name.startsWith(R_HEADS)
+                        && Repository.isValidRefName(getRefName())
+                ? Map.of(TEXT_FIELD, text)
+                : Map.of(TEXT_FIELD, text, BASE64_FIELD, Base64.getEncoder().encodeToString(name.getBytes(ISO_8859_1)));
     }
 }

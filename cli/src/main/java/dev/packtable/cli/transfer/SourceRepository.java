@@ -50,16 +50,16 @@ public record SourceRepository(
         }
 
         ObjectNode copySettings() {
-            return description
+            ObjectNode settings = description
                     .<ObjectNode>deepCopy()
                     .retain(
-                            DefaultBranch.TEXT_FIELD,
-                            DefaultBranch.BASE64_FIELD,
                             "public",
                             "allow_force_push",
                             "hidden_ref_prefixes",
                             "protected_ref_prefixes",
                             "max_size_bytes");
+            DefaultBranch.parse(description).toFields().forEach(settings::put);
+            return settings;
         }
     }
 }

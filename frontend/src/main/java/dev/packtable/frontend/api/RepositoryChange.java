@@ -47,16 +47,18 @@ record RepositoryChange(
     }
 
     private String parseDefaultBranch() {
-        String branch = parseBranch(Json.requireField(defaultBranch, "default_branch"));
+        String text = Json.requireField(defaultBranch, "default_branch");
         if (defaultBranchBase64 == null) {
-            return branch;
+            return parseBranch(text);
         }
+        // The bytes can name any branch that a push can make the default. The store validates them.
+        String branch;
         try {
             branch = new String(Base64.getDecoder().decode(defaultBranchBase64), StandardCharsets.ISO_8859_1);
         } catch (IllegalArgumentException e) {
             throw new InvalidRequestException("default_branch_base64 is not valid Base64", e);
         }
-        if (!Latin1Strings.toText(branch).equals(defaultBranch)) {
+        if (!Latin1Strings.toText(branch).equals(text)) {
             throw new InvalidRequestException("default_branch_base64 and default_branch name different branches");
         }
         return branch;
