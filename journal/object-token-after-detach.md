@@ -37,3 +37,11 @@
 The token does not follow a rename. The write then gets 503, unless the repository has its name back when the callback answers.
 
 **Tests:** `QuarantineTest`, `PreReceiveTest.objectTokenSurvivesDetach` and `tokenReadsBranchThatIsDeletedAndCollectedDuringCallback`.
+
+## The simulation
+
+Four of about 2,800 seeds failed after the fix, and two checks were changed.
+
+- Seeds 760 and 2305 had the 503 after a detach before version 3. It is now accepted only for a push that had the short ID and whose pool changed.
+- In seeds 1838 and 2772, the last GC kept the objects of a quarantine that a failed push had left. That check now waits for such a cell to expire. GC cannot
+  tell it from that of a running callback. Waiting for the cell would block a GC that a callback requests, and renewing it like a lease was not built.

@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A push, or a call of the ref API, which is a push without a pack. */
 final class PushOperation extends Operation {
-    private static final Duration QUARANTINE_RETENTION = Duration.ofSeconds(30);
+    static final Duration QUARANTINE_RETENTION = Duration.ofSeconds(30);
+    private static final int SHORT_QUARANTINE_ID_LENGTH = 32;
     private static final int DETACHABLE_QUARANTINE_CLUSTER_VERSION = 3;
 
     private final Kind kind;
@@ -52,6 +53,7 @@ final class PushOperation extends Operation {
     private PackCodec.Pack pack = new PackCodec.Pack(new byte[0], ObjectSet.EMPTY, ObjectSet.EMPTY);
     private @Nullable List<RefCommand> policyCommands;
     private boolean isOpeningQuarantine;
+    private boolean hasQuarantineOfOldVersion;
     private List<RefCommand> appliedCommands = List.of();
 
     enum Kind {
@@ -102,6 +104,11 @@ final class PushOperation extends Operation {
     boolean mayHaveExpiredQuarantine() {
         return context.faults().hasClockJumped()
                 || context.scheduler().getTimeNanos() - getStartNanos() >= QUARANTINE_RETENTION.toNanos();
+    }
+
+    /** Returns whether the policy had a quarantine that cannot follow a detach. Its verdict must then not be used. */
+    boolean hasQuarantineOfOldVersion() {
+        return hasQuarantineOfOldVersion;
     }
 
     /** Returns the objects whose copies in the pool a quarantine may need. */
@@ -240,6 +247,8 @@ final class PushOperation extends Operation {
     /** Reads the pushed objects in a new request, as a pre-receive callback does. */
     private void checkQuarantine(RepositoryStore store, PendingPush.Quarantine quarantine) {
         Repository repository;
+        hasQuarantineOfOldVersion = context.initialClusterVersion() < DETACHABLE_QUARANTINE_CLUSTER_VERSION
+                && quarantine.getId().length() == SHORT_QUARANTINE_ID_LENGTH;
         try (quarantine) {
             isOpeningQuarantine = true;
             repository = store.open(name);

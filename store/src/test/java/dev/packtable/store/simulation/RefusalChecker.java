@@ -22,7 +22,10 @@ record RefusalChecker(Scheduler scheduler, Duration gracePeriod, StepChecker ste
             return hasOutlastedGracePeriod(operation);
         }
         if (message.matches(".* was renamed(, detached)? or deleted during the request")) {
-            return hasChanged(operation, ModelRepository::id);
+            return hasChanged(operation, ModelRepository::id)
+                    || (operation instanceof PushOperation push
+                            && push.hasQuarantineOfOldVersion()
+                            && hasChanged(push, ModelRepository::pool));
         }
         if (message.matches("pool \\S+ was deleted")) {
             return hasChanged(operation, state -> List.of(state.id(), state.pool()))
