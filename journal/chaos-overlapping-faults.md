@@ -14,3 +14,6 @@
 
 **Tags.** A tag object is a function of the ref's name and commit, so the clients need no more shared state to know which objects a clone
 must have. The checker's commit graph treats a tag as a node with one parent, so the existing isolation check covers tag objects.
+
+**Result.** Seeds 52101 to 52105 passed with only the new faults, in about 9 minutes. The faults have not been run against a build that has
+either of those two bugs, and no run has measured how many tablets were moving when a fault began.
