@@ -7,7 +7,10 @@ import java.util.Map;
 public interface PushPolicy {
     PushPolicy ALLOW_ALL = _ -> Map.of();
 
-    /** Returns the reason for each rejected command, by ref name. It runs after the store's own checks, and runs again only if {@link PendingPush#quarantine} has thrown. */
+    /**
+     * Returns the reason for each rejected command, by ref name. It runs after the store's own checks, and runs again
+     * only if {@link PendingPush#quarantine} has thrown.
+     */
     Map<String, String> findRejections(PendingPush push);
 
     /** Throws if the pusher has lost its access. It runs just before each attempt to commit. */

@@ -82,7 +82,10 @@ final class GarbageCollector {
         });
     }
 
-    /** An object pushed since the start stays live even if no ref reaches it, so all that it reaches must stay too. The same holds for what an open quarantine needs. */
+    /**
+     * An object pushed since the start stays live even if no ref reaches it, so all that it reaches must stay too. The
+     * same holds for what an open quarantine needs.
+     */
     private void markNewObjects(RoaringBitmap initialObjects) {
         Pool pool = initialPool.refresh();
         RoaringBitmap unmarked = RoaringBitmap.andNot(pool.listLiveNumbers(), RoaringBitmap.or(initialObjects, marked));
