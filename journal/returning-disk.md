@@ -14,6 +14,11 @@ one was paused and the other one is lost.
 The content store still counts as having lost writes, since a quorum names it by its node's ID. It keeps its cells, and
 `recover-tablet` merges them.
 
+**Regression:** A second model tester saw that the jump hid the rollback of a whole machine: restored from an image and started
+once without its disk, the node passed its peers' check, and its stale store then counted as intact. A node now reports its
+watermark from before the jump, and a peer's objection disqualifies the former store. That needs a peer that remembers the lost
+writes to answer during the run without the disk.
+
 **Options not taken:** Delaying the first write until every group has a leader elsewhere would stop the repair of a node whenever
 one of its groups lacks a quorum. Renaming the logs instead of deleting them would leave files that no command can use.
 

@@ -232,7 +232,7 @@ final class PeerMonitor implements RaftNetwork {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setNodeId(context.getNodeId())
                 .setBootId(bootId)
-                .setAtBoot(readSequences(SequencedStore::getBootSequence))
+                .setAtBoot(readSequences(SequencedStore::getBootWatermark))
                 .setDurable(readSequences(SequencedStore::getDurableSequence));
         Ping.Builder ping = Ping.newBuilder()
                 .setMapEpoch(mapSupplier.get().getEpoch())

@@ -46,6 +46,7 @@ public final class SequencedStore implements KeyValueStore {
     private final WriteChain chain;
     private final byte[] nodeId;
     private final Origin origin;
+    private final long bootWatermark;
     private final long bootSequence;
     private final AtomicLong durableSequence = new AtomicLong();
     private long lastSequence;
@@ -79,6 +80,7 @@ public final class SequencedStore implements KeyValueStore {
             bootSequence = storedSequence;
             markDurable(storedSequence);
         }
+        bootWatermark = watermark.get();
         lastSequence = bootSequence;
     }
 
@@ -128,6 +130,11 @@ public final class SequencedStore implements KeyValueStore {
         return origin;
     }
 
+    /** Returns the last write that this machine knew of at boot. It excludes a new gap, which would hide a rolled-back watermark. */
+    public long getBootWatermark() {
+        return bootWatermark;
+    }
+
     public long getBootSequence() {
         return bootSequence;
     }
@@ -138,7 +145,7 @@ public final class SequencedStore implements KeyValueStore {
 
     /** If this store booted behind what a peer had seen before, makes the next boot find {@link Origin#LOST_WRITES}. */
     public synchronized void recordPeerWatermark(long rememberedSequence) {
-        if (rememberedSequence > bootSequence) {
+        if (rememberedSequence > bootWatermark) {
             long sequence = Math.max(rememberedSequence, lastSequence) + SEQUENCE_GAP;
             // Otherwise this store could pass for a former one.
             raiseFormerWatermark(sequence);
@@ -174,7 +181,7 @@ public final class SequencedStore implements KeyValueStore {
     private void markDurable(long sequence) {
         if (watermark.get() < sequence) {
             if (origin == Origin.LOST_WRITES && watermark.get() < bootSequence) {
-                raiseFormerWatermark(bootSequence - SEQUENCE_GAP);
+                raiseFormerWatermark(bootWatermark);
             }
             // The stored number covers all writes that shared this one's fsync, so they share the watermark's too.
             watermark.raise(readSequence(store, new String(nodeId, UTF_8)));

@@ -67,6 +67,21 @@ class ReturningDiskTest {
     }
 
     @Test
+    void startWithoutDiskDoesNotHideThatAMachineWasRestored() {
+        SimulatedNode node = cluster.getNode("node-0");
+        Runnable restoreMachine = node.takeImage(true);
+        client.putValue("value");
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        restoreMachine.run();
+        Runnable restoreDisk = startWithEmptyDisk(node);
+        cluster.runUntilConverged(3);
+
+        restoreDisk.run();
+
+        assertThat(node.raftStore.open(node.id, node.process).getOrigin()).isEqualTo(Origin.LOST_WRITES);
+    }
+
+    @Test
     void diskThatReturnsDoesNotVoteForTheOneThatReplacedIt() {
         SimulatedNode node = cluster.getNode("node-0");
         SimulatedNode stale = cluster.getNode("node-1");
