@@ -20,6 +20,8 @@ A second model reviewed the argument below, and reproduced these in the simulati
 | A crashed within 50 ms of the only lost write, before its timer stored the position. | The first entry after a pause starts a write of the position at once. Only later ones wait for the timer. | The same limit of 20 small writes a second for each replica. A metadata write that follows another within one sync can wait for that sync. It was not timed. |
 | The group had 256 elections meanwhile, and had dropped the term of the position. | A group keeps 16,384 more term starts. Only the leader consults them, before it appends a write, because replicas of 0.2.0 drop them and must apply each write alike. | A leader parses each write once more. A term start takes about 16 bytes in a snapshot, and an estimated 110 on the heap. |
 
+**A mistake.** The first version of the third fix halted on an impossible position whenever the leader saw a loss. Four of 300 overlapping-fault seeds then halted a healthy placement group. A snapshot can end at a membership change, which the leader's state does not count, so a replica's position can be ahead of the leader's without any loss. Checking the real position again in the log had made that harmless, and it still does for recent terms. `positionJustAheadInTheCurrentTermHaltsNothing` tests it.
+
 No format changed. Release 0.2.0 reads the longer list of term starts and keeps its last 256. It keeps the new field of `ReplicaRecord` without updating it, and an older position is still true.
 
 ## What stays open

@@ -214,7 +214,7 @@ final class RaftReplica implements Transport {
             checkLeader();
             checkNotHalted();
             if (getState().hasLost(read.getObserved())) {
-                return halt();
+                return halt(read.getObserved());
             }
             MetadataReadResult result = getState().read(read);
             CompletableFuture<MetadataReadResult> durable = new CompletableFuture<>();
@@ -223,10 +223,16 @@ final class RaftReplica implements Transport {
         });
     }
 
-    /** Replicates a position that no history has, so that the group stays halted across restarts. The result always fails. */
-    private <T> CompletableFuture<T> halt() {
-        HistoryPosition observed =
-                HistoryPosition.newBuilder().setVersion(Long.MAX_VALUE).build();
+    /**
+     * Replicates the proof of a loss, so that the group stays halted across restarts. The result always fails.
+     *
+     * <p>The replicas check the position again when they apply it. It may only have been ahead of this state, which skips
+     * membership changes, whereas a snapshot can end at one. They do not check old terms, so those get an impossible version.
+     */
+    private <T> CompletableFuture<T> halt(HistoryPosition position) {
+        HistoryPosition observed = getState().hasLostInOldTerm(position)
+                ? position.toBuilder().setVersion(Long.MAX_VALUE).build()
+                : position;
         return append(MetadataWrite.newBuilder().setObserved(observed).build().toByteString())
                 .thenApply(_ -> {
                     throw createHaltedRefusal();
@@ -247,8 +253,9 @@ final class RaftReplica implements Transport {
     CompletableFuture<WriteOutcome> write(ByteString command) {
         checkLeader();
         checkNotHalted();
-        if (getState().hasLostInOldTerm(MetadataMessages.parseWrite(command).getObserved())) {
-            return halt();
+        HistoryPosition observed = MetadataMessages.parseWrite(command).getObserved();
+        if (getState().hasLostInOldTerm(observed)) {
+            return halt(observed);
         }
         return append(command).thenApply(outcome -> {
             if (outcome.getKind() == WriteOutcome.Kind.HALTED) {

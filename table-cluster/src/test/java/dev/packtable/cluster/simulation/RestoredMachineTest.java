@@ -5,9 +5,13 @@ import static dev.packtable.table.KnownIssue.assertFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.packtable.cluster.proto.HistoryPosition;
+import dev.packtable.cluster.proto.MetadataRead;
+import dev.packtable.cluster.proto.MetadataReadResult;
 import dev.packtable.cluster.proto.MetadataWrite;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.rpc.Transport;
 import dev.packtable.table.KnownIssue;
 import dev.packtable.table.UnavailableException;
@@ -168,6 +172,30 @@ class RestoredMachineTest {
 
         assertHalted(witnessWrites ? () -> witness.putValue("refused") : witness::getValue);
         assertHalted(otherClient::getValue);
+    }
+
+    /** A replica whose snapshot ends at a membership change is ahead of a leader that has applied the same log. */
+    @Test
+    void positionJustAheadInTheCurrentTermHaltsNothing() {
+        witness.putValue("value");
+        MetadataReadResult current = readFromLeader(HistoryPosition.getDefaultInstance())
+                .getResponseOrThrow()
+                .getMetadataRead();
+
+        readFromLeader(HistoryPosition.newBuilder()
+                .setVersion(current.getVersion() + 1)
+                .setTermId(current.getTermId())
+                .build());
+
+        assertThat(witness.getValue()).isEqualTo("value");
+    }
+
+    private Reply readFromLeader(HistoryPosition observed) {
+        Request request = Request.newBuilder()
+                .setTabletId(METADATA_GROUP_ID)
+                .setMetadataRead(MetadataRead.newBuilder().setObserved(observed))
+                .build();
+        return witness.await(cluster.createTransport("test").call(leader.record, request, SimulatedClient.DEADLINE));
     }
 
     /** After 1,000 writes, the new leader sends a snapshot. */
