@@ -8,6 +8,8 @@
 
 **Fix.** Once the destination votes and the learner's node is dead, the move replaces that node and keeps its source. If the source has already been removed, the move ends, and the next one replaces the dead node.
 
+A model tester of the replicated table suspected a second case, which the simulation confirmed. If the source and the destination both died as learners, each cancellation started a move back to the other, and the group kept two voters. Such a move now ends, and the next one replaces its destination.
+
 **Cost.** None known.
 
-**Test.** `PlacementScenarioTest.groupMoveEndsIfAnotherReplicaDiesAsLearner`.
+**Tests.** `PlacementScenarioTest.groupMoveEndsIfAnotherReplicaDiesAsLearner` and `groupMoveEndsIfItsSourceAndDestinationDieAsLearners`.

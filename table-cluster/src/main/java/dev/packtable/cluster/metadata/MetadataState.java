@@ -88,9 +88,16 @@ public final class MetadataState {
                 && (observed.getVersion() > getVersion() || !terms.contains(observed));
     }
 
-    /** Raises the version above that of any write that this replica may have missed, so that none is used twice. */
-    public void skipLostVersions(boolean isLossy) {
-        versionOffset += isLossy ? MetadataTable.VERSIONS_PER_LOSSY_RECOVERY : MetadataTable.VERSIONS_PER_GENERATION;
+    public static long getVersionSkip(boolean isLossy) {
+        return isLossy ? MetadataTable.VERSIONS_PER_LOSSY_RECOVERY : MetadataTable.VERSIONS_PER_GENERATION;
+    }
+
+    /**
+     * Raises the version above that of any write that this replica may have missed, so that none is used twice.
+     * {@code minVersionOffset} covers the earlier recoveries, of which an empty replica knows nothing.
+     */
+    public void skipLostVersions(boolean isLossy, long minVersionOffset) {
+        versionOffset = Math.max(versionOffset + getVersionSkip(isLossy), minVersionOffset);
         expiredVersion = getVersion();
         halted = false;
     }

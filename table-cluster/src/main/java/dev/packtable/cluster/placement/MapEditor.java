@@ -1,6 +1,7 @@
 package dev.packtable.cluster.placement;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.metadata.MetadataState;
 import dev.packtable.cluster.proto.MapRecord;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.NodeState;
@@ -174,9 +175,12 @@ public final class MapEditor {
         if (!tablet.getHosts().contains(survivorId)) {
             throw new IllegalArgumentException("node '" + survivorId + "' has no replica of " + tablet);
         }
-        setReplicas(tablet, List.of(survivorId))
+        TabletRecord.Builder record = setReplicas(tablet, List.of(survivorId))
                 .setRecoveryEpoch(epoch)
                 .setLossyRecovery(!isLossless && clusterVersion >= MIN_CLUSTER_VERSION_FOR_LOSSY_RECOVERY);
+        if (!tablet.isContent() && clusterVersion >= MIN_CLUSTER_VERSION_FOR_LOSSY_RECOVERY) {
+            record.setSkippedVersionCount(record.getSkippedVersionCount() + MetadataState.getVersionSkip(!isLossless));
+        }
         if (!tablet.isContent() && tabletId != TabletMap.PLACEMENT_GROUP_ID) {
             // The recovered metadata can refer to former garbage. New epochs make replicas refuse the deletes in
             // flight.

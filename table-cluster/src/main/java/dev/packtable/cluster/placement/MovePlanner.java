@@ -98,10 +98,22 @@ final class MovePlanner {
         boolean isDestinationFull =
                 tablet.isContent() && reports.getNodeReport(destinationId).getDiskFull();
         if (isDestinationFull || (!isActive(destinationId) && canCancelMove(tablet, destinationId))) {
-            editor.cancelMove(tablet);
+            if (isSourceInactiveLearner(tablet)) {
+                editor.finishMove(tablet);
+            } else {
+                editor.cancelMove(tablet);
+            }
         } else if (!tablet.isContent() && getVoterIds(tablet).contains(destinationId)) {
             skipDeadLearner(tablet);
         }
+    }
+
+    /** A move back to such a source would be cancelled in turn, forever. The next move replaces the destination. */
+    private boolean isSourceInactiveLearner(Tablet tablet) {
+        List<String> targets = tablet.getTargetReplicas();
+        return !tablet.isContent()
+                && targets.containsAll(getVoterIds(tablet))
+                && tablet.getReplicas().stream().anyMatch(nodeId -> !targets.contains(nodeId) && !isActive(nodeId));
     }
 
     /** A replica that lost its log and died before its promotion would make the move wait for that promotion forever. */

@@ -154,10 +154,7 @@ public final class RaftHost {
         try {
             RaftLogStore log = group.replica().getLog();
             StoredReplica recovered = StoredReplica.load(context.store(), log.getRecord())
-                    .toSoleMember(
-                            createRecord(tablet, endpoint, List.of(endpoint)),
-                            log,
-                            tablet.getRecord().getLossyRecovery());
+                    .toSoleMember(createRecord(tablet, endpoint, List.of(endpoint)), log, tablet.getRecord());
             Batch batch = RaftKeys.deleteGroup(tablet.getId())
                     .put(RaftKeys.ofReplica(tablet.getId()), recovered.record().toByteArray());
             for (SnapshotChunkRecord chunk : recovered.snapshot()) {

@@ -10,6 +10,7 @@ import dev.packtable.cluster.metadata.MetadataState;
 import dev.packtable.cluster.proto.LogEntryRecord;
 import dev.packtable.cluster.proto.ReplicaRecord;
 import dev.packtable.cluster.proto.SnapshotChunkRecord;
+import dev.packtable.cluster.proto.TabletRecord;
 import dev.packtable.cluster.storage.KeyValueStore;
 import dev.packtable.cluster.storage.StorageException;
 import io.microraft.model.log.LogEntry;
@@ -129,7 +130,7 @@ record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, L
     }
 
     /** Returns this state, with its whole log taken as committed, as the only member of a new group. */
-    StoredReplica toSoleMember(ReplicaRecord newRecord, RaftLogStore log, boolean isLossy)
+    StoredReplica toSoleMember(ReplicaRecord newRecord, RaftLogStore log, TabletRecord tablet)
             throws InvalidProtocolBufferException {
         MetadataState state = MetadataState.restore(
                 getSnapshotIndex(),
@@ -137,7 +138,7 @@ record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, L
         for (LogEntryRecord entry : entries) {
             state.apply(entry.getIndex(), MetadataMessages.parseWrite(log.readCommand(entry.getIndex())));
         }
-        state.skipLostVersions(isLossy);
+        state.skipLostVersions(tablet.getLossyRecovery(), tablet.getSkippedVersionCount());
         List<ByteString> states = state.takeSnapshot();
         List<SnapshotChunkRecord> chunks = IntStream.range(0, states.size())
                 .mapToObj(index -> SnapshotChunkRecord.newBuilder()

@@ -283,6 +283,36 @@ class PlacementScenarioTest {
     }
 
     @Test
+    void groupMoveEndsIfItsSourceAndDestinationDieAsLearners() {
+        long groupId = SimulatedCluster.METADATA_GROUP_ID;
+        SimulatedCluster cluster = new SimulatedCluster(1, 3);
+        SimulatedClient client = cluster.client;
+        SimulatedNode source =
+                cluster.getNodesExcept(cluster.findLeader(groupId)).getFirst();
+        client.putValue("value");
+        cluster.network.interceptor = (_, request) ->
+                request.getTabletId() == groupId && request.getJoinGroup().getLastLogIndex() > 0
+                        ? Duration.ofDays(1)
+                        : Duration.ZERO;
+        source.emptyDisk();
+        source.start();
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        source.kill();
+        SimulatedNode destination = cluster.addNodeInZoneOf(source);
+        cluster.simulation.runFor(SimulatedNode.DEAD_NODE_TIMEOUT.multipliedBy(3));
+        assertThat(client.collectNodeReports().map().getTablet(groupId).findDestination())
+                .contains(destination.id);
+
+        destination.kill();
+        cluster.network.interceptor = (_, _) -> Duration.ZERO;
+        cluster.addNodeInZoneOf(source);
+
+        cluster.simulation.runFor(SimulatedNode.DEAD_NODE_TIMEOUT.multipliedBy(2));
+        cluster.runUntilConverged(3);
+        assertThat(client.getValue()).isEqualTo("value");
+    }
+
+    @Test
     void removalRequestedWithoutPlacementQuorumWaitsForIt() {
         SimulatedCluster fourNodes = new SimulatedCluster(1, 4);
         SimulatedClient operator = new SimulatedClient(fourNodes, "operator");

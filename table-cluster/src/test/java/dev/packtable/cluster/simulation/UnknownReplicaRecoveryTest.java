@@ -9,6 +9,8 @@ import dev.packtable.cluster.proto.RecoverTablet;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.table.Cell;
+import dev.packtable.table.MetadataTable;
+import dev.packtable.table.WriteResult;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -170,6 +172,25 @@ class UnknownReplicaRecoveryTest {
         restartEmpty(List.of(intact));
 
         assertRecoveryAcceptsLoss();
+    }
+
+    @Test
+    void recoveryFromEmptyReplicaReusesNoVersionOfAnEarlierRecovery() {
+        recoverOnlyPlacementGroup();
+        recoverTablet(METADATA_GROUP_ID);
+        long lostVersion = ((WriteResult.Applied) client.await(client.startPut("lost"))).version();
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        for (SimulatedNode node : cluster.nodes) {
+            node.kill();
+            node.raftStore.entries.clear();
+        }
+        cluster.nodes.forEach(SimulatedNode::start);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        recoverRemainingTablets();
+
+        long nextVersion = ((WriteResult.Applied) client.await(client.startPut("next"))).version();
+        assertThat(MetadataTable.getGeneration(nextVersion)).isGreaterThan(MetadataTable.getGeneration(lostVersion));
     }
 
     @Test
