@@ -122,9 +122,9 @@ public final class Salvager {
                         .flatMap(id -> RepositoryState.read(pools, id).stream())
                         .noneMatch(names::isNamed);
         if (!members.isEmpty() && !isUnfinishedCopy) {
-            members.forEach(id -> storeRestrictedSettings(id, listener));
             members.forEach(id -> restoreId(id, listener));
             members.forEach(id -> restoreName(id, listener));
+            members.forEach(id -> storeRestrictedSettings(id, listener));
             maintenance.salvagePool(pool, progress, listener);
         }
     }
@@ -175,7 +175,11 @@ public final class Salvager {
             }
             RepositoryState earlier = Collections.min(List.of(state.orElseThrow(), rival.get()), OLDEST_FIRST);
             if (tryReplaceId(earlier)) {
-                listener.onChange(new SalvagedRepository(earlier.getSettings().name(), Set.of(Loss.ID), List.of()));
+                // The name in its record can be that of the other repository.
+                restoreName(earlier.getId(), listener);
+                readMember(earlier.getId())
+                        .ifPresent(named -> listener.onChange(
+                                new SalvagedRepository(named.getSettings().name(), Set.of(Loss.ID), List.of())));
             }
         }
     }

@@ -486,9 +486,23 @@ class SalvagerTest {
         waitForNextMillisecond();
         fixture.runMaintenance(FORK, MaintenanceTask.DETACH);
         rollback.run();
+        getMetadata().createRollback().run();
 
-        salvageAllPools();
+        List<SalvagedRepository> reports = salvageAllPools();
 
+        RepositoryName sourceName = fixture.store
+                .list("test/salvaged-", "", 1)
+                .getFirst()
+                .getSettings()
+                .name();
+        assertThat(reports)
+                .filteredOn(report -> report.name().equals(sourceName))
+                .flatMap(SalvagedRepository::losses)
+                .containsExactlyInAnyOrder(Loss.NAME, Loss.ID, Loss.SETTINGS);
+        assertThat(reports)
+                .filteredOn(report -> report.name().equals(FORK))
+                .flatMap(SalvagedRepository::losses)
+                .containsExactly(Loss.SETTINGS);
         assertThat(fixture.store.open(FORK).getId()).isEqualTo(id);
         assertIdsAreUniqueAndReserved(3);
     }
