@@ -62,6 +62,13 @@ final class EventBatch {
 
     /** Adds the changes up to {@code state}. The ref log is read later, and its newer records may follow a rename. */
     void addChanges(RepositoryState state) {
+        // A detach continues above all earlier sequences. Any higher one is from the other side of a detach that a
+        // recovery undid.
+        long firstSequence = RefLog.toSequence(state, 0);
+        if (!progress.getSource().getMemberId().equals(state.getId().toBytes())
+                && progress.getSequence() > firstSequence) {
+            progress.setSequence(firstSequence).clearUpdateCount();
+        }
         long endSequence =
                 RefLog.toSequence(state, state.getPool().getManifest().getVersion());
         List<SettingsChangeRecord> changes = SettingsChanges.readChanges(state);

@@ -42,9 +42,6 @@ import java.util.stream.Stream;
  */
 public final class Salvager {
     private static final int NAME_PAGE_SIZE = 1000;
-    private static final Comparator<RepositoryState> OLDEST_FIRST = Comparator.<RepositoryState>comparingLong(
-                    state -> MemberId.parse(state.getCreatedAs()).getEpochMillis())
-            .thenComparingLong(state -> state.getId().getEpochMillis());
 
     private final Pools pools;
     private final ContentTable chunks;
@@ -173,7 +170,7 @@ public final class Salvager {
             if (rival.isEmpty() || readMember(id).isEmpty()) {
                 return;
             }
-            RepositoryState earlier = Collections.min(List.of(state.orElseThrow(), rival.get()), OLDEST_FIRST);
+            RepositoryState earlier = selectEarlier(state.orElseThrow(), rival.get());
             if (tryReplaceId(earlier)) {
                 // The name in its record can be that of the other repository.
                 restoreName(earlier.getId(), listener);
@@ -182,6 +179,21 @@ public final class Salvager {
                                 new SalvagedRepository(named.getSettings().name(), Set.of(Loss.ID), List.of())));
             }
         }
+    }
+
+    /** Of the source and copy of a detach, the one that has kept the name counts as later, since clients use it. */
+    private RepositoryState selectEarlier(RepositoryState first, RepositoryState second) {
+        return Collections.min(
+                List.of(first, second),
+                Comparator.<RepositoryState>comparingLong(
+                                state -> MemberId.parse(state.getCreatedAs()).getEpochMillis())
+                        .thenComparing(state -> names.isNamed(state)
+                                && !state.getRecord().getName().endsWith(getSalvageSuffix(state)))
+                        .thenComparingLong(state -> state.getId().getEpochMillis()));
+    }
+
+    private static String getSalvageSuffix(RepositoryState state) {
+        return "/salvaged-" + Long.toHexString(state.getId().member());
     }
 
     /** To the event feed, the result is a new repository. */
@@ -229,8 +241,8 @@ public final class Salvager {
         try {
             return names.reserve(name, state.getId());
         } catch (NameTakenException e) {
-            String suffix = "/salvaged-" + Long.toHexString(state.getId().member());
-            return names.reserve(new RepositoryName(name.value().replaceFirst("/.*", suffix)), state.getId());
+            return names.reserve(
+                    new RepositoryName(name.value().replaceFirst("/.*", getSalvageSuffix(state))), state.getId());
         }
     }
 }

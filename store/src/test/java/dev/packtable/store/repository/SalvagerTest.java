@@ -411,6 +411,46 @@ class SalvagerTest {
         assertThat(fixture.store.open(FORK).getSettings().getHeadTarget()).isEqualTo(TOPIC);
     }
 
+    @Test
+    void nameKeepsItsIdIfItLeadsToTheSourceOfALostDetach() throws IOException {
+        // A high version gives the copy a sequence offset that the source does not catch up with.
+        getMetadata().createRollback().run();
+        fixture.store.updateSettings(UPSTREAM, _ -> RepositorySettings.createDefault(UPSTREAM));
+        fixture.store.fork(UPSTREAM, FORK);
+        String id = fixture.store.open(FORK).getId();
+        Runnable rollback = createPartialRollback("repository_name/.*");
+        waitForNextMillisecond();
+        fixture.runMaintenance(FORK, MaintenanceTask.DETACH);
+        PoolId copyPool = fixture.getMemberId(FORK).pool();
+        rollback.run();
+        fixture.chunks.raiseDeletionFence();
+
+        try (var store = (TableRepositoryStore) fixture.createColdStore()) {
+            var listener = new RecordingListener(new ArrayList<>(), packDirectory, packFiles);
+            store.createSalvager().salvagePool(copyPool, ProgressListener.NONE, listener);
+        }
+        // The feed's progress now has a sequence of the copy, which is ahead of the source's.
+        fixture.push(
+                fixture.store
+                        .list("test/salvaged-", "", 1)
+                        .getFirst()
+                        .getSettings()
+                        .name(),
+                TOPIC,
+                base);
+        String cursor = fixture.store.readEvents("", 100).nextCursor();
+        salvageAllPools();
+        fixture.push(FORK, "refs/heads/later", base);
+
+        assertThat(fixture.store.open(FORK).getId()).isEqualTo(id);
+        assertIdsAreUniqueAndReserved(3);
+        assertThat(fixture.store.readEvents(cursor, 100).events())
+                .filteredOn(event -> event.repositoryId().equals(id))
+                .flatMap(Event::commands)
+                .extracting(RefCommand::name)
+                .contains("refs/heads/later");
+    }
+
     /** The recovery resets only the reservation, so no record shows it. */
     @Test
     void cachedNameDoesNotOutliveALostReservation() {
