@@ -34,9 +34,11 @@
   push, the cell stays until its pool is deleted.
 - A front end whose clock is wrong by 30 s does not keep the objects, and the token's reads then get 503.
 
-The token does not follow a rename. The write then gets 503, unless the repository has its name back when the callback answers.
+The token does not follow a rename. The write then gets 503. It used to commit if the repository had its name back when the callback
+answered, so a request now also compares the time at which the repository took its name (version 3).
 
-**Tests:** `QuarantineTest`, `PreReceiveTest.objectTokenSurvivesDetach` and `tokenReadsBranchThatIsDeletedAndCollectedDuringCallback`.
+**Tests:** `QuarantineTest`, `PreReceiveTest.objectTokenSurvivesDetach`, `writeIsRefusedIfARenameAndBackHidTheObjectsFromTheCallback` and
+`tokenReadsBranchThatIsDeletedAndCollectedDuringCallback`.
 
 ## The simulation
 

@@ -259,6 +259,20 @@ final class PreReceiveTest extends FrontendTestBase {
     }
 
     @Test
+    void writeIsRefusedIfARenameAndBackHidTheObjectsFromTheCallback() throws Exception {
+        inspection = () -> {
+            frontend.callApi("PATCH", APP, "{'name':'acme/other'}").assertStatus(200);
+            assertThat(readFile(getObjectToken(), tipId, "README")).isEqualTo("404");
+            return frontend.callApi("PATCH", "/repositories/acme/other", "{'name':'acme/app'}")
+                    .assertStatus(200);
+        };
+
+        createTopicBranch().assertStatus(503);
+
+        assertThat(runGit("ls-remote " + frontend.getGitUrl())).doesNotContain("topic");
+    }
+
+    @Test
     void storageFailureDuringCallbackIsNotRejection() throws Exception {
         for (RuntimeException failure :
                 List.of(new UnavailableException("no quorum"), new UnknownOutcomeException("no answer", null))) {

@@ -117,12 +117,16 @@ public final class RepositoryState {
     /** Like {@link #refresh}, but takes the state from {@code members}, which the caller has just read. */
     public RepositoryState selectCurrent(List<RepositoryState> members) {
         return members.stream()
-                .filter(current -> current.id.equals(id)
-                        && !current.hasMoved()
-                        && current.record.getName().equals(record.getName()))
+                .filter(current -> current.id.equals(id) && !current.hasMoved() && current.hasNameSince(this))
                 .findFirst()
                 .orElseThrow(() -> new StaleSnapshotException(
                         "repository " + record.getName() + " was renamed, detached or deleted during the request"));
+    }
+
+    /** Returns false after a rename since {@code earlier}. From cluster version 3, that includes one that was undone. */
+    public boolean hasNameSince(RepositoryState earlier) {
+        return record.getName().equals(earlier.record.getName())
+                && record.getNameEpochMillis() == earlier.record.getNameEpochMillis();
     }
 
     /** Throws unless {@code source} is a member of this repository's pool. */

@@ -82,7 +82,7 @@ final class NameRegistry {
     /** Like {@link RepositoryState#refresh}, but follows a detach. */
     RepositoryState refreshState(RepositoryState state) {
         return findState(state.getSettings().name(), state.getId())
-                .filter(current -> current.getCreatedAs().equals(state.getCreatedAs()))
+                .filter(current -> current.getCreatedAs().equals(state.getCreatedAs()) && current.hasNameSince(state))
                 .orElseThrow(() -> new StaleSnapshotException("repository "
                         + state.getRecord().getName() + " was renamed, detached or deleted during the request"));
     }
