@@ -19,11 +19,16 @@ once without its disk, the node passed its peers' check, and its stale store the
 watermark from before the jump, and a peer's objection disqualifies the former store. That needs a peer that remembers the lost
 writes to answer during the run without the disk.
 
+The same tester saw that two former stores could form the old group again after a recovery, and that a removed endpoint
+counted as a voter in the reports. The former store is therefore rejected once a leader has sent entries to the new one, or
+a recovery has chosen it.
+
 **Options not taken:** Delaying the first write until every group has a leader elsewhere would stop the repair of a node whenever
 one of its groups lacks a quorum. Renaming the logs instead of deleting them would leave files that no command can use.
 
 **Not covered:** A start without `state_dir` too, or on two different empty directories. The node then cannot know how far its
-former store had come.
+former store had come. And one group that admits the new store rejects the former one for all groups, although another may have had
+no quorum. A fix needs a record of each group in `state_dir`. `returningDiskKeepsGroupThatHadNoQuorum` is expected to fail.
 
 **Cost:** One more file in `state_dir`.
 

@@ -151,6 +151,7 @@ public final class RaftHost {
             return;
         }
         Endpoint endpoint = new Endpoint(context.nodeId(), createToken());
+        context.store().rejectFormerStore();
         try {
             RaftLogStore log = group.replica().getLog();
             StoredReplica recovered = StoredReplica.load(context.store(), log.getRecord())
@@ -195,6 +196,12 @@ public final class RaftHost {
         if (group == null
                 || !context.network().isVerifiedBy(envelope.getSender().getNodeId())) {
             return;
+        }
+        if (envelope.getKind() == RaftEnvelope.Kind.APPEND
+                && envelope.getTargetToken()
+                        == group.replica().getLog().getRecord().getEndpoint().getToken()) {
+            // The group has admitted this endpoint, and so gives up any that a former store of this node has.
+            context.store().rejectFormerStore();
         }
         if (envelope.getKind() != RaftEnvelope.Kind.APPEND_SUCCESS
                 || !group.membership().wouldCommitInOneZone(Endpoint.of(envelope.getSender()))) {

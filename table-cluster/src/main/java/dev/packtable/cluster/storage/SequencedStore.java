@@ -56,7 +56,7 @@ public final class SequencedStore implements KeyValueStore {
     }
 
     /**
-     * With {@code formerWatermark}, a store that returns whole after one other has replaced it is {@link Origin#INTACT}. That is safe only if
+     * With {@code formerWatermark}, a store that returns whole after one other has replaced it is {@link Origin#INTACT}, unless that one has called {@link #rejectFormerStore}. That is safe only if
      * the owner acted under another identity meanwhile, so that nobody expects the other store's writes from this one.
      */
     public SequencedStore(
@@ -68,7 +68,7 @@ public final class SequencedStore implements KeyValueStore {
         long storedSequence = readSequence(store, nodeId);
         chain = new WriteChain(store);
         if (chain.hasGap()) {
-            raiseFormerWatermark(storedSequence + 1);
+            raiseFormerWatermark(0, /* isRejected= */ true);
             watermark.raise(storedSequence + 1);
         }
         chain.resumeAt(storedSequence);
@@ -86,7 +86,10 @@ public final class SequencedStore implements KeyValueStore {
 
     /** The first write to the former store adds a second gap, after which no copy of it qualifies. */
     private boolean isFormerStore(long storedSequence) {
-        long formerSequence = formerWatermark == null ? 0 : formerWatermark.get();
+        if (formerWatermark == null || formerWatermark.get() % 2 == 1) {
+            return false;
+        }
+        long formerSequence = formerWatermark.get() / 2;
         long gapEnd = formerSequence + SEQUENCE_GAP;
         return formerSequence > 0
                 && formerSequence <= storedSequence
@@ -95,9 +98,15 @@ public final class SequencedStore implements KeyValueStore {
                 && watermark.get() < gapEnd + SEQUENCE_GAP;
     }
 
-    private void raiseFormerWatermark(long sequence) {
+    /** Makes the store that this one replaces count as {@link Origin#LOST_WRITES} if it returns. Only the first call syncs. */
+    public void rejectFormerStore() {
+        raiseFormerWatermark(origin == Origin.LOST_WRITES ? bootWatermark : 0, /* isRejected= */ true);
+    }
+
+    /** The stored value is twice the sequence number, plus 1 once that store is rejected. */
+    private void raiseFormerWatermark(long sequence, boolean isRejected) {
         if (formerWatermark != null) {
-            formerWatermark.raise(sequence);
+            formerWatermark.raise(Math.max(formerWatermark.get(), 2 * sequence) | (isRejected ? 1 : 0));
         }
     }
 
@@ -146,10 +155,8 @@ public final class SequencedStore implements KeyValueStore {
     /** If this store booted behind what a peer had seen before, makes the next boot find {@link Origin#LOST_WRITES}. */
     public synchronized void recordPeerWatermark(long rememberedSequence) {
         if (rememberedSequence > bootWatermark) {
-            long sequence = Math.max(rememberedSequence, lastSequence) + SEQUENCE_GAP;
-            // Otherwise this store could pass for a former one.
-            raiseFormerWatermark(sequence);
-            watermark.raise(sequence);
+            rejectFormerStore();
+            watermark.raise(Math.max(rememberedSequence, lastSequence) + SEQUENCE_GAP);
         }
     }
 
@@ -181,7 +188,7 @@ public final class SequencedStore implements KeyValueStore {
     private void markDurable(long sequence) {
         if (watermark.get() < sequence) {
             if (origin == Origin.LOST_WRITES && watermark.get() < bootSequence) {
-                raiseFormerWatermark(bootWatermark);
+                raiseFormerWatermark(bootWatermark, /* isRejected= */ false);
             }
             // The stored number covers all writes that shared this one's fsync, so they share the watermark's too.
             watermark.raise(readSequence(store, new String(nodeId, UTF_8)));

@@ -1,14 +1,21 @@
 package dev.packtable.cluster.simulation;
 
+import static dev.packtable.table.KnownIssue.assertFixed;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.storage.SequencedStore.Origin;
 import dev.packtable.table.Cell;
+import dev.packtable.table.KnownIssue;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node gets its disk back after it has run with an empty one. */
 class ReturningDiskTest {
@@ -22,6 +29,12 @@ class ReturningDiskTest {
         node.emptyDisk();
         node.start();
         return restoreDisk;
+    }
+
+    private void recoverTablets() {
+        for (long tabletId : client.collectNodeReports().listTabletsWithoutQuorum()) {
+            client.await(client.admin.recoverTablet(client.process, tabletId));
+        }
     }
 
     @Test
@@ -41,11 +54,22 @@ class ReturningDiskTest {
 
         assertThat(client.getValue()).isEqualTo("acknowledged");
         cluster.simulation.runFor(Duration.ofSeconds(5));
-        for (long tabletId : client.collectNodeReports().listTabletsWithoutQuorum()) {
-            client.await(client.admin.recoverTablet(client.process, tabletId));
-        }
+        recoverTablets();
         cluster.assertFullyReplicated(cells);
         assertThat(client.mayValueBeReverted()).isFalse();
+    }
+
+    /** Like {@link #startWithEmptyDisk}, but no group can admit the new store, since a second node is down. */
+    private Runnable runWithoutQuorum(SimulatedNode node) {
+        cluster.getNodesExcept(node).getFirst().kill();
+        Runnable restoreDisk = startWithEmptyDisk(node);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(node.getReport().getAdmitted()).isTrue();
+        return restoreDisk;
+    }
+
+    private static Origin readOrigin(SimulatedNode node) {
+        return node.raftStore.open(node.id, node.process).getOrigin();
     }
 
     @Test
@@ -53,17 +77,16 @@ class ReturningDiskTest {
         SimulatedNode node = cluster.getNode("node-0");
         Runnable restoreOlderCopy = node.takeImage(false);
         client.putValue("value");
-        Runnable restoreDisk = startWithEmptyDisk(node);
-        cluster.runUntilCaughtUp();
+        Runnable restoreDisk = runWithoutQuorum(node);
 
         restoreOlderCopy.run();
-        assertThat(node.raftStore.open(node.id, node.process).getOrigin()).isEqualTo(Origin.LOST_WRITES);
+        assertThat(readOrigin(node)).isEqualTo(Origin.LOST_WRITES);
         restoreDisk.run();
-        assertThat(node.raftStore.open(node.id, node.process).getOrigin()).isEqualTo(Origin.INTACT);
-        node.start();
+        assertThat(readOrigin(node)).isEqualTo(Origin.INTACT);
+        cluster.nodes.forEach(SimulatedNode::start);
         cluster.runUntilConverged(3);
         restoreDisk.run();
-        assertThat(node.raftStore.open(node.id, node.process).getOrigin()).isEqualTo(Origin.LOST_WRITES);
+        assertThat(readOrigin(node)).isEqualTo(Origin.LOST_WRITES);
     }
 
     @Test
@@ -73,12 +96,55 @@ class ReturningDiskTest {
         client.putValue("value");
         cluster.simulation.runFor(Duration.ofSeconds(2));
         restoreMachine.run();
-        Runnable restoreDisk = startWithEmptyDisk(node);
+
+        runWithoutQuorum(node).run();
+
+        assertThat(readOrigin(node)).isEqualTo(Origin.LOST_WRITES);
+    }
+
+    @Test
+    void disksThatReturnAfterARecoveryDoNotFormTheOldGroup() {
+        SimulatedNode survivor = cluster.getNode("node-0");
+        List<SimulatedNode> others = cluster.getNodesExcept(survivor);
+        client.putValue("old");
+        List<Runnable> diskRestores =
+                others.stream().map(this::startWithEmptyDisk).toList();
+        cluster.simulation.runFor(Duration.ofSeconds(15));
+        recoverTablets();
         cluster.runUntilConverged(3);
+        client.putValue("new");
+        survivor.kill();
+
+        diskRestores.forEach(Runnable::run);
+        others.forEach(SimulatedNode::start);
+
+        assertThatThrownBy(new SimulatedClient(cluster, "new")::getValue).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "one group's new endpoint discards the former store of all groups",
+            withExceptions = KnownIssue.class)
+    void returningDiskKeepsGroupThatHadNoQuorum() {
+        SimulatedCluster large = new SimulatedCluster(1, 4);
+        TabletMap map = large.runUntilConverged(3);
+        List<String> placementIds = map.getTablet(TabletMap.PLACEMENT_GROUP_ID).getReplicas();
+        Map<Boolean, List<SimulatedNode>> replicasByPlacement =
+                map.getTablet(SimulatedCluster.METADATA_GROUP_ID).getReplicas().stream()
+                        .map(large::getNode)
+                        .collect(Collectors.partitioningBy(node -> placementIds.contains(node.id)));
+        SimulatedNode node = replicasByPlacement.get(true).getFirst();
+        large.client.putValue("value");
+        replicasByPlacement.get(false).getFirst().kill();
+        Runnable restoreDisk = startWithEmptyDisk(node);
+        large.simulation.runFor(Duration.ofSeconds(6));
 
         restoreDisk.run();
+        node.start();
 
-        assertThat(node.raftStore.open(node.id, node.process).getOrigin()).isEqualTo(Origin.LOST_WRITES);
+        assertFixed(
+                "metadata tablet 1 was unavailable",
+                () -> assertThatCode(large.client::getValue).doesNotThrowAnyException());
     }
 
     @Test
