@@ -357,6 +357,23 @@ class BackupGuardTest extends BackupTestBase {
     }
 
     @Test
+    void noCommandSilentlyOmitsOneOfTwoRepositoriesWithOneId() throws Exception {
+        otherCluster.setClusterVersion(2);
+        for (String name : List.of("d/first", "d/second")) {
+            otherCluster.getApi().createRepository(new RepositoryName(name), null, Map.of("id", "1".repeat(32)));
+        }
+        String expected = "d/first and d/second have the same ID";
+
+        assertThat(otherCluster.execute("backup", "create", outputDirectory).expectFailure())
+                .contains(expected);
+        assertThat(otherCluster.execute("export", directory.resolve("export")).expectFailure())
+                .contains(expected);
+        Execution verify = otherCluster.execute("verify");
+        verify.expectFailure();
+        assertThat(verify.output()).contains("d/first: not verified", expected, "Pools checked: 1.");
+    }
+
+    @Test
     void commandsRetryTheRequestsThatPrecedeTheirTransfers() throws Exception {
         Set<String> refusedTargets = ConcurrentHashMap.newKeySet();
         try (LoadBalancer proxy = LoadBalancer.intercept(cluster.getFrontend(), exchange -> {

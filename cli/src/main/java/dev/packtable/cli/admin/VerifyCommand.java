@@ -45,7 +45,7 @@ public final class VerifyCommand implements Callable<Integer> {
         ApiClient client = new ApiClient(endpoint.resolveEndpoint());
         if (requestedNames.isEmpty()) {
             RepositoryLister lister = openLister(client);
-            verifyRepositories(client, () -> lister.listNamesById(""));
+            verifyRepositories(client, () -> lister.listNamesById("", this::reportFailure));
         } else {
             verifyRepositories(client, () -> resolveRequestedNames(client));
         }

@@ -3,12 +3,15 @@ package dev.packtable.cli.transfer;
 import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.RequestException;
 import dev.packtable.cli.client.TransferRecord;
+import dev.packtable.cli.support.CommandException;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,13 +77,37 @@ public final class RepositoryLister {
 
     /** Returns every repository that has a name with {@code prefix} throughout the call. A name may be outdated. */
     public Map<String, RepositoryName> listNamesById(String prefix) throws IOException, InterruptedException {
-        Map<String, RepositoryName> nameById =
-                LiveRepositories.read(api, prefix).nameById();
+        return listNamesById(prefix, (_, reason) -> {
+            throw new CommandException(reason);
+        });
+    }
+
+    /** Passes each repository that is omitted because another one has its ID to {@code onOmission}, with the reason. */
+    public Map<String, RepositoryName> listNamesById(String prefix, BiConsumer<RepositoryName, String> onOmission)
+            throws IOException, InterruptedException {
+        LiveRepositories live = LiveRepositories.read(api, prefix);
+        Map<String, RepositoryName> nameById = live.nameById();
+        for (Map.Entry<RepositoryName, String> omitted : live.idByOmittedName().entrySet()) {
+            RepositoryName name = omitted.getKey();
+            String id = omitted.getValue();
+            RepositoryName otherName = Objects.requireNonNull(nameById.get(id));
+            // A repository that is being renamed is listed twice too, but has one name at a time.
+            if (hasId(name, id) && hasId(otherName, id) && hasId(name, id)) {
+                onOmission.accept(
+                        name,
+                        "repositories " + name + " and " + otherName
+                                + " have the same ID; replace one with a fork of it");
+            }
+        }
         readNewEvents();
         nameById.putAll(updatedNameById);
         nameById.values().removeIf(name -> name.isStaging() || !name.value().startsWith(prefix));
         updatedNameById.clear();
         return nameById;
+    }
+
+    private boolean hasId(RepositoryName name, String id) throws IOException, InterruptedException {
+        return api.findRepository(name).map(ApiClient::getId).equals(Optional.of(id));
     }
 
     private void readNewEvents() throws IOException, InterruptedException {
