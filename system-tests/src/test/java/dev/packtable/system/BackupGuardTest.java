@@ -3,6 +3,7 @@ package dev.packtable.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.Endpoint;
 import dev.packtable.cli.client.Git;
@@ -371,6 +372,21 @@ class BackupGuardTest extends BackupTestBase {
         Execution verify = otherCluster.execute("verify");
         verify.expectFailure();
         assertThat(verify.output()).contains("d/first: not verified", expected, "Pools checked: 1.");
+    }
+
+    @Test
+    void restoreHidesTheRefsOfARepositoryWithUnconfirmedSettings() throws Exception {
+        Runnable recovery = cluster.createRollback();
+        cluster.updateRepository("a/app", Map.of("hidden_ref_prefixes", List.of("refs/pull/")));
+        recovery.run();
+        createSnapshot();
+
+        otherCluster.run("backup", "restore", outputDirectory, "a/app");
+
+        assertThat(otherCluster.getRepository("a/app").get("hidden_ref_prefixes"))
+                .map(JsonNode::asText)
+                .containsExactly("refs/");
+        upstream.assertMirroredBy(otherCluster.getGitUrl("a/app"));
     }
 
     @Test

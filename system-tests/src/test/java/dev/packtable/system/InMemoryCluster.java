@@ -137,6 +137,11 @@ final class InMemoryCluster implements AutoCloseable {
                         .toArray());
     }
 
+    /** Returns an action that recovers the metadata to its present state. */
+    Runnable createRollback() {
+        return metadata.createRollback();
+    }
+
     void setClusterVersion(int clusterVersion) {
         metadata.setClusterVersion(clusterVersion);
     }

@@ -9,6 +9,7 @@ import dev.packtable.store.RepositoryName;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.eclipse.jgit.lib.Constants;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,10 @@ public record SourceRepository(
                             "protected_ref_prefixes",
                             "max_size_bytes");
             DefaultBranch.parse(description).toFields().forEach(settings::put);
+            if (description.path("has_unconfirmed_settings").asBoolean()) {
+                // A recovery may have removed prefixes, and only a recovery can set that mark.
+                settings.withArrayProperty("hidden_ref_prefixes").add(Constants.R_REFS);
+            }
             return settings;
         }
     }
