@@ -10,7 +10,7 @@
 **A failed run.** The first version wrote a derived field into the history, so the audit of seeds 41021 to 41027 could not read it and
 cloned nothing. The model learns the result of a rename or fork with an unknown outcome from those clones. Six seeds then had
 violations of backups or listings. One was traced to such a rename, and the others were not traced. Seeds 41031 to 41034 passed
-with the audit repaired.
+with the audit repaired, and so did 41021 to 41027, ten clusters at a time.
 
 **What it found.** In four of the seven seeds, the client abandoned a GC or compaction after 60 s. The load average was 400 on 32 cores.
 The front end's log of one seed shows such calls still running after over 100 s. Thread dumps of a later run showed requests in `Lease.acquire`, which

@@ -15,6 +15,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.layout.TestPack;
 import dev.packtable.store.maintenance.TestMaintenance;
+import dev.packtable.table.KnownIssue;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.ByteArrayInputStream;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Maintenance beside a push whose policy reads its quarantine. */
 class QuarantineTest {
@@ -80,6 +82,28 @@ class QuarantineTest {
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(6);
         TestMaintenance.collectIfDue(fixture, fixture.getMemberId(UPSTREAM).pool());
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "GC cannot tell a failed front end from a slow callback", withExceptions = KnownIssue.class)
+    void gcRemovesObjectsOfAPushThatFailedInItsCallback() throws IOException {
+        ObjectId child = history.createCommit(Map.of("c", "c"), topic);
+        PushPolicy failsWithoutClosing = push -> {
+            assertThat(push.quarantine().get()).isPresent();
+            return Map.of(NEW_BRANCH, "no");
+        };
+        var command = new RefCommand(NEW_BRANCH, ObjectId.zeroId(), child);
+        fixture.store
+                .open(UPSTREAM)
+                .push(
+                        new PushRequest(List.of(command), false, /* isAdmin= */ true, failsWithoutClosing, "test"),
+                        new ByteArrayInputStream(history.createThinPack(List.of(child), List.of(topic))),
+                        ProgressListener.NONE);
+
+        collectTopic();
+
+        KnownIssue.assertFixed(
+                "but was: 6", () -> assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3));
     }
 
     @Test
