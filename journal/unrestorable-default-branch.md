@@ -9,6 +9,9 @@ repository failed with 400. So did one whose default branch had over 1,000 chara
 
 **Fix:** With `default_branch_base64`, `PATCH` accepts any valid branch. Import and restore send that field for such names.
 
+**Regression:** The bytes in an export's `packtable.json` then overrode a `HEAD` that had been changed since. The reader now drops them
+(`everyTransferKeepsDefaultBranchThatIsNotUtf8`).
+
 **Cost:** None.
 
 **Test:** `BackupGuardTest.restoreKeepsDefaultBranchThatOnlyAPushCanChoose`

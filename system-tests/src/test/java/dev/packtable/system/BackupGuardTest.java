@@ -338,6 +338,12 @@ class BackupGuardTest extends BackupTestBase {
         otherCluster.run("export", directory.resolve("export"));
 
         assertThat(directory.resolve("export/d/latin.git/HEAD")).hasSameBinaryContentAs(source.resolve("HEAD"));
+
+        Files.writeString(directory.resolve("export/d/latin.git/HEAD"), "ref: " + MAIN + "\n");
+        otherCluster.deleteRepository("d/latin");
+        otherCluster.run("import", directory.resolve("export"));
+        assertThat(otherCluster.getRepository("d/latin").get("default_branch").asText())
+                .isEqualTo("main");
     }
 
     @Test

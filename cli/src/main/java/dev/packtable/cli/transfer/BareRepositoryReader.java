@@ -48,6 +48,7 @@ record BareRepositoryReader(Path directory, @Nullable String expectedId) impleme
         requireReadableRefDirectories();
         ObjectNode description =
                 metadata.isPresent() ? metadata.get().repository().deepCopy() : readRefRestrictions(git, refs.keySet());
+        description.remove(DefaultBranch.BASE64_FIELD);
         git.findHeadBranch()
                 .map(DefaultBranch::new)
                 .orElseThrow(() -> new CommandException("its HEAD is detached; point it to the default branch"))
