@@ -96,8 +96,9 @@ final class SshMultiplexingTest extends FrontendTestBase {
 
         clone.destroyForcibly().waitFor();
 
-        waitUntil(() -> frontend.readGauge("packtable.requests.active") == 0);
+        // An idle master can delay the close of the channel until its next event, which this command provides.
         assertListsRefs(startUploadPack());
+        waitUntil(() -> frontend.readGauge("packtable.requests.active") == 0);
         assertThat(master.isAlive()).isTrue();
     }
 

@@ -10,12 +10,17 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.util.QuotedString;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A short run of {@code packtable-bench chaos}. docs/guarantees.md has the command for the full one. */
+@Tag("exclusive")
 class ChaosTest {
+    /** Below the ranges of {@link TestCluster}, whose shared cluster can still be stopping. */
+    private static final int BASE_PORT = 11_000;
+
     @Test
     void promisesHoldUnderFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path home) throws IOException {
 
@@ -28,6 +33,7 @@ class ChaosTest {
                 "--packtable=" + writeLauncher(home),
                 "--output-dir=" + home,
                 "--faults=PARTITION,PAUSE_NODE,LOSE_ONLY_REACHABLE_NODE",
+                "--base-port=" + BASE_PORT,
                 "--storage-nodes=3",
                 "--frontends=2",
                 "--min-pushes=10",
