@@ -99,6 +99,7 @@ final class SshMultiplexingTest extends FrontendTestBase {
         // An idle master can delay the close of the channel until its next event, which this command provides.
         assertListsRefs(startUploadPack());
         waitUntil(() -> frontend.readGauge("packtable.requests.active") == 0);
+        assertListsRefs(startUploadPack());
         assertThat(master.isAlive()).isTrue();
     }
 

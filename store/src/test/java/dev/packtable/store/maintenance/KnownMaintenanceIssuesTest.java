@@ -91,6 +91,29 @@ class KnownMaintenanceIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
+    void salvageKeepsInheritedRefsAfterTheParentClearedItsLog() throws IOException {
+        pushTags(UPSTREAM, 70);
+        fixture.store.fork(UPSTREAM, FORK);
+        fixture.store.open(UPSTREAM).clearRefLog();
+        RepositoryState upstream = RepositoryState.read(fixture.createPools(), fixture.getMemberId(UPSTREAM))
+                .orElseThrow();
+        ChunkAddress.listKeys(ChunkAddress.listParts(
+                        upstream.getRecord().getSharedRefs().getLayers(0)))
+                .forEach(fixture.chunks.getValues()::remove);
+
+        salvagePool();
+
+        try (RepositoryStore store = fixture.createColdStore()) {
+            assertFixed(
+                    "[inherited tags]",
+                    () -> assertThat(store.open(FORK).listRefs("refs/tags/", ""))
+                            .as("inherited tags")
+                            .hasSize(70));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
     void salvageKeepsRefsThatAreInNoLog() throws IOException {
         // As in an import, whose ref updates have no events.
         RepositoryName stagingName = new RepositoryName("_import/" + UUID.randomUUID() + "." + UUID.randomUUID());
@@ -137,7 +160,7 @@ class KnownMaintenanceIssuesTest {
                 base);
         fixture.push(UPSTREAM, MAIN, tip);
 
-        assertFixed("objects exceed the limit", () -> runWithSmallHeap(DETACH));
+        assertFixed("use a front end with a larger memory_limit", () -> runWithSmallHeap(DETACH));
     }
 
     private void runWithSmallHeap(MaintenanceTask task) {
