@@ -6,5 +6,5 @@
 - **Cause:** `HttpURLConnection` resends any request whose body it has buffered.
 - **Fix:** Locking and unlocking stream their bodies, and get 504 without an answer. Pre-receive, SSH authorization and the other
   LFS calls only ask a question, and are still resent once, as documented.
-- **Cost:** In that mode the JDK discards a 401, so the client gets 504 if the LFS server refuses the front end's token.
+- **Cost:** In that mode the JDK discards the body of a 401. The status was thought to become 504, but `passesOnStatusOfLfsServer` shows that it arrives.
 - **Test:** `DelegationTest.resendsOnlyIdempotentLfsCall`.

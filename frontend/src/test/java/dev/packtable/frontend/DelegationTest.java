@@ -32,6 +32,7 @@ final class DelegationTest extends FrontendTestBase {
     private final List<ForgeRequest> requests = new CopyOnWriteArrayList<>();
     private HttpServer forge;
     private volatile boolean isAnswerLost;
+    private volatile int responseStatus = 200;
     private volatile String responseBody = "{}";
     private volatile CompletableFuture<Void> responseEnd = CompletableFuture.completedFuture(null);
 
@@ -45,7 +46,7 @@ final class DelegationTest extends FrontendTestBase {
             if (isAnswerLost) {
                 throw new IOException("closes the connection");
             }
-            exchange.sendResponseHeaders(200, 0);
+            exchange.sendResponseHeaders(responseStatus, 0);
             exchange.getResponseBody().write(responseBody.replace('\'', '"').getBytes(UTF_8));
             exchange.getResponseBody().flush();
             responseEnd.join();
@@ -95,6 +96,16 @@ final class DelegationTest extends FrontendTestBase {
         response.assertStatus(expectedStatus);
         isAnswerLost = false;
         postLfsCall(ADMIN_TOKEN, path, "{}").assertStatus(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"locks,401", "locks/7/unlock,401", "locks,407", "locks,307", "locks/verify,401"})
+    void passesOnStatusOfLfsServer(String path, int status) throws Exception {
+        responseStatus = status;
+
+        assertThat(postLfsCall(ADMIN_TOKEN, path, "{}").getStatus()).isEqualTo(status);
+
+        assertThat(requests).hasSize(1);
     }
 
     @Test
