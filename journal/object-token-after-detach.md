@@ -30,8 +30,8 @@
 
 - One more metadata read for each read with the token and for each GC that finds garbage. Before version 3, one more for each callback.
   None was timed.
-- After a front end fails during a callback, GC keeps that push's objects for up to 30 s. If the repository is detached before its next
-  push, the cell stays until its pool is deleted.
+- After a front end fails during a callback, an automatic GC keeps that push's objects for up to 30 s, and a requested one
+  [waits](gc-after-failed-callback.md).
 - A front end whose clock is wrong by 30 s does not keep the objects, and the token's reads then get 503.
 
 The token does not follow a rename. The write then gets 503. It used to commit if the repository had its name back when the callback
@@ -42,8 +42,7 @@ answered, so a request now also compares the time at which the repository took i
 
 ## The simulation
 
-Four of about 2,800 seeds failed after the fix, and two checks were changed.
+Four of about 2,800 seeds failed after the fix, and one check stays changed.
 
 - Seeds 760 and 2305 had the 503 after a detach before version 3. It is now accepted only for a push that had the short ID and whose pool changed.
-- In seeds 1838 and 2772, the last GC kept the objects of a quarantine that a failed push had left. That check now waits for such a cell to expire. GC cannot
-  tell it from that of a running callback. Waiting for the cell would block a GC that a callback requests, and renewing it like a lease was not built.
+- In seeds 1838 and 2772, the last GC kept the objects of a quarantine that a failed push had left. That was [a bug](gc-after-failed-callback.md), and the check is unchanged again.

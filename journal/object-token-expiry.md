@@ -7,18 +7,27 @@
   the callback.
 - **Fix:** The token expires 10 to 11 s after the callback starts.
 - **A mistake:** An expired token then got 401, although one whose callback has ended gets 404. Both now get 404.
-- **Limit:** No fix is possible for the time until it expires. Take two runs in which the push's front end is cut off from the
-  cluster, and in only one of which the forge has answered. Every other process sees the same in both, but the token must work
-  in the one and fail in the other. Heartbeats would shorten the time, and refuse valid reads whenever that front end pauses.
 - **Cost:** A front end whose clock is ahead by N seconds accepts the token for N seconds less.
 - **Tests:** `PreReceiveTest.objectTokenExpiresWithCallbackTimeout` and `expiredObjectTokenFindsNoRepository`.
 
-## Checked again
+## The second fix
 
-Another model checked the limit against the code. The argument holds only if the token must work while the push's front end is cut off. A read could
-instead get 503 unless that front end confirms it, which would be exact and need no clock. That was not built. Front ends talk only through the table, so
-each read would take two metadata writes, and each callback would poll. A callback that makes many reads in its 10 s would then time out.
+The token still worked until it expired. That was first thought to be unavoidable: if the push's front end is cut off, no other process can tell
+whether the forge has answered. A model's review noted that the read can then be refused.
 
-Two cheaper changes gain nothing. A deletion that fails for lack of a quorum has already been retried for `cluster.request_timeout`, 15 s by default, so
-the token has expired before a retry in the background. A list of closed quarantines in memory would pass `objectTokenEndsWithAFailedFrontend`,
-and change nothing on any other front end.
+From cluster version 3, a read puts a request cell, and waits until the push's front end has copied that cell's version, or a later one, into a
+confirmation cell. That front end polls the request, and checks after each poll that its callback is still running. So a read succeeds only if the
+callback was running at some instant during it, and no clock decides that. Without a confirmation in 10 s, it gets 503. A waiting read holds no
+slot. A front end whose deletion of the cell fails repeats it in the background, so that waiting reads get 404 sooner.
+
+| Option | Why not |
+| --- | --- |
+| A lease that the front end renews | The token would outlive a crash by the lease's duration, and depend on clocks. |
+| The front end deletes each request to confirm it | A tablet recovery that undoes the request would look like a confirmation. |
+| A list of closed quarantines in memory | It changes nothing on any other front end. |
+
+- **Cost:** Each read takes one metadata write, shares a second one with concurrent reads, and polls at a quarter of the time that it has waited,
+  from 1 to 50 ms. Each callback polls likewise, about 220 times in 10 idle seconds. A callback can make fewer sequential reads before its
+  timeout, and they wait while the push's front end pauses. There is one new kind of cell.
+- **Limit:** Front ends of 0.2.0 neither ask nor confirm, so only the expiry applies before finalization.
+- **Tests:** `QuarantineTest.quarantineOfCrashedInstanceIsUnreadable`, `PreReceiveTest.objectTokenEndsWithAFailedFrontend` and `tokenReadsInParallel`.

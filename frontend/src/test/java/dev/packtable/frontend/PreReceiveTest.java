@@ -17,7 +17,6 @@ import dev.packtable.store.PushPolicy;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RepositoryName;
-import dev.packtable.table.KnownIssue;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import java.io.IOException;
@@ -25,6 +24,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +40,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class PreReceiveTest extends FrontendTestBase {
     private HttpServer forge;
@@ -219,9 +218,7 @@ final class PreReceiveTest extends FrontendTestBase {
         responses.getFirst().assertStatus(404);
     }
 
-    /** A front end whose writes fail leaves its quarantine behind, as a crashed one does. */
     @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
     void objectTokenEndsWithAFailedFrontend() throws Exception {
         inspection = () -> {
             frontend.storeMetadataInterceptor.injectFailure("write", new UnavailableException("no quorum"));
@@ -232,7 +229,22 @@ final class PreReceiveTest extends FrontendTestBase {
 
         var response = frontend.callApi(getObjectToken(), "GET", APP + "/-/objects/" + tipId, "");
 
-        KnownIssue.assertFixed("but was: 200", () -> response.assertStatus(404));
+        response.assertStatus(404);
+    }
+
+    @Test
+    void tokenReadsInParallel() throws Exception {
+        List<String> answers = new CopyOnWriteArrayList<>();
+        Callable<Boolean> read = () -> answers.add(readFile(getObjectToken(), tipId, "README"));
+        inspection = () -> {
+            try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+                return clients.invokeAll(Collections.nCopies(20, read));
+            }
+        };
+
+        createTopicBranch().assertStatus(200);
+
+        assertThat(answers).hasSize(20).containsOnly("first\n");
     }
 
     @Test

@@ -98,7 +98,7 @@ public interface Repository {
 
     /**
      * Returns this repository with the objects of a pending push added to {@link #findObjects}, or nothing unless that
-     * push's {@link PendingPush.Quarantine} is open.
+     * push's {@link PendingPush.Quarantine} is open. Waits for the instance of the push to confirm that.
      */
     Optional<Repository> openQuarantine(String quarantineId);
 

@@ -17,7 +17,7 @@ final class PausedOperation implements AutoCloseable {
     /** Returns when the operation has made {@code step} calls, or has finished with fewer. */
     PausedOperation(StoreFixture fixture, int step, Operation operation) {
         store = fixture.createHookedStore(() -> {
-            if (callCount.getAndIncrement() >= step) {
+            if (!isAnsweringProbes() && callCount.getAndIncrement() >= step) {
                 isPaused.complete(true);
                 if (!shouldContinue.join()) {
                     throw new UnavailableException("the process was killed");
@@ -33,6 +33,12 @@ final class PausedOperation implements AutoCloseable {
             }
         });
         isPaused.join();
+    }
+
+    /** That background task polls, so its calls have no fixed position among the steps. */
+    private static boolean isAnsweringProbes() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("confirmUntilClosed")));
     }
 
     boolean wasPaused() {

@@ -15,23 +15,33 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.layout.TestPack;
 import dev.packtable.store.maintenance.TestMaintenance;
-import dev.packtable.table.KnownIssue;
+import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.repository.TableRepositoryStore;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.table.UnavailableException;
+import dev.packtable.table.VersionedCell;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Maintenance beside a push whose policy reads its quarantine. */
 class QuarantineTest {
@@ -84,26 +94,51 @@ class QuarantineTest {
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void gcRemovesObjectsOfAPushThatFailedInItsCallback(int clusterVersion) throws IOException {
+        ((InMemoryMetadataTable) fixture.tables.metadata()).setClusterVersion(clusterVersion);
+        crashDuringCallback(new SystemRuntime(fixture.metrics));
+        deleteTopic();
+
+        try (RepositoryStore store = createStore(fixture.tables, createRuntime(Duration.ZERO))) {
+            store.runMaintenance(UPSTREAM, Set.of(GC), ProgressListener.NONE);
+        }
+
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
+    }
+
     @Test
-    @ExpectedToFail(value = "GC cannot tell a failed front end from a slow callback", withExceptions = KnownIssue.class)
-    void gcRemovesObjectsOfAPushThatFailedInItsCallback() throws IOException {
-        ObjectId child = history.createCommit(Map.of("c", "c"), topic);
-        PushPolicy failsWithoutClosing = push -> {
-            assertThat(push.quarantine().get()).isPresent();
-            return Map.of(NEW_BRANCH, "no");
-        };
-        var command = new RefCommand(NEW_BRANCH, ObjectId.zeroId(), child);
-        fixture.store
-                .open(UPSTREAM)
-                .push(
-                        new PushRequest(List.of(command), false, /* isAdmin= */ true, failsWithoutClosing, "test"),
-                        new ByteArrayInputStream(history.createThinPack(List.of(child), List.of(topic))),
-                        ProgressListener.NONE);
+    void quarantineOfCrashedInstanceIsUnreadable() {
+        String id = crashDuringCallback(new SystemRuntime(fixture.metrics));
 
-        collectTopic();
+        try (RepositoryStore store = createStore(fixture.tables, createRuntime(Duration.ZERO))) {
+            assertThatThrownBy(() -> store.open(UPSTREAM).openQuarantine(id))
+                    .isInstanceOf(UnavailableException.class)
+                    .hasMessage("the front end of the push does not answer");
+        }
+    }
 
-        KnownIssue.assertFixed(
-                "but was: 6", () -> assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3));
+    @Test
+    void closedQuarantineLeavesNoCell() throws IOException {
+        pushTip(fixture.store, id -> assertReadable(id, tip));
+
+        assertThat(listQuarantineCells(fixture.getMemberId(UPSTREAM).pool())).isEmpty();
+    }
+
+    @Test
+    void sweepDeletesOnlyOldCellOfDetachedRepository() throws IOException {
+        PoolId oldPool = fixture.getMemberId(UPSTREAM).pool();
+        fixture.store.fork(UPSTREAM, StoreFixture.FORK, _ -> {}, settings -> settings, null);
+        crashDuringCallback(new SystemRuntime(fixture.metrics));
+        List<VersionedCell> recentCells = listQuarantineCells(oldPool);
+        crashDuringCallback(createRuntime(Duration.ofHours(-1)));
+        fixture.runMaintenance(UPSTREAM, DETACH);
+        fixture.runMaintenance(StoreFixture.FORK, MaintenanceTask.COMPACT);
+
+        TestMaintenance.sweepTwice(fixture);
+
+        assertThat(listQuarantineCells(oldPool)).hasSize(1).isEqualTo(recentCells);
     }
 
     @Test
@@ -216,6 +251,58 @@ class QuarantineTest {
             fixture.assertCloneIsExact(UPSTREAM);
         }
         assertThat(readCount).isGreaterThan(5);
+    }
+
+    /** Returns the ID of a quarantine that borrows {@link #topic}, and whose instance reaches no table any more. */
+    private String crashDuringCallback(StoreRuntime runtime) {
+        AtomicReference<String> quarantineId = new AtomicReference<>();
+        Tables tables = fixture.createHookedTables(() -> {
+            if (quarantineId.get() != null) {
+                throw new UnavailableException("the process was killed");
+            }
+        });
+        try (RepositoryStore store = createStore(tables, runtime)) {
+            ObjectId child = assertDoesNotThrow(() -> history.createCommit(Map.of("c", "c"), topic));
+            assertThatThrownBy(() -> push(
+                            store.open(UPSTREAM),
+                            child,
+                            history.createThinPack(List.of(child), List.of(topic)),
+                            Map.of(),
+                            quarantineId::set))
+                    .hasMessage("the process was killed");
+        }
+        return quarantineId.get();
+    }
+
+    private RepositoryStore createStore(Tables tables, StoreRuntime runtime) {
+        return new TableRepositoryStore(tables, StoreFixture.createOptions(directory, false), runtime);
+    }
+
+    /** Returns a runtime whose clocks start at {@code clockOffset}, and skip 3 s at each wait with a timeout. */
+    private StoreRuntime createRuntime(Duration clockOffset) {
+        StoreRuntime runtime = new SystemRuntime(fixture.metrics);
+        AtomicLong offsetMillis = new AtomicLong(clockOffset.toMillis());
+        return (StoreRuntime) Proxy.newProxyInstance(
+                StoreRuntime.class.getClassLoader(),
+                new Class<?>[] {StoreRuntime.class},
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "getEpochMillis" -> runtime.getEpochMillis() + offsetMillis.get();
+                    case "getMonotonicNanos" ->
+                        runtime.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(offsetMillis.get());
+                    default -> {
+                        if (method.getName().equals("await") && arguments.length == 2) {
+                            offsetMillis.addAndGet(3_000);
+                        }
+                        yield method.invoke(runtime, arguments);
+                    }
+                });
+    }
+
+    private List<VersionedCell> listQuarantineCells(PoolId pool) {
+        return fixture.createPools()
+                .getMetadata()
+                .read(pool, PoolCell.QUARANTINE.createQuery(), PoolCell.QUARANTINE_PROBE.createQuery())
+                .listAll();
     }
 
     private void resetFixture() throws IOException {

@@ -90,11 +90,14 @@ public final class StoreFixture {
 
     /** Returns a store that runs {@code hook} before each call to a table. */
     public RepositoryStore createHookedStore(Runnable hook) {
-        Tables hooked = new Tables(
+        return createStore(createHookedTables(hook), false, ObjectHasher.SHA_1);
+    }
+
+    Tables createHookedTables(Runnable hook) {
+        return new Tables(
                 addHook(ContentTable.class, chunks, hook),
                 addHook(ContentTable.class, objectIndex, hook),
                 addHook(MetadataTable.class, tables.metadata(), hook));
-        return createStore(hooked, false, ObjectHasher.SHA_1);
     }
 
     /** Pushes a thin pack as a client that has all of the repository's refs, and expects success. */

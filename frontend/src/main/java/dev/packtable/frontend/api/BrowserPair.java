@@ -1,7 +1,9 @@
 package dev.packtable.frontend.api;
 
 import dev.packtable.frontend.access.RepositoryAccess;
+import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.browse.RepositoryBrowser;
+import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 
 /** The repository of a request, and the {@code source} in which its {@code revision} is resolved: by default the same. */
@@ -18,6 +20,14 @@ record BrowserPair(RepositoryBrowser target, RepositoryBrowser source, Repositor
     }
 
     private static RepositoryBrowser openBrowser(ApiCall call, RepositoryAccess access, RepositoryName name) {
-        return new RepositoryBrowser(access.openBrowsable(call.grant(), name), call.grant());
+        boolean waitsForPush = call.grant().quarantineId() != null;
+        if (waitsForPush) {
+            call.permit().releaseSlot();
+        }
+        Repository repository = access.openBrowsable(call.grant(), name);
+        if (waitsForPush) {
+            call.acquireSlot(Workload.CALLBACK);
+        }
+        return new RepositoryBrowser(repository, call.grant());
     }
 }

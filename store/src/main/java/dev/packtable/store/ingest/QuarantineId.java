@@ -34,6 +34,10 @@ record QuarantineId(long epochMillis, long nonce, MemberId member, ByteString cr
                 bytes.substring(SHORT_FORM_BYTES + member.toBytes().size()));
     }
 
+    static boolean isShortForm(String text) {
+        return text.length() == 2 * SHORT_FORM_BYTES;
+    }
+
     String format(boolean isShortForm) {
         ByteString shortForm = Codecs.encodeLongs(epochMillis, nonce);
         ByteString bytes =

@@ -19,10 +19,7 @@ import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.support.Codecs;
-import dev.packtable.table.KeyRange;
-import dev.packtable.table.Mutation;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,10 +36,6 @@ import org.roaringbitmap.RoaringBitmap;
 record QuarantineWriter(RepositoryState state, SpooledPack pack, RoaringBitmap duplicates) {
     private static final int MAX_ENTRY_COUNT = 100_000;
     private static final int MAX_PAYLOAD_BYTES = 256 << 20;
-    private static final int MIN_CLUSTER_VERSION_OF_LONG_ID = 3;
-
-    /** The age at which the cell of a front end that has died is deleted by the next push. */
-    private static final Duration MAX_AGE = Duration.ofMinutes(10);
 
     /** The snapshot of the push became stale before its policy had a quarantine, so the next attempt applies the policy. */
     static final class ConflictException extends RuntimeException {
@@ -109,7 +102,7 @@ record QuarantineWriter(RepositoryState state, SpooledPack pack, RoaringBitmap d
     }
 
     /** Like a commit, this write either precedes the second mark of a GC or records a rescue. */
-    private Handle writeCell(StoredValue value, RoaringBitmap reachable) {
+    private QuarantineHandle writeCell(StoredValue value, RoaringBitmap reachable) {
         RepositoryState current = state;
         for (Backoff backoff = new Backoff(pack.getRuntime(), "the push"); ; backoff.awaitRetry()) {
             QuarantineId id = new QuarantineId(
@@ -125,8 +118,7 @@ record QuarantineWriter(RepositoryState state, SpooledPack pack, RoaringBitmap d
                 write.add(PoolCell.GARBAGE.createPut(ByteString.EMPTY));
             }
             if (write.tryCommit()) {
-                return new Handle(
-                        state, id, state.getPool().getMetadata().getClusterVersion() < MIN_CLUSTER_VERSION_OF_LONG_ID);
+                return QuarantineHandle.open(state, id);
             }
             current = current.refresh();
             RoaringBitmap removed = RoaringBitmap.andNot(
@@ -154,31 +146,5 @@ record QuarantineWriter(RepositoryState state, SpooledPack pack, RoaringBitmap d
 
     private int getBaseNumber(int entry) {
         return SpooledPack.toNumber(pack.getBaseKey(entry));
-    }
-
-    private record Handle(RepositoryState state, QuarantineId id, boolean hasShortId)
-            implements PendingPush.Quarantine {
-        @Override
-        public String getId() {
-            return id.format(hasShortId);
-        }
-
-        @Override
-        public void close() {
-            long member = state.getId().member();
-            KeyRange abandoned = new KeyRange(
-                    PoolCell.QUARANTINE.getKey(member),
-                    PoolCell.QUARANTINE.getKey(member, Math.max(0, id.epochMillis() - MAX_AGE.toMillis())));
-            state.getPool()
-                    .getMetadata()
-                    .write(
-                            state.getId().pool(),
-                            List.of(),
-                            List.of(Mutation.deleteKey(id.getKey()), Mutation.deleteRange(abandoned)));
-            if (hasShortId) {
-                // After a detach, a short ID opens nothing. This then throws, so that the verdict is not used.
-                state.refresh();
-            }
-        }
     }
 }

@@ -19,6 +19,7 @@ import dev.packtable.table.RangeQuery;
 import dev.packtable.table.UnavailableException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,12 @@ import org.roaringbitmap.RoaringBitmap;
  * so nothing else can find them. Thread-safe.
  */
 public final class QuarantinedPack implements DeltaSource {
+    /** The age from which the cells of a quarantine are deleted, since its front end has failed. */
+    public static final Duration MAX_CELL_AGE = Duration.ofMinutes(10);
+
+    /** A callback that waits this long for one read has timed out. */
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
+
     private final Pool pool;
     private final Index index;
 
@@ -55,7 +62,19 @@ public final class QuarantinedPack implements DeltaSource {
                 .read(id.member().pool(), RangeQuery.ofKey(id.getKey()))
                 .flatMap(read -> read.cells()
                         .find(PoolCell.QUARANTINE, id.member().member(), id.epochMillis(), id.nonce())
+                        // The owner of a short ID may be of a release that answers no probe.
+                        .filter(cell -> QuarantineId.isShortForm(text) || isConfirmed(read.pool(), id))
                         .map(cell -> open(read.pool(), PoolCell.QUARANTINE.decode(cell))));
+    }
+
+    private static boolean isConfirmed(Pool pool, QuarantineId id) {
+        // A long ID proves the cluster version, which this process may learn later.
+        return switch (new QuarantineProbe(pool, id.getKey())
+                .awaitResult(CONFIRMATION_TIMEOUT, /* mayRequest= */ true)) {
+            case CONFIRMED -> true;
+            case CLOSED -> false;
+            case TIMED_OUT -> throw new UnavailableException("the front end of the push does not answer");
+        };
     }
 
     private static QuarantinedPack open(Pool pool, StoredValue value) {

@@ -50,8 +50,8 @@ final class GarbageCollector {
         consistency = new ConsistencyCheck(pool);
     }
 
-    /** Returns the number of objects that died. */
-    int collect() {
+    /** Returns the number of objects that died. If {@code isRequested}, none is kept for a push whose front end has failed. */
+    int collect(boolean isRequested) {
         RoaringBitmap initialObjects = initialPool.listLiveNumbers();
         markMembers();
         RoaringBitmap garbage = RoaringBitmap.andNot(initialObjects, marked);
@@ -60,7 +60,7 @@ final class GarbageCollector {
             StoredValue condemned =
                     condemn(initialPool.refresh(), garbage, List.of(Mutation.deleteRange(PoolCell.RESCUE.getRange())));
             markMembers();
-            markNewObjects(initialObjects);
+            markNewObjects(initialObjects, isRequested);
             garbage.andNot(marked);
             declareDead(condemned, garbage);
         }
@@ -86,10 +86,10 @@ final class GarbageCollector {
      * An object pushed since the start stays live even if no ref reaches it, so all that it reaches must stay too. The
      * same holds for what an open quarantine needs.
      */
-    private void markNewObjects(RoaringBitmap initialObjects) {
+    private void markNewObjects(RoaringBitmap initialObjects, boolean isRequested) {
         Pool pool = initialPool.refresh();
         RoaringBitmap unmarked = RoaringBitmap.andNot(pool.listLiveNumbers(), RoaringBitmap.or(initialObjects, marked));
-        RoaringBitmap quarantined = RoaringBitmap.andNot(OpenQuarantines.readRoots(pool), marked);
+        RoaringBitmap quarantined = OpenQuarantines.readRoots(pool, marked, /* needsConfirmation= */ isRequested);
         // If the pending push is rejected, these objects need another GC.
         if (!quarantined.isEmpty()
                 && !new PoolWrite(pool)

@@ -2,11 +2,15 @@ package dev.packtable.store.maintenance;
 
 import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.ingest.QuarantineProbe;
+import dev.packtable.store.ingest.QuarantinedPack;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.proto.QuarantineRecord;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.table.Mutation;
 import dev.packtable.table.VersionedCell;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +21,9 @@ final class OpenQuarantines {
     /** Exceeds the callback's timeout. An older cell belongs to a front end that has failed. */
     private static final Duration MAX_RETENTION = Duration.ofSeconds(30);
 
+    /** Keeps one write below its size limit. */
+    private static final int MAX_CLEANUP_CELL_COUNT = 1_000;
+
     private OpenQuarantines() {}
 
     static List<VersionedCell> listCells(Pool pool) {
@@ -26,22 +33,52 @@ final class OpenQuarantines {
                 .toList();
     }
 
-    /** Returns the live objects that the quarantines borrow or have as delta bases. These can reach further objects. */
-    static RoaringBitmap readRoots(Pool pool) {
+    /**
+     * Returns the live objects outside {@code marked} that the quarantines borrow or have as delta bases. These can reach
+     * further objects. With {@code needsConfirmation}, this waits until each is confirmed, closed or expired.
+     */
+    static RoaringBitmap readRoots(Pool pool, RoaringBitmap marked, boolean needsConfirmation) {
         RoaringBitmap roots = new RoaringBitmap();
         for (VersionedCell cell : listCells(pool)) {
-            try {
-                QuarantineRecord record = Codecs.parseRecord(
-                        QuarantineRecord.parser(), pool.getChunks().readValue(PoolCell.QUARANTINE.decode(cell)));
-                roots.or(Codecs.decodeBitmap(record.getBorrowed()));
-                record.getEntriesList().stream()
-                        .filter(entry -> entry.getBaseKey() < DeltaSource.NO_BASE)
-                        .forEach(entry -> roots.add(SpooledPack.toNumber(entry.getBaseKey())));
-            } catch (StaleSnapshotException _) {
-                // The sweep has deleted this quarantine's chunks, so no callback can read it.
+            RoaringBitmap unmarked = RoaringBitmap.and(readRoots(pool, cell), pool.listLiveNumbers());
+            unmarked.andNot(marked);
+            if (!unmarked.isEmpty() && (!needsConfirmation || isConfirmed(pool, cell))) {
+                roots.or(unmarked);
             }
         }
-        return RoaringBitmap.and(roots, pool.listLiveNumbers());
+        return roots;
+    }
+
+    /** Returns the deletions of the cells that failed front ends have left, up to {@code maxVersion}. */
+    static List<Mutation> createCleanup(PoolRead read, long maxVersion) {
+        long maxEpochMillis = read.pool().getRuntime().getEpochMillis() - QuarantinedPack.MAX_CELL_AGE.toMillis();
+        return PoolCell.QUARANTINE_KINDS.stream()
+                .flatMap(kind -> read.cells().list(kind).stream())
+                .filter(cell -> cell.version() <= maxVersion && parseEpochMillis(cell) < maxEpochMillis)
+                .limit(MAX_CLEANUP_CELL_COUNT)
+                .map(cell -> Mutation.deleteKey(cell.key()))
+                .toList();
+    }
+
+    private static RoaringBitmap readRoots(Pool pool, VersionedCell cell) {
+        RoaringBitmap roots = new RoaringBitmap();
+        try {
+            QuarantineRecord record = Codecs.parseRecord(
+                    QuarantineRecord.parser(), pool.getChunks().readValue(PoolCell.QUARANTINE.decode(cell)));
+            roots.or(Codecs.decodeBitmap(record.getBorrowed()));
+            record.getEntriesList().stream()
+                    .filter(entry -> entry.getBaseKey() < DeltaSource.NO_BASE)
+                    .forEach(entry -> roots.add(SpooledPack.toNumber(entry.getBaseKey())));
+        } catch (StaleSnapshotException _) {
+            // The sweep has deleted this quarantine's chunks, so no callback can read it.
+        }
+        return roots;
+    }
+
+    private static boolean isConfirmed(Pool pool, VersionedCell cell) {
+        long ageMillis = Math.max(0, pool.getRuntime().getEpochMillis() - parseEpochMillis(cell));
+        return new QuarantineProbe(pool, cell.key()).awaitResult(MAX_RETENTION.minusMillis(ageMillis))
+                == QuarantineProbe.Result.CONFIRMED;
     }
 
     private static long parseEpochMillis(VersionedCell cell) {

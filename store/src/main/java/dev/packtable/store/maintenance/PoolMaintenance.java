@@ -87,7 +87,7 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
         return Lease.tryAcquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MAJOR)
                 .map(lease -> {
                     try (lease) {
-                        collectGarbage();
+                        collectGarbage(/* isRequested= */ false);
                         return finishCollection(lease, Mode.DEFAULT, ProgressListener.NONE);
                     }
                 })
@@ -100,7 +100,7 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
             return 0;
         }
         try (Lease lease = Lease.acquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MAJOR)) {
-            int removedCount = shouldCollect ? collectGarbage() : 0;
+            int removedCount = shouldCollect ? collectGarbage(/* isRequested= */ true) : 0;
             if (shouldCompact) {
                 Backoff backoff = new Backoff(runtime, "the compaction");
                 while (!compactClaimed(lease, progress)) {
@@ -117,10 +117,10 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
         }
     }
 
-    private int collectGarbage() {
+    private int collectGarbage(boolean isRequested) {
         for (Backoff backoff = new Backoff(runtime, "GC"); ; backoff.awaitRetry()) {
             try {
-                return new GarbageCollector(readPool()).collect();
+                return new GarbageCollector(readPool()).collect(isRequested);
             } catch (GarbageCollector.PreemptedException _) {
                 LOG.debug("other maintenance of pool {} preempted GC", poolId);
             }

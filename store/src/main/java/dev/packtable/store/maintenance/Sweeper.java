@@ -136,7 +136,12 @@ final class Sweeper {
         long version = metadata.read(poolId, PoolCell.EPOCH.createQuery()).getVersion();
         // A detach stores a chunk before it creates its pool, so an absent pool can still gain later writes.
         long absentPoolFloor = version + 1;
-        pools.read(poolId, PoolCell.SWEEP.createQuery(), PoolCell.LEASE.createQuery())
+        pools.read(
+                        poolId,
+                        PoolCell.SWEEP.createQuery(),
+                        PoolCell.LEASE.createQuery(),
+                        PoolCell.QUARANTINE.createQuery(),
+                        PoolCell.QUARANTINE_PROBE.createQuery())
                 .ifPresent(Sweeper::raiseWriteFloor);
         Optional<Pool> pool = pools.read(poolId).map(PoolRead::pool);
         long floor = pool.map(found -> found.getManifest().getEpoch().getWriteFloor())
@@ -170,6 +175,7 @@ final class Sweeper {
             long floor = Math.max(epoch.getWriteFloor(), Math.min(previousSweep.version(), maxFloor));
             write.putEpoch(epoch.toBuilder().setWriteFloor(floor))
                     .add(new Mutation.Delete(PoolCell.SEGMENT_FENCE.getRange(), floor));
+            OpenQuarantines.createCleanup(read, floor).forEach(write::add);
         }
         write.tryCommit();
     }

@@ -90,6 +90,9 @@ public final class PoolCell<T> {
     /** By member, time and nonce: a {@code QuarantineRecord}. It is needed for seconds, so it keeps no chunk alive. */
     public static final PoolCell<StoredValue> QUARANTINE = defineRecord('q', StoredValue.parser(), null);
 
+    /** By the suffix of a {@link #QUARANTINE}, then 0 or 1: a request to its front end, or the last version that it confirmed. */
+    public static final PoolCell<ByteString> QUARANTINE_PROBE = define('k', bytes -> bytes, bytes -> bytes, null);
+
     /** By nonce: condemned objects that a push or fork needs. */
     public static final PoolCell<RoaringBitmap> RESCUE = define('u', Codecs::decodeBitmap, Codecs::encodeBitmap, null);
 
@@ -105,9 +108,12 @@ public final class PoolCell<T> {
     /** Written by a sweep. The next sweep makes its version the write floor. */
     public static final PoolCell<ByteString> SWEEP = define('x', bytes -> bytes, bytes -> bytes, null);
 
-    /** The kinds whose suffix starts with a member, except {@link #QUARANTINE}, which outlasts a detach. */
+    /** The kinds whose suffix starts with a member, except {@link #QUARANTINE_KINDS}. */
     public static final List<PoolCell<?>> MEMBER_KINDS =
             List.of(REPOSITORY, REF, REF_LOG, LARGE_REF_LOG, REF_LOG_ARCHIVE, SETTINGS_CHANGE, SIZE);
+
+    /** The kinds whose suffix starts with a member and a time. They outlast a detach. */
+    public static final List<PoolCell<?>> QUARANTINE_KINDS = List.of(QUARANTINE, QUARANTINE_PROBE);
 
     private final ByteString prefix;
     private final Function<ByteString, T> decoder;

@@ -298,7 +298,9 @@ public final class RepositoryState {
 
     /** Starts a write that deletes all cells of this repository. */
     public PoolWrite startRemoval() {
-        return startMove().add(Mutation.deleteRange(PoolCell.QUARANTINE.getRange(id.member())));
+        PoolWrite write = startMove();
+        PoolCell.QUARANTINE_KINDS.forEach(kind -> write.add(Mutation.deleteRange(kind.getRange(id.member()))));
+        return write;
     }
 
     /** Like {@link #startRemoval}, but keeps the quarantines, which running callbacks still read. */

@@ -106,7 +106,8 @@ class CompactorTest {
         pushBlob("live");
         ObjectId id = pushBlob("dead");
         fixture.push(UPSTREAM, "refs/tags/" + id.name(), ObjectId.zeroId());
-        assertThat(new GarbageCollector(readPool()).collect()).isOne();
+        assertThat(new GarbageCollector(readPool()).collect(/* isRequested= */ false))
+                .isOne();
         int deadNumber = readPool().getDead().first();
 
         TestMaintenance.compactFrom(fixture, 1);

@@ -104,7 +104,7 @@ class DeadDeltaBaseTest {
         PoolMaintenance maintenance = TestMaintenance.create(fixture);
         new GarbageCollector(
                         maintenance.pools().readOrThrow(maintenance.poolId()).pool())
-                .collect();
+                .collect(/* isRequested= */ false);
         Pool pool = maintenance.pools().readOrThrow(maintenance.poolId()).pool();
         var memory = new MemoryBudget(new MemoryPool(MemoryLayout.forHeap(20_000), _ -> {}));
 

@@ -34,7 +34,7 @@ class SalvagedPackTest {
         Pool pool = fixture.createPools()
                 .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
                 .pool();
-        assertThat(new GarbageCollector(pool).collect()).isEqualTo(3);
+        assertThat(new GarbageCollector(pool).collect(/* isRequested= */ false)).isEqualTo(3);
         fixture.push(UPSTREAM, TOPIC, first);
         fixture.push(UPSTREAM, TOPIC, second);
         pool = pool.refresh();

@@ -42,7 +42,7 @@ public final class TestMaintenance {
     /** Runs GC, but leaves the dead objects stored. */
     public static void declareGarbageDead(StoreFixture fixture) {
         PoolId pool = fixture.getMemberId(UPSTREAM).pool();
-        new GarbageCollector(fixture.createPools().readOrThrow(pool).pool()).collect();
+        new GarbageCollector(fixture.createPools().readOrThrow(pool).pool()).collect(/* isRequested= */ false);
     }
 
     /** The second pass deletes what was garbage before the first. */

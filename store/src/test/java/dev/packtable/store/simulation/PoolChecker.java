@@ -106,13 +106,6 @@ final class PoolChecker {
         return listMembers().stream().map(ModelRepository::computeReachable).reduce(liveObjects, ObjectSet::subtract);
     }
 
-    boolean hasQuarantine() {
-        return !pools.getMetadata()
-                .read(poolId, PoolCell.QUARANTINE.createQuery())
-                .listAll()
-                .isEmpty();
-    }
-
     /** Describes something that maintenance has yet to remove from this pool, which has chunks of {@code storedWrites}. */
     Optional<String> findGarbage(Collection<WriteId> storedWrites) {
         if (!findUnreachableObjects().isEmpty()) {

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A push, or a call of the ref API, which is a push without a pack. */
 final class PushOperation extends Operation {
-    static final Duration QUARANTINE_RETENTION = Duration.ofSeconds(30);
+    private static final Duration QUARANTINE_RETENTION = Duration.ofSeconds(30);
     private static final int SHORT_QUARANTINE_ID_LENGTH = 32;
     private static final int DETACHABLE_QUARANTINE_CLUSTER_VERSION = 3;
 

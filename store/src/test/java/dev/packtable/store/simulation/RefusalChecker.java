@@ -7,6 +7,8 @@ import java.util.function.Function;
 
 /** Decides whether the cause that an {@link UnavailableException} names has occurred. A front end reports one as a 503. */
 record RefusalChecker(Scheduler scheduler, Duration gracePeriod, StepChecker steps) {
+    private static final Duration CALLBACK_TIMEOUT = Duration.ofSeconds(10);
+
     boolean isJustified(Operation operation, Throwable refusal) {
         String message = String.valueOf(refusal.getMessage());
         if (message.startsWith("injected ")) {
@@ -38,6 +40,9 @@ record RefusalChecker(Scheduler scheduler, Duration gracePeriod, StepChecker ste
             return operation instanceof PushOperation push
                     && (push.mayHaveExpiredQuarantine() || hasOutlastedGracePeriod(push))
                     && hasGcRemovedAny(push, _ -> push.computeQuarantineDependencies());
+        }
+        if (message.equals("the front end of the push does not answer")) {
+            return scheduler.getTimeNanos() - operation.getStartNanos() >= CALLBACK_TIMEOUT.toNanos();
         }
         if (message.startsWith("the detach lost its lease")) {
             return hasLostCopy(operation);

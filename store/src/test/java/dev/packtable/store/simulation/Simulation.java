@@ -182,11 +182,6 @@ final class Simulation {
             RepositoryName name = repository.getName();
             runUntilSuccess(() -> workload.createValidPush(name));
             if (checkedPools.add(repository.pool())) {
-                // GC cannot tell a push that has failed in its callback from a running one. A clock can have been
-                // ahead.
-                if (checker.getPoolChecker(repository.pool()).hasQuarantine()) {
-                    scheduler.sleep(PushOperation.QUARANTINE_RETENTION.multipliedBy(2));
-                }
                 runUntilSuccess(() -> new MaintenanceOperation(
                         context, name, EnumSet.of(MaintenanceTask.GC, MaintenanceTask.VERIFY)));
                 ObjectSet unreachable =
