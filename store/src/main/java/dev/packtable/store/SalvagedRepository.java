@@ -15,6 +15,8 @@ public record SalvagedRepository(RepositoryName name, Set<Loss> losses, List<Ref
         NAME,
         /** Its ID, which a later repository has. It has a new one. */
         ID,
+        /** The copy that a detach made of it, or part of that. It is as it was before the detach. */
+        DETACH,
         /** The latest changes of its settings, if there were any. */
         SETTINGS,
         /** It was public, and is now private because of {@link #SETTINGS}. */

@@ -64,6 +64,14 @@ public interface MetadataTable {
         return 1;
     }
 
+    /**
+     * Returns whether every replica of {@code partition} is known to have the write that put a cell with {@code version},
+     * unless an earlier recovery has lost it. No later recovery loses that write.
+     */
+    default boolean isOnAllReplicas(ByteString partition, long version) {
+        return true;
+    }
+
     /** Reads one cell. */
     default Optional<VersionedCell> readCell(ByteString partition, ByteString key) {
         return read(partition, List.of(RangeQuery.ofKey(key))).findFirst(0);

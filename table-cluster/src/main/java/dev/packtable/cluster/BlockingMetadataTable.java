@@ -34,6 +34,11 @@ record BlockingMetadataTable(MetadataClient client) implements MetadataTable {
     }
 
     @Override
+    public boolean isOnAllReplicas(ByteString partition, long version) {
+        return TableClient.await(scheduler -> client.isOnAllReplicas(scheduler, partition, version));
+    }
+
+    @Override
     public int getTabletCount() {
         return TableClient.await(client::getTabletCount);
     }

@@ -2,6 +2,7 @@ package dev.packtable.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.table.ContentTable;
@@ -11,6 +12,7 @@ import dev.packtable.table.MetadataTableContract;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.TestCells;
 import dev.packtable.table.UnavailableException;
+import dev.packtable.table.WriteResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,6 +67,16 @@ class ClusterContractTest {
                 .extracting(ClusterStatus.TabletStatus::table)
                 .containsOnly("placement", "metadata", "chunk", "object_index");
         assertThat(status.tablets()).allMatch(tablet -> tablet.replicas().size() == 3);
+    }
+
+    @Test
+    void onlyAnAppliedWriteIsOnAllReplicas() {
+        MetadataTable table = client.getMetadataTable();
+        ByteString key = ByteString.copyFromUtf8("replicated");
+        var write = (WriteResult.Applied) table.write(key, List.of(), List.of(new Mutation.Put(key, key)));
+
+        await().until(() -> table.isOnAllReplicas(key, write.version()));
+        assertThat(table.isOnAllReplicas(key, Long.MAX_VALUE)).isFalse();
     }
 
     @Test

@@ -42,6 +42,7 @@ record SalvagePrinter(PoolId pool, Path packDirectory, Set<RepositoryName> chang
         return switch (loss) {
             case NAME -> "had lost its name, or its deletion was lost; restored as a private repository";
             case ID -> "its deletion or detach was lost, and another repository has its ID; it has a new one";
+            case DETACH -> "the new pool of its detach is lost or lacks history; restored as it was before the detach";
             case SETTINGS ->
                 "its settings may be older than they were; compare them with the forge's records, and update it with --confirm-settings";
             case PUBLIC_ACCESS -> "was public; private until you update it with --public true";

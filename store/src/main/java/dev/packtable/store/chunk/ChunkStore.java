@@ -121,6 +121,11 @@ public final class ChunkStore {
                 && !writeIds.contains(address.key().column()));
     }
 
+    /** See {@link ContentTable#getGeneration}. */
+    public long getGeneration() {
+        return table.getGeneration();
+    }
+
     /** Rewrites the missing and corrupt copies of chunks. */
     public RepairReport repair(List<CellKey> keys) {
         try {

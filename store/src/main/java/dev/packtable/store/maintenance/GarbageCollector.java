@@ -74,7 +74,7 @@ final class GarbageCollector {
     }
 
     private void markMembers() {
-        new PoolMembers(pools, initialPool.getId()).forEach(member -> {
+        new PoolMembers(pools, initialPool.getId()).readAllWithRetainedSources().forEach(member -> {
             if (markedVersions.add(member.getVersion())) {
                 consistency.checkMember(member);
                 marked.or(member.getReachable());

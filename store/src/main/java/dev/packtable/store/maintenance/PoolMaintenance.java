@@ -94,12 +94,15 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                 .orElse(false);
     }
 
-    /** Returns the number of objects that GC removed. */
+    /** Returns the number of objects that GC removed, which include those that only a retained source reached. */
     int runOnRequest(boolean shouldCollect, boolean shouldCompact, ProgressListener progress) {
         if (!shouldCollect && !shouldCompact) {
             return 0;
         }
         try (Lease lease = Lease.acquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MAJOR)) {
+            if (shouldCollect) {
+                new RetainedSources(pools).discardAll(poolId);
+            }
             int removedCount = shouldCollect ? collectGarbage(/* isRequested= */ true) : 0;
             if (shouldCompact) {
                 Backoff backoff = new Backoff(runtime, "the compaction");

@@ -30,6 +30,12 @@ public record PoolMembers(Pools pools, PoolId pool) {
         return readAll(pools.getRuntime().getThreshold(Threshold.MEMBER_PAGE_SIZE));
     }
 
+    /** Like {@link #readAll}, with the {@linkplain RetainedSources retained sources} of detaches. */
+    Stream<RepositoryState> readAllWithRetainedSources() {
+        return readRecords(PoolCell.REPOSITORY.getRange(), pools.getRuntime().getThreshold(Threshold.MEMBER_PAGE_SIZE))
+                .filter(state -> !state.hasMoved() || state.getRecord().hasRetainedSource());
+    }
+
     /** Like {@link #forEach}, but repeats a visit whose state was stale, unless that member has left the pool. */
     void forEachRetrying(Consumer<RepositoryState> visitor) {
         forEach(member -> new Backoff(
@@ -57,12 +63,15 @@ public record PoolMembers(Pools pools, PoolId pool) {
 
     /** Omits the pointers that detaches have left. */
     private Stream<RepositoryState> readRange(KeyRange range, int pageSize) {
+        return readRecords(range, pageSize).filter(state -> !state.hasMoved());
+    }
+
+    private Stream<RepositoryState> readRecords(KeyRange range, int pageSize) {
         return Stream.iterate(
                         readCells(range, pageSize),
                         cells -> !cells.isEmpty(),
                         cells -> readCells(range.startAfter(cells.getLast().key()), pageSize))
-                .flatMap(cells -> readStates(cells).stream())
-                .filter(state -> !state.hasMoved());
+                .flatMap(cells -> readStates(cells).stream());
     }
 
     private List<VersionedCell> readCells(KeyRange range, int limit) {

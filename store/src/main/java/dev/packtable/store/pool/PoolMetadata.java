@@ -67,6 +67,11 @@ public final class PoolMetadata {
                 != MetadataTable.getGeneration(version);
     }
 
+    /** See {@link MetadataTable#isOnAllReplicas}. */
+    public boolean isOnAllReplicas(PoolId pool, long version) {
+        return table.isOnAllReplicas(pool.toBytes(), version);
+    }
+
     /** Throws {@link IllegalStateException} if {@code pool} has a kind of cell that this release does not know. */
     public void checkSchema(PoolId pool) {
         List<RangeQuery> gaps = new ArrayList<>();

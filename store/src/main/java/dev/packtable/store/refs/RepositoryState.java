@@ -64,7 +64,7 @@ public final class RepositoryState {
     }
 
     /** Every writer starts from the result, so only a change of settings lifts these restrictions. */
-    private static RepositoryRecord restrictSettings(RepositoryRecord stored) {
+    public static RepositoryRecord restrictSettings(RepositoryRecord stored) {
         RevokedSettings earlier = stored.getUnreportedRevocation();
         return stored.toBuilder()
                 .setUnreportedRevocation(RevokedSettings.newBuilder()
@@ -305,12 +305,30 @@ public final class RepositoryState {
 
     /** Like {@link #startRemoval}, but keeps the quarantines, which running callbacks still read. */
     public PoolWrite startMove() {
-        PoolWrite write =
-                startWrite().put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY).add(PushPause.createDeletion(this));
-        for (PoolCell<?> kind : PoolCell.MEMBER_KINDS) {
-            write.add(Mutation.deleteRange(kind.getRange(id.member())));
-        }
+        PoolWrite write = startWrite();
+        listDeletions().forEach(write::add);
         return write;
+    }
+
+    /** Reduces the pointer of a detach to its name and target. Returns false if its record has changed. */
+    public boolean tryDiscardRetainedSource() {
+        List<Mutation> mutations = listDeletions();
+        mutations.add(replaceRecord(RepositoryRecord.newBuilder()
+                .setName(record.getName())
+                .setMovedTo(record.getMovedTo())
+                .build()));
+        return pool.getMetadata()
+                .write(id.pool(), List.of(Condition.requireUnchanged(cell)), mutations)
+                .isApplied();
+    }
+
+    private List<Mutation> listDeletions() {
+        List<Mutation> mutations =
+                new ArrayList<>(List.of(PoolCell.GARBAGE.createPut(ByteString.EMPTY), PushPause.createDeletion(this)));
+        for (PoolCell<?> kind : PoolCell.MEMBER_KINDS) {
+            mutations.add(Mutation.deleteRange(kind.getRange(id.member())));
+        }
+        return mutations;
     }
 
     /** Returns the mutation that replaces this repository's record. */

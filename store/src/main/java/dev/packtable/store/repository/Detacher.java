@@ -5,6 +5,7 @@ import dev.packtable.store.RequestContext;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.maintenance.Maintenance;
+import dev.packtable.store.maintenance.RetainedSources;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.Pool;
@@ -12,6 +13,7 @@ import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.Pools;
 import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.proto.RetainedSource;
 import dev.packtable.store.refs.EventMarks;
 import dev.packtable.store.refs.PushPause;
 import dev.packtable.store.refs.RefLog;
@@ -39,7 +41,8 @@ import org.slf4j.LoggerFactory;
  * pointer to the copy, on the condition that no ref has changed. Pushes during the copy are copied in further rounds.
  *
  * <p>Until the outcome is resolved, the new pool has a marker that names the source. If the front end dies, the sweep
- * finds the marker, and either completes the move or deletes the copy.
+ * finds the marker, and either completes the move or deletes the copy. The pointer {@linkplain RetainedSources retains the
+ * source} until every replica has the copy.
  */
 record Detacher(
         Pools pools,
@@ -51,6 +54,7 @@ record Detacher(
         IdRegistry ids,
         Maintenance maintenance) {
     private static final Logger LOG = LoggerFactory.getLogger(Detacher.class);
+    private static final int MIN_CLUSTER_VERSION_FOR_RETAINED_SOURCES = 3;
 
     static Optional<VersionedCell> readMarker(Pools pools, PoolId pool) {
         return pools.getMetadata()
@@ -90,6 +94,7 @@ record Detacher(
 
     private void moveRepository(RepositoryState initialSource, MemberId copyId, ProgressListener progress) {
         RepositoryState source = initialSource;
+        long chunkGeneration = pools.getChunks().getGeneration();
         RepositoryRecord unrestricted = RepositoryRecord.newBuilder()
                 .setName(source.getRecord().getName())
                 .setDefaultBranch(source.getRecord().getDefaultBranch())
@@ -103,7 +108,7 @@ record Detacher(
         Condition unfenced = new Condition.VersionEquals(PoolCell.DETACH_SOURCE.getKey(), creation.version());
         try (PushPause pause = new PushPause()) {
             for (Backoff backoff = new Backoff(runtime, "detaching");
-                    !tryMove(source, copyId, unfenced, pause, progress);
+                    !tryMove(source, copyId, chunkGeneration, unfenced, pause, progress);
                     backoff.awaitRetry()) {
                 runtime.recordPath(RarePath.DETACH_COPIES_AGAIN);
                 source = source.refresh();
@@ -112,7 +117,12 @@ record Detacher(
     }
 
     private boolean tryMove(
-            RepositoryState source, MemberId copyId, Condition unfenced, PushPause pause, ProgressListener progress) {
+            RepositoryState source,
+            MemberId copyId,
+            long chunkGeneration,
+            Condition unfenced,
+            PushPause pause,
+            ProgressListener progress) {
         RepositoryState copy = new RefCopier(
                         source,
                         () -> readCopy(copyId),
@@ -137,15 +147,7 @@ record Detacher(
                         PoolCell.REF_LOG_ARCHIVE.getKey(copyId.member()),
                         RefLog.read(source).copyTo(copy.getPool()).toByteString())
                 .tryCommit();
-        RepositoryRecord pointer = RepositoryRecord.newBuilder()
-                .setName(record.getName())
-                .setMovedTo(copyId.toBytes())
-                .build();
-        PoolWrite move = source.startMove()
-                .requireNoneNewer(PoolCell.REF.getRange(source.getId().member()))
-                .add(source.replaceRecord(pointer));
-        EventMarks.markDetach(move, source, copyId);
-        if (isCopied && pause.tryCommit(move, source)) {
+        if (isCopied && pause.tryCommit(createMove(source, copy, chunkGeneration), source)) {
             RequestContext.recordCommit();
             return true;
         }
@@ -158,6 +160,36 @@ record Detacher(
             throw createFencedError();
         }
         return false;
+    }
+
+    /** {@code copy} is the state that the write which completed the copy has replaced. */
+    private PoolWrite createMove(RepositoryState source, RepositoryState copy, long chunkGeneration) {
+        // The sweep would never find the pointer in a pool without chunks.
+        boolean isRetained = pools.getMetadata().getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_RETAINED_SOURCES
+                && !copy.getPool().getManifest().getSegments().isEmpty();
+        RepositoryRecord.Builder pointer = isRetained
+                ? source.getRecord().toBuilder()
+                        .setRetainedSource(RetainedSource.newBuilder()
+                                .setCopyVersion(readCopyVersion(copy))
+                                .setChunkGeneration(chunkGeneration))
+                : RepositoryRecord.newBuilder().setName(source.getRecord().getName());
+        PoolWrite move = (isRetained ? source.startWrite() : source.startMove())
+                .requireNoneNewer(PoolCell.REF.getRange(source.getId().member()))
+                .add(source.replaceRecord(
+                        pointer.setMovedTo(copy.getId().toBytes()).build()));
+        EventMarks.markDetach(move, source, copy.getId());
+        return move;
+    }
+
+    /** A recovery since {@code copy} was read may have undone its completion, which the result must not hide. */
+    private long readCopyVersion(RepositoryState copy) {
+        long version = readCopy(copy.getId()).getRecordVersion();
+        if (pools.getMetadata()
+                .wasRecoveredSince(
+                        copy.getId().pool(), copy.getPool().getManifest().getVersion())) {
+            throw new UnavailableException("the tablet of the new pool was recovered during the detach");
+        }
+        return version;
     }
 
     private void tryResolveOutcome(PoolId copyPool) {
@@ -211,7 +243,9 @@ record Detacher(
     /** Points the name straight to the copy. Until that is done, readers follow the pointer. */
     private void removePointer(RepositoryState pointer) {
         MemberId sourceId = pointer.getId();
-        if (names.tryRedirect(pointer.getSettings().name()) && ids.tryRedirect(pointer)) {
+        if (names.tryRedirect(pointer.getSettings().name())
+                && ids.tryRedirect(pointer)
+                && new RetainedSources(pools).tryRelease(pointer)) {
             pools.getMetadata()
                     .write(
                             sourceId.pool(),

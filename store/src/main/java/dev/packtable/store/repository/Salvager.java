@@ -10,6 +10,7 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.maintenance.LostPoolPack;
 import dev.packtable.store.maintenance.Maintenance;
+import dev.packtable.store.maintenance.RetainedSources;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.Pools;
@@ -119,11 +120,28 @@ public final class Salvager {
                         .flatMap(id -> RepositoryState.read(pools, id).stream())
                         .noneMatch(names::isNamed);
         if (!members.isEmpty() && !isUnfinishedCopy) {
+            List<MemberId> restoredSources = names.listMembers(pool, RepositoryRecord::hasRetainedSource).stream()
+                    .filter(this::restoreSource)
+                    .toList();
             members.forEach(id -> restoreId(id, listener));
             members.forEach(id -> restoreName(id, listener));
+            restoredSources.stream()
+                    .flatMap(id -> readMember(id).stream())
+                    .forEach(source -> listener.onChange(
+                            new SalvagedRepository(source.getSettings().name(), Set.of(Loss.DETACH), List.of())));
             members.forEach(id -> storeRestrictedSettings(id, listener));
             maintenance.salvagePool(pool, progress, listener);
         }
+    }
+
+    /** A copy that is left keeps the name, since it can have later pushes. */
+    private boolean restoreSource(MemberId id) {
+        Backoff backoff = new Backoff(runtime, "redirecting a name");
+        while (!RepositoryState.read(pools, id).stream()
+                .allMatch(pointer -> names.tryRedirect(pointer.getSettings().name()))) {
+            backoff.awaitRetry();
+        }
+        return new RetainedSources(pools).restoreIfCopyIsLost(id);
     }
 
     /** The restrictions apply from the recovery on. Storing them gives them an event, and reports them only once. */

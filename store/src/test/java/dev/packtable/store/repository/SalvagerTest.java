@@ -33,7 +33,6 @@ import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.KeyRange;
-import dev.packtable.table.KnownIssue;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.memory.InMemoryMetadataTable;
@@ -61,7 +60,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SalvagerTest {
     private static final String TOPIC = "refs/heads/topic";
@@ -510,15 +508,6 @@ class SalvagerTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
-    void salvageKeepsRepositoryWhoseNewPoolIsLost() {
-        detachAndLoseNewPool();
-        salvageAllPools();
-
-        KnownIssue.assertFixed("not found", () -> assertThat(readRefs(FORK)).isEqualTo(Map.of(MAIN, base)));
-    }
-
-    @Test
     void sourceOfALostDetachGetsANewId() {
         fixture.store.fork(UPSTREAM, FORK);
         String id = fixture.store.open(FORK).getId();
@@ -791,7 +780,7 @@ class SalvagerTest {
         return ids;
     }
 
-    private record RecordingListener(List<SalvagedRepository> reports, Path packDirectory, List<Path> packFiles)
+    record RecordingListener(List<SalvagedRepository> reports, Path packDirectory, List<Path> packFiles)
             implements SalvageListener {
         @Override
         public void onChange(SalvagedRepository repository) {

@@ -3,11 +3,14 @@ package dev.packtable.cluster.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.placement.ClusterReports;
+import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.HistoryPosition;
 import dev.packtable.cluster.proto.MetadataWrite;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.WriteOutcome;
+import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
@@ -65,6 +68,22 @@ public final class MetadataClient {
 
     public CompletableFuture<Integer> getTabletCount(Scheduler scheduler) {
         return cluster.awaitMap(cluster.startDeadline(scheduler)).thenApply(TabletMap::getMetadataGroupCount);
+    }
+
+    public CompletableFuture<Boolean> isOnAllReplicas(Scheduler scheduler, ByteString partition, long version) {
+        return cluster.awaitMap(cluster.startDeadline(scheduler)).thenCompose(map -> {
+            Tablet tablet = map.getTablet(map.getMetadataGroupId(partition));
+            return ClusterReports.collectReports(
+                            tablet.getReplicas(),
+                            nodeId -> cluster.ping(requireNonNull(map.findNode(nodeId)), /* includeReport= */ true)
+                                    .thenApply(Reply::response))
+                    .thenApplyAsync(
+                            reports -> tablet.getReplicas().stream()
+                                    .allMatch(nodeId -> reports.getReplicaReport(tablet, nodeId)
+                                                    .getLastWriteVersion()
+                                            >= version),
+                            scheduler);
+        });
     }
 
     private CompletableFuture<Session> openSession(Deadline deadline, ByteString partition) {
