@@ -19,6 +19,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -80,7 +81,7 @@ class LargeSegmentTest {
         assertThat(runtime.getMemory().getReservedBytes(MemoryUse.INGEST)).isZero();
     }
 
-    /** A compaction with these heaps holds 225, 450 and all objects at once. */
+    /** With these heaps, a compaction takes 89, 178 and all objects at once. */
     @ParameterizedTest
     @ValueSource(ints = {100_000, 200_000, 300_000})
     void gcAcceptsSegmentOfLargerFrontend(int heapBytes) throws IOException {
@@ -96,6 +97,40 @@ class LargeSegmentTest {
         fixture.assertCloneIsExact(UPSTREAM);
         assertThat(fixture.runMaintenance(UPSTREAM, VERIFY).affectedRepositories())
                 .isEmpty();
+    }
+
+    /** With this heap, the second segment's objects fit at once, but not together with their bases in the first. */
+    @Test
+    void gcAcceptsSegmentWithManyExternalBases() throws IOException {
+        int fileCount = 300;
+        Map<String, String> files = createFiles(fileCount);
+        fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(files));
+        files.replaceAll((_, text) -> text + "edit");
+        pushWithGarbage(files);
+
+        collectGarbage(160_000);
+
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(2 * (fileCount + 2));
+        fixture.assertCloneIsExact(UPSTREAM);
+    }
+
+    @Test
+    void gcReservesMemoryForEachObject() throws IOException {
+        int fileCount = 2_000;
+        pushWithGarbage(createFiles(fileCount));
+        StoreRuntime runtime = createRuntime(1 << 30, Integer.MAX_VALUE);
+        RepositoryStore store = createStore(runtime);
+
+        try (var otherPushes = runtime.getMemory().createReservation(MemoryUse.INGEST)) {
+            otherPushes.growTo(otherPushes.getLimitBytes() - 200L * fileCount);
+            assertThatThrownBy(() -> store.runMaintenance(UPSTREAM, Set.of(GC), ProgressListener.NONE))
+                    .isInstanceOf(UnavailableException.class);
+            assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(fileCount + 5);
+        }
+        store.runMaintenance(UPSTREAM, Set.of(GC), ProgressListener.NONE);
+
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(fileCount + 2);
+        assertThat(runtime.getMemory().getReservedBytes(MemoryUse.INGEST)).isZero();
     }
 
     /** The history does not fit one push with this heap, and one push has at most 125 refs. */
@@ -132,6 +167,20 @@ class LargeSegmentTest {
 
         Files.createDirectory(getScratchDirectory());
         assertThat(pushHistory(store)).isEqualTo(UPDATED);
+    }
+
+    private static Map<String, String> createFiles(int fileCount) {
+        Map<String, String> files = new HashMap<>();
+        IntStream.range(0, fileCount).forEach(index -> files.put("file" + index, TestHistory.createText(index)));
+        return files;
+    }
+
+    /** Adds a commit of {@code files} to the main branch, in a segment that also has three unreachable objects. */
+    private void pushWithGarbage(Map<String, String> files) throws IOException {
+        ObjectId[] parents = StoreFixture.listTips(fixture.store.open(UPSTREAM)).toArray(ObjectId[]::new);
+        ObjectId commit = fixture.history.createCommit(files, parents);
+        fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(Map.of("secret", "secret"), commit));
+        fixture.push(UPSTREAM, MAIN, commit);
     }
 
     private RefResult pushHistory(RepositoryStore store) throws IOException {

@@ -30,6 +30,7 @@ import dev.packtable.store.segment.SegmentWriter;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.store.support.MemoryBudget.Item;
+import dev.packtable.store.support.Search;
 import dev.packtable.table.Condition;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.Mutation;
@@ -83,9 +84,12 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
 
         /** Returns the dead bases in other segments that no compaction can drop, since an input lists them. */
         RoaringBitmap listExternalDeadBases() {
+            return RoaringBitmap.and(listExternalBases(), pool.getDead());
+        }
+
+        RoaringBitmap listExternalBases() {
             RoaringBitmap bases = new RoaringBitmap();
             inputs.forEach(input -> bases.or(pool.getSegment(input).getExternalBases()));
-            bases.and(pool.getDead());
             bases.andNot(pool.listNumbers(inputs));
             return bases;
         }
@@ -137,13 +141,26 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         return memory.getMaxObjectCount() / 10 * 9;
     }
 
+    private boolean needsParts(Job job) {
+        int liveBaseCount = RoaringBitmap.andNotCardinality(
+                job.listExternalBases(), job.pool().getDead());
+        return job.kept().getCardinality() > getMaxObjectCount()
+                || !memory.canRewrite(job.kept().getCardinality(), liveBaseCount);
+    }
+
+    /** Each object of a part can have a base in another part or segment, and a dead one that the part must keep. */
+    private int getPartObjectCount() {
+        int count = Search.findFirst(getMaxObjectCount() / 2, n -> !memory.canRewrite(2L * (n + 1), n + 1L));
+        return Math.max(1, count);
+    }
+
     private SegmentBuilder.Result writeSegment(Job job) {
         Pool pool = job.pool();
         ChunkWriter chunks = holdsDeadObjects(pool, job.inputs())
                 ? pool.getChunks().createReservedSpaceWriter(job.writeId())
                 : pool.getChunks().createWriter(job.writeId());
         try {
-            return job.kept().getCardinality() > getMaxObjectCount()
+            return needsParts(job)
                     ? writeInParts(job, chunks)
                     : writeContent(
                             job,
@@ -169,7 +186,7 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
         SegmentWriter writer = SegmentBuilder.createWriter(
                 pool, chunks, job.kept().getCardinality() + job.droppable().getCardinality());
         RoaringBitmap writtenBases = new RoaringBitmap();
-        for (RoaringBitmap part : CompactionInput.splitInStoredOrder(pool, job.kept(), getMaxObjectCount() / 2)) {
+        for (RoaringBitmap part : CompactionInput.splitInStoredOrder(pool, job.kept(), getPartObjectCount())) {
             RoaringBitmap written = writeContent(
                     job.createPart(part, writtenBases),
                     /* retainedBases= */ new RoaringBitmap(),

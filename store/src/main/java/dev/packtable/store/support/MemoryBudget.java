@@ -78,6 +78,12 @@ public final class MemoryBudget {
         return Search.findFirst(MAX_OBJECT_COUNT, count -> Item.OBJECT.computeBytes(count + 1L) > getLimitBytes());
     }
 
+    /** Returns whether an idle process has the heap to rewrite these objects, whose deltas have these bases elsewhere. */
+    public boolean canRewrite(long objectCount, long externalBaseCount) {
+        return Item.OBJECT.computeBytes(objectCount) + Item.EXTERNAL_BASE.computeBytes(externalBaseCount)
+                <= getLimitBytes();
+    }
+
     /** Returns how many refs one push of a detach may have. They take half of the limit. */
     public int getMaxRefCount() {
         return Math.toIntExact(getLimitBytes() / 2 / Item.REF.computeBytes(1));
