@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,6 +143,11 @@ public final class EventFeed {
                         .withoutPadding()
                         .encodeToString(next.build().toByteArray()),
                 isTruncated || !shardIndexes.isEmpty());
+    }
+
+    /** Returns the retained events, shard by shard. Unlike a reader, it publishes nothing and records no position. */
+    public Stream<Event> streamPublishedEvents() {
+        return shards.stream().flatMap(EventShard::streamEvents).map(EventFeed::toEvent);
     }
 
     private List<ShardRead> readShards(@Nullable EventCursor cursor) {

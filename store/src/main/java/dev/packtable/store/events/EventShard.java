@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One metadata partition of the feed: its schema, and its log of events, in which a position is a byte offset. */
@@ -35,6 +36,7 @@ record EventShard(MetadataTable table, int index, long retainedBytes, StoreRunti
     private static final ByteString HEAD_KEY = ByteString.copyFromUtf8("h");
     private static final ByteString EVENT_PREFIX = ByteString.copyFromUtf8("e");
     private static final int FORMAT_VERSION = 1;
+    private static final int SCAN_PAGE_SIZE = 128;
 
     /** The events from {@code position} on. {@code tag} changes if positions may have been used again. */
     record Slice(long position, int tag, Deque<VersionedCell> cells) {
@@ -82,6 +84,21 @@ record EventShard(MetadataTable table, int index, long retainedBytes, StoreRunti
             throw new InvalidRequestException("the cursor has expired, or is from before a restore or recovery");
         }
         return new Slice(position, tag, new ArrayDeque<>(read.cells().get(1)));
+    }
+
+    /** Returns the stored events in order. It skips those that are deleted meanwhile. */
+    Stream<EventRecord> streamEvents() {
+        KeyRange range = KeyRange.ofPrefix(EVENT_PREFIX);
+        return Stream.iterate(
+                        readPage(range),
+                        cells -> !cells.isEmpty(),
+                        cells -> readPage(range.startAfter(cells.getLast().key())))
+                .flatMap(List::stream)
+                .map(cell -> Codecs.parseRecord(EventRecord.parser(), cell.value()));
+    }
+
+    private List<VersionedCell> readPage(KeyRange range) {
+        return read(new RangeQuery(range, 0, SCAN_PAGE_SIZE)).cells().getFirst();
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.packtable.store.maintenance;
 
+import dev.packtable.store.Event;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
@@ -30,6 +31,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Decides when maintenance runs, and runs it. Thread-safe. Pushes and deletes trigger it, and the sweep catches up. */
 public final class Maintenance {
@@ -142,8 +145,9 @@ public final class Maintenance {
     }
 
     /** Moves back or deletes each ref of {@code pool} whose history cannot be read in full, and removes that history. */
-    public void salvagePool(PoolId pool, ProgressListener progress, SalvageListener listener) {
-        new PoolSalvage(createPoolMaintenance(pool), progress, listener).salvage();
+    public void salvagePool(
+            PoolId pool, Supplier<Stream<Event>> eventReader, ProgressListener progress, SalvageListener listener) {
+        new PoolSalvage(createPoolMaintenance(pool), eventReader, progress, listener).salvage();
     }
 
     /** Runs {@code task} under the lease for major work on {@code pool}. */

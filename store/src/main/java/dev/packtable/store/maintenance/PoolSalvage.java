@@ -3,6 +3,7 @@ package dev.packtable.store.maintenance;
 import static dev.packtable.store.maintenance.LostData.isLost;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.Event;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.SalvageListener;
 import dev.packtable.store.SalvagedRepository;
@@ -26,6 +27,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -48,13 +51,19 @@ final class PoolSalvage {
     private final Pools pools;
     private final Verifier verifier;
     private final RefRepair refRepair;
+    private final Supplier<Stream<Event>> eventReader;
     private final SalvageListener listener;
     private final Map<StoredValue, Boolean> lostSnapshotValues = new HashMap<>();
     private final RoaringBitmap savedObjects = new RoaringBitmap();
     private int repairCount;
 
-    PoolSalvage(PoolMaintenance maintenance, ProgressListener progress, SalvageListener listener) {
+    PoolSalvage(
+            PoolMaintenance maintenance,
+            Supplier<Stream<Event>> eventReader,
+            ProgressListener progress,
+            SalvageListener listener) {
         this.maintenance = maintenance;
+        this.eventReader = eventReader;
         this.listener = listener;
         uncachedPools = UncachedPools.open(maintenance);
         pools = uncachedPools.pools();
@@ -78,7 +87,7 @@ final class PoolSalvage {
                     Lease.acquire(pools.getMetadata(), maintenance.runtime(), maintenance.poolId(), Lease.Kind.MAJOR)) {
                 repairManifest();
                 PoolMembers members = new PoolMembers(pools, maintenance.poolId());
-                new RefLayerRebuild(members, verifier::verifyNewObjects).restoreLayers();
+                new RefLayerRebuild(members, eventReader, verifier::verifyNewObjects).restoreLayers();
                 members.forEach(refRepair::repairMember);
                 IntactHistory history = new IntactHistory(verifier.getVerified());
                 repairMembers(history);

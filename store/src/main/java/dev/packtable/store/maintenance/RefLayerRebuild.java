@@ -4,8 +4,11 @@ import static dev.packtable.store.maintenance.LostData.isLost;
 import static dev.packtable.store.maintenance.LostData.tryRead;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import dev.packtable.store.Event;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
+import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.Pool;
@@ -16,17 +19,22 @@ import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RefNames;
 import dev.packtable.store.refs.RefSet;
 import dev.packtable.store.refs.RepositoryState;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes lost ref layers again, from the ref logs of a pool. Not thread-safe. One instance serves one pass over a pool.
+ * Writes lost ref layers again, from the ref logs of a pool or the event feed. Not thread-safe. One instance serves one pass over a pool.
  *
  * <p>A layer has the changes between the start version of the layer below and its own, and those of the push that wrote it.
  * Some can be changes of a fork's parent, which nothing names. So every older member is tried, and a result counts only if
@@ -39,12 +47,21 @@ final class RefLayerRebuild {
     /** How many pushes may have committed between the start of a layer and its own push. */
     private static final int MAX_CONCURRENT_PUSH_COUNT = 16;
 
+    /** How often the refs may have returned to the values of the layers below, after those were written. */
+    private static final int MAX_REVERSION_COUNT = 16;
+
+    private static final int EMPTY_LAYER_BYTES =
+            RefSet.encodeLayer(Stream.empty()).size();
+
     private final PoolMembers members;
+    private final Supplier<Stream<Event>> eventReader;
     private final Consumer<Pool> indexRepair;
     private final Map<StoredValue, Boolean> readableLayers = new HashMap<>();
+    private @Nullable PublishedRefHistory publishedHistory;
 
     /** {@code indexRepair} writes the lost cells of a pool's object index again. */
-    RefLayerRebuild(PoolMembers members, Consumer<Pool> indexRepair) {
+    RefLayerRebuild(PoolMembers members, Supplier<Stream<Event>> eventReader, Consumer<Pool> indexRepair) {
+        this.eventReader = eventReader;
         this.indexRepair = indexRepair;
         this.members = members;
     }
@@ -66,6 +83,13 @@ final class RefLayerRebuild {
                 return;
             }
         }
+    }
+
+    private PublishedRefHistory getPublishedHistory() {
+        if (publishedHistory == null) {
+            publishedHistory = new PublishedRefHistory(members, eventReader.get());
+        }
+        return publishedHistory;
     }
 
     /** The search for the content of one layer, of which {@code holder} is the oldest user. */
@@ -92,6 +116,55 @@ final class RefLayerRebuild {
 
         boolean tryRestore() {
             indexRepair.accept(pool);
+            return tryRestoreFromLogs()
+                    || getPublishedHistory()
+                            .listCandidates(holder.getId(), isShared, CLOCK_OFFSETS_MILLIS)
+                            .anyMatch(pushes -> listPossibleStarts(pushes).stream()
+                                    .anyMatch(start -> tryWriteEachPrefix(pushes.subList(start, pushes.size()))));
+        }
+
+        /** Events have no versions, so this returns the last indexes before which {@code pushes} agree with the lower layers. */
+        private List<Integer> listPossibleStarts(List<Map<String, ObjectId>> pushes) {
+            List<Integer> starts = new ArrayList<>();
+            Set<String> differingNames = new HashSet<>();
+            for (int index = 0; index < pushes.size(); index++) {
+                if (differingNames.isEmpty() && !pushes.get(index).isEmpty()) {
+                    starts.add(index);
+                }
+                pushes.get(index).forEach((name, id) -> {
+                    if (lowerRefs.getIdOrZero(name).equals(id)) {
+                        differingNames.remove(name);
+                    } else {
+                        differingNames.add(name);
+                    }
+                });
+            }
+            return starts.reversed().stream().limit(MAX_REVERSION_COUNT + 1).toList();
+        }
+
+        /** Encodes only the prefixes of {@code pushes} whose changes have the size of the layer. */
+        private boolean tryWriteEachPrefix(List<Map<String, ObjectId>> pushes) {
+            readRecords(pushes.stream().flatMap(push -> push.values().stream()));
+            SortedMap<String, ObjectId> changes = new TreeMap<>();
+            long sizeBytes = EMPTY_LAYER_BYTES;
+            for (Map<String, ObjectId> push : pushes) {
+                for (Map.Entry<String, ObjectId> change : push.entrySet()) {
+                    ObjectId formerId = changes.put(change.getKey(), change.getValue());
+                    sizeBytes += getEntryBytes(change.getKey(), change.getValue())
+                            - (formerId == null ? 0 : getEntryBytes(change.getKey(), formerId));
+                }
+                if (sizeBytes == ChunkAddress.getSizeBytes(layer) && tryWrite(changes)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        private int getEntryBytes(String name, ObjectId id) {
+            return encodeLayer(Map.of(name, id)).size() - EMPTY_LAYER_BYTES;
+        }
+
+        private boolean tryRestoreFromLogs() {
             return listLineages()
                     .anyMatch(lineage -> CLOCK_OFFSETS_MILLIS.stream()
                             .map(offsetMillis -> replayLogs(lineage, offsetMillis))
@@ -155,18 +228,21 @@ final class RefLayerRebuild {
         }
 
         private boolean tryWrite(SortedMap<String, ObjectId> changes) {
-            readRecords(changes.values().stream()
-                    .filter(id -> !records.containsKey(id))
-                    .distinct()
-                    .toList());
-            Stream<RefEntry> entries = changes.entrySet().stream()
+            readRecords(changes.values().stream());
+            return pool.getChunks().tryRestoreValue(layer, encodeLayer(changes));
+        }
+
+        private ByteString encodeLayer(Map<String, ObjectId> sortedChanges) {
+            Stream<RefEntry> entries = sortedChanges.entrySet().stream()
                     .map(change -> new RefEntry(change.getKey(), requireNonNull(records.get(change.getValue()))))
                     .filter(entry -> startVersion != Long.MIN_VALUE || !entry.isDeletion());
-            return pool.getChunks().tryRestoreValue(layer, RefSet.encodeLayer(entries));
+            return RefSet.encodeLayer(entries);
         }
 
         /** The zero ID gets the record of a deletion. So does an object that is not found, which then fails the digest. */
-        private void readRecords(List<ObjectId> ids) {
+        private void readRecords(Stream<ObjectId> values) {
+            List<ObjectId> ids =
+                    values.filter(id -> !records.containsKey(id)).distinct().toList();
             ids.forEach(id -> records.put(id, RefRecord.getDefaultInstance()));
             // A later layer can override a ref whose object is dead by now.
             var objects = new HashMap<>(pool.getIndex().find(pool.getId(), ids, pool.getDead()::contains));

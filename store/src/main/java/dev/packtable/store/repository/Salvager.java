@@ -8,6 +8,7 @@ import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.SalvagedRepository.Loss;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
+import dev.packtable.store.events.EventFeed;
 import dev.packtable.store.maintenance.LostPoolPack;
 import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.maintenance.RetainedSources;
@@ -50,6 +51,7 @@ public final class Salvager {
     private final NameRegistry names;
     private final IdRegistry ids;
     private final Maintenance maintenance;
+    private final EventFeed events;
 
     Salvager(
             Pools pools,
@@ -57,13 +59,15 @@ public final class Salvager {
             StoreRuntime runtime,
             NameRegistry names,
             IdRegistry ids,
-            Maintenance maintenance) {
+            Maintenance maintenance,
+            EventFeed events) {
         this.chunks = chunks;
         this.runtime = runtime;
         this.pools = pools;
         this.names = names;
         this.ids = ids;
         this.maintenance = maintenance;
+        this.events = events;
     }
 
     public PoolId findPool(RepositoryName name) {
@@ -130,7 +134,7 @@ public final class Salvager {
                     .forEach(source -> listener.onChange(
                             new SalvagedRepository(source.getSettings().name(), Set.of(Loss.DETACH), List.of())));
             members.forEach(id -> storeRestrictedSettings(id, listener));
-            maintenance.salvagePool(pool, progress, listener);
+            maintenance.salvagePool(pool, events::streamPublishedEvents, progress, listener);
         }
     }
 

@@ -334,7 +334,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     public Salvager createSalvager() {
-        return new Salvager(pools, tables.chunks(), runtime, names, ids, maintenance);
+        return new Salvager(pools, tables.chunks(), runtime, names, ids, maintenance, events);
     }
 
     @Override

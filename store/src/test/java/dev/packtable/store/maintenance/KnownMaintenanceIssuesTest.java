@@ -91,29 +91,6 @@ class KnownMaintenanceIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
-    void salvageKeepsInheritedRefsAfterTheParentClearedItsLog() throws IOException {
-        pushTags(UPSTREAM, 70);
-        fixture.store.fork(UPSTREAM, FORK);
-        fixture.store.open(UPSTREAM).clearRefLog();
-        RepositoryState upstream = RepositoryState.read(fixture.createPools(), fixture.getMemberId(UPSTREAM))
-                .orElseThrow();
-        ChunkAddress.listKeys(ChunkAddress.listParts(
-                        upstream.getRecord().getSharedRefs().getLayers(0)))
-                .forEach(fixture.chunks.getValues()::remove);
-
-        salvagePool();
-
-        try (RepositoryStore store = fixture.createColdStore()) {
-            assertFixed(
-                    "[inherited tags]",
-                    () -> assertThat(store.open(FORK).listRefs("refs/tags/", ""))
-                            .as("inherited tags")
-                            .hasSize(70));
-        }
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = KnownIssue.class)
     void salvageKeepsRefsThatAreInNoLog() throws IOException {
         // As in an import, whose ref updates have no events.
         RepositoryName stagingName = new RepositoryName("_import/" + UUID.randomUUID() + "." + UUID.randomUUID());

@@ -235,11 +235,64 @@ class SalvagerTest {
     }
 
     @Test
+    void salvageKeepsInheritedRefsAfterTheParentClearedItsLog() throws IOException {
+        pushTags(UPSTREAM, "inherited/", base);
+        fixture.store.fork(UPSTREAM, FORK);
+        fixture.store.open(UPSTREAM).clearRefLog();
+
+        assertSalvageRestoresLayers(FORK, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restoresLayersOfAParentThatLeftThePool(boolean isDeleted) throws IOException {
+        for (String prefix : List.of("a/", "b/", "c/", "d/")) {
+            pushTags(UPSTREAM, prefix, base);
+        }
+        fixture.push(UPSTREAM, "refs/tags/a/0", ObjectId.zeroId());
+        fixture.store.fork(UPSTREAM, FORK);
+        fixture.push(FORK, TOPIC, base);
+        fixture.push(FORK, TOPIC, ObjectId.zeroId());
+        pushTags(FORK, "own/", base);
+        if (isDeleted) {
+            fixture.store.delete(UPSTREAM);
+        } else {
+            fixture.runMaintenance(UPSTREAM, MaintenanceTask.DETACH);
+            fixture.store.readEvents("", 100);
+        }
+
+        assertSalvageRestoresLayers(FORK, 2);
+    }
+
+    @Test
+    void restoresLayerThatSpansTheClearingOfALogAndHidesRefs() throws IOException {
+        pushTags(UPSTREAM, "hidden/", base);
+        fixture.store.open(UPSTREAM).clearRefLog();
+        fixture.push(UPSTREAM, TOPIC, base);
+        fixture.store.updateSettings(
+                UPSTREAM,
+                _ -> new RepositorySettings(UPSTREAM, "main", false, true, List.of("refs/tags/hidden/1"), List.of()));
+        fixture.store.fork(UPSTREAM, FORK);
+        fixture.store.readEvents("", 100);
+        fixture.push(FORK, TOPIC, ObjectId.zeroId());
+        pushTags(FORK, "own/", base);
+
+        assertSalvageRestoresLayers(FORK, 1);
+    }
+
+    @Test
     void reportsRefsBelowALayerThatNoLogCanRestore() throws IOException {
         for (String prefix : List.of("a/", "b/", "lost/")) {
             pushTags(UPSTREAM, prefix, base);
         }
         fixture.store.open(UPSTREAM).clearRefLog();
+        for (int index = 0; index < 16; index++) {
+            getMetadata()
+                    .write(
+                            ByteString.copyFromUtf8("event_feed/" + index),
+                            List.of(),
+                            List.of(Mutation.deleteRange(KeyRange.ALL)));
+        }
         removeChunks(readLayers(UPSTREAM).getFirst());
 
         assertThat(salvageAllPools())
