@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.layout.TestPack;
 import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.Pool;
@@ -314,6 +315,50 @@ class PoolRepairTest {
                 fixture.assertCloneIsExact(name);
                 assertRepaired(store.runMaintenance(name, Set.of(VERIFY), ProgressListener.NONE));
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void gcAndCompactionFollowARepairByDetach(boolean isOnlyMember) throws IOException {
+        ObjectId blob = pushCommitsAndDropTheirFile();
+        try (RepositoryStore store = fixture.createColdStore()) {
+            new TestPack().addObject(OBJ_BLOB, history.readObject(blob)).pushTag(store.open(UPSTREAM), blob);
+            if (isOnlyMember) {
+                store.delete(UPSTREAM);
+            }
+
+            assertRepaired(store.runMaintenance(FORK, Set.of(GC, COMPACT, VERIFY), ProgressListener.NONE), FORK);
+
+            fixture.assertCloneIsExact(FORK);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void verifyRepairsMemberWhoseNameIsLost(boolean isNameTaken) throws IOException {
+        ObjectId blob = pushCommitsAndDropTheirFile();
+        var forkId = fixture.getMemberId(FORK);
+        for (int index = 0; index < 16; index++) {
+            fixture.tables
+                    .metadata()
+                    .write(
+                            ByteString.copyFromUtf8("repository_name/" + index),
+                            List.of(),
+                            List.of(Mutation.deleteKey(ByteString.copyFromUtf8(FORK.value()))));
+        }
+        try (RepositoryStore store = fixture.createColdStore()) {
+            new TestPack().addObject(OBJ_BLOB, history.readObject(blob)).pushTag(store.open(UPSTREAM), blob);
+            if (isNameTaken) {
+                store.create(RepositorySettings.createDefault(FORK));
+            }
+            var versions =
+                    store.list("", "", 10).stream().map(Repository::getVersion).toList();
+
+            assertRepaired(store.runMaintenance(UPSTREAM, Set.of(VERIFY), ProgressListener.NONE), FORK);
+
+            assertThat(RepositoryState.read(fixture.createPools(), forkId)).isEmpty();
+            assertThat(store.list("", "", 10)).map(Repository::getVersion).isEqualTo(versions);
         }
     }
 

@@ -40,6 +40,14 @@ class VerifyCommandTest extends BackupTestBase {
     }
 
     @Test
+    void suggestsSalvageByTheNameThatLedToThePool() throws Exception {
+        cluster.getChunks().getValues().clear();
+
+        assertThat(cluster.execute("verify", "b/app").output())
+                .contains("affected repository a/app", "cluster salvage b/app --accept-data-loss");
+    }
+
+    @Test
     void printsNoCountThatTheTokenMayNotSee() throws Exception {
         Path tokenFile =
                 Files.writeString(directory.resolve("token"), InMemoryCluster.createToken(Permission.ADMIN, "a/*"));

@@ -164,8 +164,12 @@ public final class VerifyCommand implements Callable<Integer> {
         }
         report.path("unverified_nodes").forEach(nodeId -> System.out.println("  unverified node " + nodeId.asText()));
         if (hasDataLoss(report)) {
+            // A repair may have detached name. After a recovery, an affected name can lead to another pool, or to none.
+            boolean isRepaired = report.path("repaired_repositories")
+                    .valueStream()
+                    .anyMatch(repaired -> repaired.asText().equals(name.value()));
             System.out.println("  If the lost objects cannot be pushed again, run: packtable cluster salvage "
-                    + report.path("affected_repositories").path(0).asText(name.value()) + " --accept-data-loss");
+                    + (isRepaired ? "" : name + " ") + "--accept-data-loss");
         }
         return !hasDataLoss(report) && !hasUnverifiedCopies;
     }

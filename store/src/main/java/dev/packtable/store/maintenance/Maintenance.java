@@ -4,7 +4,6 @@ import dev.packtable.store.Event;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
-import dev.packtable.store.RepositoryName;
 import dev.packtable.store.SalvageListener;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
@@ -52,7 +51,7 @@ public final class Maintenance {
     private final StoreRuntime runtime;
     private final StoreOptions options;
     private final Consumer<PoolId> interruptedWorkResolver;
-    private final BiConsumer<RepositoryName, ProgressListener> detacher;
+    private final BiConsumer<RepositoryState, ProgressListener> detacher;
     private final BackgroundTasks tasks;
     private final Compactor compactor;
     private final Counter completedSweeps;
@@ -66,7 +65,7 @@ public final class Maintenance {
             StoreOptions options,
             MemoryBudget memory,
             Consumer<PoolId> interruptedWorkResolver,
-            BiConsumer<RepositoryName, ProgressListener> detacher) {
+            BiConsumer<RepositoryState, ProgressListener> detacher) {
         this.detacher = detacher;
         this.tables = tables;
         this.runtime = runtime;

@@ -31,16 +31,16 @@ final class PoolRepair {
     private final UncachedPools uncachedPools;
     private final PoolMembers members;
     private final Verifier verifier;
-    private final BiConsumer<RepositoryName, ProgressListener> detacher;
+    private final BiConsumer<RepositoryState, ProgressListener> detacher;
     private final ProgressListener progress;
     private final Set<RepositoryName> repairedNames = new LinkedHashSet<>();
     private final List<RepositoryName> affectedNames = new ArrayList<>();
     private final RefRepair refRepair = new RefRepair(repairedNames::add);
 
-    /** {@code detacher} moves a repository into a pool of its own. */
+    /** {@code detacher} moves a member into a pool of its own. After a recovery, the name in its record may not lead to it. */
     PoolRepair(
             PoolMaintenance maintenance,
-            BiConsumer<RepositoryName, ProgressListener> detacher,
+            BiConsumer<RepositoryState, ProgressListener> detacher,
             ProgressListener progress) {
         this.maintenance = maintenance;
         this.detacher = detacher;
@@ -112,7 +112,7 @@ final class PoolRepair {
         }
         RepositoryName name = member.getSettings().name();
         try {
-            detacher.accept(name, progress);
+            detacher.accept(member.refresh(), progress);
         } catch (DataLossException | DanglingReferenceException | InvalidRequestException e) {
             LOG.error("cannot repair {} by a detach: {}", name, e.getMessage());
             return false;
@@ -125,7 +125,7 @@ final class PoolRepair {
     private void detachIfDuplicated(RepositoryState member) {
         RepositoryName name = member.getSettings().name();
         if (!affectedNames.contains(name) && !verifier.getDuplicates().tryRetain(member.getReachable())) {
-            detacher.accept(name, progress);
+            detacher.accept(member.refresh(), progress);
             repairedNames.add(name);
         }
     }

@@ -63,13 +63,13 @@ record Detacher(
     }
 
     /** Returns the new pool. */
-    PoolId detach(NameRegistry.ResolvedName resolved, ProgressListener progress) {
-        pools.getMetadata().checkSchema(resolved.state().getId().pool());
+    PoolId detach(RepositoryState source, ProgressListener progress) {
+        pools.getMetadata().checkSchema(source.getId().pool());
         MemberId copyId = MemberId.createFirst(runtime);
         pools.announceToSweep(copyId.pool());
         maintenance.runWithLease(copyId.pool(), () -> {
             try {
-                moveRepository(resolved.state(), copyId, progress);
+                moveRepository(source, copyId, progress);
             } finally {
                 tryResolveOutcome(copyId.pool());
             }

@@ -110,7 +110,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                 options,
                 memory,
                 pool -> createDetacher().resolveIfInterrupted(pool),
-                (name, progress) -> createDetacher().detach(names.resolveName(name), progress));
+                (member, progress) -> createDetacher().detach(member, progress));
     }
 
     @Override
@@ -298,7 +298,7 @@ public final class TableRepositoryStore implements RepositoryStore {
         if (tasks.contains(MaintenanceTask.DETACH)) {
             PoolId oldPool = pool;
             pool = backoff.retryWhileStale(
-                    resolved, this::resolveAgain, current -> createDetacher().detach(current, progress));
+                    resolved, this::resolveAgain, current -> createDetacher().detach(current.state(), progress));
             maintenance.scheduleGarbageCollection(oldPool);
             // The garbage of a detach is in the pool that the repository has left.
             backoff.runWhileStale(() -> {

@@ -9,6 +9,7 @@ import static dev.packtable.table.KnownIssue.assertFixed;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.Event;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
@@ -31,6 +32,7 @@ import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.KnownIssue;
+import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
@@ -87,6 +89,29 @@ class KnownMaintenanceIssuesTest {
         boolean isPublic = fixture.store.open(FORK).getSettings().isPublic();
 
         assertFixed("[is public]", () -> assertThat(isPublic).as("is public").isFalse());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void frontendWithAnOldTabletMapDoesNotUseALostName() {
+        fixture.store.create(RepositorySettings.createDefault(FORK));
+        fixture.store.open(FORK);
+        for (int index = 0; index < 16; index++) {
+            fixture.tables
+                    .metadata()
+                    .write(
+                            ByteString.copyFromUtf8("repository_name/" + index),
+                            List.of(),
+                            List.of(Mutation.deleteKey(ByteString.copyFromUtf8(FORK.value()))));
+        }
+        try (RepositoryStore store = fixture.createColdStore()) {
+            String newId = store.create(RepositorySettings.createDefault(FORK)).getId();
+
+            String openedId = fixture.store.open(FORK).getId();
+
+            assertFixed(
+                    "[opened ID]", () -> assertThat(openedId).as("opened ID").isEqualTo(newId));
+        }
     }
 
     @Test
