@@ -38,6 +38,6 @@ With a constant amount of data, the table's memory levelled off. The run had onl
 A second reading found no leak either, and two more things that fill slowly:
 
 - The serial collector keeps promoted garbage until the old generation is full, so resident memory rises steadily toward the heap's limit.
-- The event feed is metadata, so its 16 shards of up to 32 MiB are on the heap of three nodes each, and again in each group's last snapshot. They fill in about 6 days at 20,000 pushes an hour, which is too slow to explain 4 MiB a minute. The heap that a full feed needs has not been measured.
+- The event feed is metadata, so its 16 shards of up to 32 MiB are on the heap of three nodes each, and again in each group's last snapshot. They fill in about 6 days at 20,000 pushes an hour, which is too slow to explain 4 MiB a minute. [The snapshots have since left the heap](event-feed-heap.md).
 
 **Next step.** Repeat the first load test, and record the live heap beside the resident memory. No test shows the bug yet.

@@ -2,7 +2,6 @@ package dev.packtable.cluster.raft;
 
 import static dev.packtable.cluster.raft.LogCodec.MODELS;
 
-import com.google.protobuf.ByteString;
 import dev.packtable.cluster.proto.EndpointRecord;
 import dev.packtable.cluster.proto.LogEntryRecord;
 import dev.packtable.cluster.proto.MembersRecord;
@@ -65,7 +64,7 @@ final class LogCodec {
                 .setChunkIndex(chunk.getSnapshotChunkIndex())
                 .setChunkCount(chunk.getSnapshotChunkCount())
                 .setMembers(encodeMembers(chunk.getGroupMembersView()))
-                .setState((ByteString) chunk.getOperation())
+                .setState(((LogCommand) chunk.getOperation()).loadBytes())
                 .build();
     }
 
@@ -76,7 +75,7 @@ final class LogCodec {
                 .setSnapshotChunkIndex(record.getChunkIndex())
                 .setSnapshotChunkCount(record.getChunkCount())
                 .setGroupMembersView(decodeMembers(record.getMembers()))
-                .setOperation(record.getState())
+                .setOperation(new LogCommand(record.getState()))
                 .build();
     }
 

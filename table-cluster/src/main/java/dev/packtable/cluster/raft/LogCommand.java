@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.function.Supplier;
 
 /**
- * The operation of a log entry: a serialized {@code MetadataWrite}. MicroRaft bounds its log by entry count, so the bytes
- * of an older entry are evicted from the heap, and read from the store when they are needed again.
+ * The operation of a log entry, a serialized {@code MetadataWrite}, or that of a snapshot chunk. MicroRaft keeps its log and
+ * its last snapshot, so their bytes are evicted from the heap, and read from the store when they are needed again.
  */
 final class LogCommand {
     private Supplier<ByteString> source;

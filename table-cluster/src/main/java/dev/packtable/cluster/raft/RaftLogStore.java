@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.cluster.proto.CommitRecord;
 import dev.packtable.cluster.proto.LogEntryRecord;
 import dev.packtable.cluster.proto.ReplicaRecord;
+import dev.packtable.cluster.proto.SnapshotChunkRecord;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.KeyValueStore;
@@ -40,6 +41,7 @@ final class RaftLogStore implements RaftStore {
     private final Deque<PendingFlush> pendingFlushes = new ArrayDeque<>();
     private ReplicaRecord record;
     private Batch unflushed = new Batch();
+    private List<Runnable> unflushedEvictions = new ArrayList<>();
     private long firstUnflushedIndex = NO_ENTRIES;
     private long lastIndex;
     private long localSnapshotIndex;
@@ -95,12 +97,29 @@ final class RaftLogStore implements RaftStore {
         return StorageException.parseOrThrow(LogEntryRecord.parser(), stored).getCommand();
     }
 
+    /** Drops the state of a durable {@code chunk} from the heap. */
+    private void evictChunk(SnapshotChunk chunk) {
+        ((LogCommand) chunk.getOperation())
+                .evict(() -> readChunkState(chunk.getIndex(), chunk.getSnapshotChunkIndex()));
+    }
+
+    ByteString readChunkState(long snapshotIndex, int chunkIndex) {
+        byte[] stored = store.get(RaftKeys.ofSnapshotChunk(groupId, snapshotIndex, chunkIndex));
+        if (stored == null) {
+            throw new IllegalStateException(
+                    "group " + groupId + " has no chunk " + chunkIndex + " of the snapshot at index " + snapshotIndex);
+        }
+        return StorageException.parseOrThrow(SnapshotChunkRecord.parser(), stored)
+                .getState();
+    }
+
     @Override
     public void flush() {
         if (unflushed.getChanges().isEmpty()) {
             return;
         }
-        pendingFlushes.add(new PendingFlush(firstUnflushedIndex, new ArrayList<>()));
+        pendingFlushes.add(new PendingFlush(firstUnflushedIndex, unflushedEvictions));
+        unflushedEvictions = new ArrayList<>();
         scheduler.onCompletion(
                 store.write(unflushed), _ -> pendingFlushes.remove().waiters().forEach(Runnable::run), onFailure);
         unflushed = new Batch();
@@ -150,6 +169,7 @@ final class RaftLogStore implements RaftStore {
         unflushed.put(
                 RaftKeys.ofSnapshotChunk(groupId, chunk.getIndex(), chunk.getSnapshotChunkIndex()),
                 LogCodec.encodeChunk(chunk).toByteArray());
+        unflushedEvictions.add(() -> evictChunk(chunk));
     }
 
     @Override

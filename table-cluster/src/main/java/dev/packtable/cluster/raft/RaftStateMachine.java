@@ -80,7 +80,7 @@ final class RaftStateMachine implements StateMachine {
 
     @Override
     public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
-        callOrFail(state::takeSnapshot).forEach(chunkConsumer);
+        callOrFail(state::takeSnapshot).forEach(chunk -> chunkConsumer.accept(new LogCommand(chunk)));
         log.beginLocalSnapshot(index);
         snapshotIndex = index;
         bytesSinceSnapshot = 0;
@@ -89,7 +89,8 @@ final class RaftStateMachine implements StateMachine {
     @Override
     public void installSnapshot(long index, List<Object> chunks) {
         state = callOrFail(() -> MetadataState.restore(
-                index, chunks.stream().map(ByteString.class::cast).toList()));
+                index,
+                chunks.stream().map(chunk -> ((LogCommand) chunk).loadBytes()).toList()));
         snapshotIndex = index;
         bytesSinceSnapshot = 0;
     }

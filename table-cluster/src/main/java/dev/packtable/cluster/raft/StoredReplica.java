@@ -4,7 +4,6 @@ import static dev.packtable.cluster.raft.LogCodec.MODELS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import dev.packtable.cluster.metadata.MetadataMessages;
 import dev.packtable.cluster.metadata.MetadataState;
 import dev.packtable.cluster.proto.LogEntryRecord;
@@ -14,6 +13,7 @@ import dev.packtable.cluster.proto.TabletRecord;
 import dev.packtable.cluster.storage.KeyValueStore;
 import dev.packtable.cluster.storage.StorageException;
 import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.log.SnapshotEntry;
 import io.microraft.persistence.RestoredRaftState;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 /**
  * The durable state from which a replica starts.
  *
- * @param snapshot the chunks of the newest complete snapshot, or none
+ * @param snapshot the chunks of the newest complete snapshot, or none. An empty state is read from the store on demand.
  * @param entries the log entries that follow the snapshot, without the bytes of their commands
  */
 record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, List<LogEntryRecord> entries) {
@@ -34,19 +34,24 @@ record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, L
     }
 
     static List<StoredReplica> loadAll(KeyValueStore store) {
-        return readRecords(store, RaftKeys.ofReplica(0), RaftKeys.ofReplica(Long.MAX_VALUE), ReplicaRecord.parser())
-                .stream()
-                .map(record -> load(store, record))
-                .toList();
+        List<ReplicaRecord> records = new ArrayList<>();
+        store.scan(
+                RaftKeys.ofReplica(0),
+                RaftKeys.ofReplica(Long.MAX_VALUE),
+                (_, value) -> records.add(StorageException.parseOrThrow(ReplicaRecord.parser(), value)));
+        return records.stream().map(record -> load(store, record)).toList();
     }
 
     static StoredReplica load(KeyValueStore store, ReplicaRecord record) {
         long groupId = record.getGroupId();
-        List<SnapshotChunkRecord> snapshot = findCompleteSnapshot(readRecords(
-                store,
+        List<SnapshotChunkRecord> chunks = new ArrayList<>();
+        store.scan(
                 RaftKeys.ofSnapshotChunk(groupId, 0, 0),
                 RaftKeys.ofSnapshotChunk(groupId + 1, 0, 0),
-                SnapshotChunkRecord.parser()));
+                (_, value) -> chunks.add(StorageException.parseOrThrow(SnapshotChunkRecord.parser(), value).toBuilder()
+                        .clearState()
+                        .build()));
+        List<SnapshotChunkRecord> snapshot = findCompleteSnapshot(chunks);
         long snapshotIndex = snapshot.isEmpty() ? 0 : snapshot.getFirst().getIndex();
         List<LogEntryRecord> entries = new ArrayList<>();
         store.scan(
@@ -79,12 +84,6 @@ record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, L
                 .orElse(List.of());
     }
 
-    private static <T> List<T> readRecords(KeyValueStore store, byte[] start, byte[] end, Parser<T> parser) {
-        List<T> records = new ArrayList<>();
-        store.scan(start, end, (_, value) -> records.add(StorageException.parseOrThrow(parser, value)));
-        return records;
-    }
-
     long getSnapshotIndex() {
         return snapshot.isEmpty() ? 0 : snapshot.getFirst().getIndex();
     }
@@ -108,7 +107,7 @@ record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, L
                         .setTerm(record.getTerm())
                         .setVotedFor(record.hasVotedFor() ? Endpoint.of(record.getVotedFor()) : null)
                         .build(),
-                snapshot.isEmpty() ? null : toSnapshotEntry(),
+                snapshot.isEmpty() ? null : toSnapshotEntry(log),
                 entries.stream().map(entry -> restoreEntry(entry, log)).toList());
     }
 
@@ -120,12 +119,22 @@ record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, L
         return entry;
     }
 
-    private SnapshotEntry toSnapshotEntry() {
+    private static SnapshotChunk restoreChunk(SnapshotChunkRecord record, RaftLogStore log) {
+        SnapshotChunk chunk = LogCodec.decodeChunk(record);
+        if (record.getState().isEmpty()) {
+            ((LogCommand) chunk.getOperation())
+                    .evict(() -> log.readChunkState(chunk.getIndex(), chunk.getSnapshotChunkIndex()));
+        }
+        return chunk;
+    }
+
+    private SnapshotEntry toSnapshotEntry(RaftLogStore log) {
         return MODELS.createSnapshotEntryBuilder()
                 .setIndex(getSnapshotIndex())
                 .setTerm(snapshot.getFirst().getTerm())
                 .setGroupMembersView(LogCodec.decodeMembers(snapshot.getFirst().getMembers()))
-                .setSnapshotChunks(snapshot.stream().map(LogCodec::decodeChunk).toList())
+                .setSnapshotChunks(
+                        snapshot.stream().map(chunk -> restoreChunk(chunk, log)).toList())
                 .build();
     }
 
@@ -134,7 +143,9 @@ record StoredReplica(ReplicaRecord record, List<SnapshotChunkRecord> snapshot, L
             throws InvalidProtocolBufferException {
         MetadataState state = MetadataState.restore(
                 getSnapshotIndex(),
-                snapshot.stream().map(SnapshotChunkRecord::getState).toList());
+                snapshot.stream()
+                        .map(chunk -> log.readChunkState(chunk.getIndex(), chunk.getChunkIndex()))
+                        .toList());
         for (LogEntryRecord entry : entries) {
             state.apply(entry.getIndex(), MetadataMessages.parseWrite(log.readCommand(entry.getIndex())));
         }
