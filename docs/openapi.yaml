@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >-
     The REST API and operator endpoints of a front end. docs/api.md has examples and limits, and docs/access.md describes
-    the optional request headers Packtable-Repository-Id and Packtable-Transfer-Record.
+    the optional request headers Packtable-Repository-Id, Packtable-Transfer-Record and Packtable-Passive-Reader.
 security:
   - bearer: []
   - basic: []

@@ -81,7 +81,15 @@ public interface RepositoryStore extends AutoCloseable {
      * @param cursor from an earlier page, or empty to start at the oldest retained event
      * @throws InvalidRequestException if events after {@code cursor} are no longer retained
      */
-    EventPage readEvents(String cursor, int limit);
+    default EventPage readEvents(String cursor, int limit) {
+        return readEvents(cursor, limit, /* isPassive= */ false);
+    }
+
+    /**
+     * If {@code isPassive}, the caller does not count as the feed's foremost reader, and does not get the ref updates whose
+     * publication would expire that reader's cursor. It gets all other events.
+     */
+    EventPage readEvents(String cursor, int limit, boolean isPassive);
 
     /** Returns a reader of a whole pool, which need not exist. Reads nothing. */
     PoolReader openPool(long poolId);

@@ -142,6 +142,14 @@ final class InMemoryCluster implements AutoCloseable {
         return metadata.createRollback();
     }
 
+    InMemoryMetadataTable getMetadata() {
+        return metadata;
+    }
+
+    RepositoryStore getStore() {
+        return store;
+    }
+
     void setClusterVersion(int clusterVersion) {
         metadata.setClusterVersion(clusterVersion);
     }

@@ -9,6 +9,7 @@ import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.support.HttpClients;
 import dev.packtable.cli.support.Json;
 import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.api.EventEndpoint;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
@@ -169,12 +170,16 @@ public final class ApiClient {
         throw new CommandException(endpoint + " closed the connection before the maintenance of " + name + " finished");
     }
 
-    /** Passes the events from {@code cursor} up to this call to {@code consumer}, and returns the next cursor. */
+    /**
+     * Passes the events from {@code cursor} up to this call to {@code consumer}, and returns the next cursor. It reads as a
+     * passive reader, for which ref updates can be delayed.
+     */
     public String readEvents(String cursor, Consumer<JsonNode> consumer) throws IOException, InterruptedException {
+        ApiClient reader = withHeader(EventEndpoint.PASSIVE_READER_HEADER, "true");
         String nextCursor = cursor;
         JsonNode page;
         do {
-            page = call(
+            page = reader.call(
                     "GET", "/events?page_size=" + PAGE_SIZE + "&cursor=" + URLEncoder.encode(nextCursor, UTF_8), null);
             page.required("events").forEach(consumer);
             nextCursor = page.required("next_cursor").asText();

@@ -16,7 +16,10 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the cluster's event feed, with a long poll. */
-final class EventEndpoint {
+public final class EventEndpoint {
+    /** A request in which this header is {@code true} does not count as the feed's foremost reader. A header, since 0.2.0 refuses a new parameter. */
+    public static final String PASSIVE_READER_HEADER = "Packtable-Passive-Reader";
+
     private static final int MAX_WAIT_SECONDS = 60;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -55,13 +58,15 @@ final class EventEndpoint {
         }
         long deadlineNanos =
                 System.nanoTime() + TimeUnit.SECONDS.toNanos(Math.min(MAX_WAIT_SECONDS, Integer.parseInt(waitSeconds)));
-        EventPage page = store.readEvents(call.exchange().getQueryParameter("cursor", ""), call.getPageSize());
+        boolean isPassive = Boolean.parseBoolean(call.exchange().getHeader(PASSIVE_READER_HEADER));
+        EventPage page =
+                store.readEvents(call.exchange().getQueryParameter("cursor", ""), call.getPageSize(), isPassive);
         while (page.events().isEmpty() && System.nanoTime() - deadlineNanos < 0) {
             call.permit().releaseSlot();
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             // This throws once the client has disconnected.
             call.permit().acquireSlot(Workload.SMALL);
-            page = store.readEvents(page.nextCursor(), call.getPageSize());
+            page = store.readEvents(page.nextCursor(), call.getPageSize(), isPassive);
         }
         call.sendJson(
                 new PageJson(page.events().stream().map(EventJson::from).toList(), page.nextCursor(), page.hasMore()));

@@ -60,6 +60,12 @@ final class EventBatch {
         return sizeBytes >= MAX_BATCH_BYTES;
     }
 
+    /** Returns whether this batch, and those that must follow it, have no other type of event. */
+    boolean hasOnlyRefUpdates() {
+        return pendingChanges.isEmpty()
+                && events.stream().allMatch(event -> event.getType().equals(Event.Type.REF_UPDATE.name()));
+    }
+
     /** Adds the changes up to {@code state}. The ref log is read later, and its newer records may follow a rename. */
     void addChanges(RepositoryState state) {
         // A detach continues above all earlier sequences. Any higher one is from the other side of a detach that a

@@ -115,10 +115,10 @@ public final class EventFeed {
         }
     }
 
-    /** See {@link dev.packtable.store.RepositoryStore#readEvents}. */
-    public EventPage readEvents(String cursorText, int limit) {
+    /** See {@link dev.packtable.store.RepositoryStore#readEvents(String, int, boolean)}. */
+    public EventPage readEvents(String cursorText, int limit, boolean isPassive) {
         EventCursor cursor = cursorText.isEmpty() ? null : parseCursor(cursorText);
-        List<ShardRead> reads = readShards(cursor);
+        List<ShardRead> reads = readShards(cursor, isPassive);
         boolean isTruncated = reads.stream().anyMatch(read -> read.hasMoreMarks() || !isCaughtUp(read.slice()));
         List<EventShard.Slice> slices = reads.stream().map(ShardRead::slice).toList();
         EventCursor.Builder next = EventCursor.newBuilder();
@@ -150,10 +150,10 @@ public final class EventFeed {
         return shards.stream().flatMap(EventShard::streamEvents).map(EventFeed::toEvent);
     }
 
-    private List<ShardRead> readShards(@Nullable EventCursor cursor) {
+    private List<ShardRead> readShards(@Nullable EventCursor cursor, boolean isPassive) {
         while (true) {
             List<StoredMark> marks = outboxes.pollMarks();
-            List<ShardRead> reads = Parallel.map(runtime, shards, shard -> readShard(shard, cursor, marks));
+            List<ShardRead> reads = Parallel.map(runtime, shards, shard -> readShard(shard, cursor, marks, isPassive));
             List<StoredMark> published = reads.stream()
                     .flatMap(read -> read.publishedMarks().stream())
                     .toList();
@@ -167,17 +167,20 @@ public final class EventFeed {
     }
 
     /** Publishes those of {@code marks} that belong to {@code shard}, until the reader has enough events. */
-    private ShardRead readShard(EventShard shard, @Nullable EventCursor cursor, List<StoredMark> marks) {
+    private ShardRead readShard(
+            EventShard shard, @Nullable EventCursor cursor, List<StoredMark> marks, boolean isPassive) {
         ShardRead initial = publishShardMarks(shard, cursor);
         EventShard.Slice slice = initial.slice();
-        readerPositions.get(shard.index()).recordPosition(slice.position());
+        if (!isPassive) {
+            readerPositions.get(shard.index()).recordPosition(slice.position());
+        }
         List<StoredMark> ownMarks = marks.stream()
                 .filter(stored -> getShard(stored.mark().getSource()).index() == shard.index())
                 .toList();
         List<StoredMark> published = new ArrayList<>();
         for (StoredMark stored : ownMarks) {
             if (isCaughtUp(slice)) {
-                if (publisher.tryPublishBatch(shard, stored.mark())) {
+                if (publisher.tryPublishBatch(shard, stored.mark(), isPassive)) {
                     published.add(stored);
                 }
                 slice = shard.readEvents(cursor, MAX_CELLS_PER_READ);

@@ -20,6 +20,7 @@ import dev.packtable.table.VersionedCell;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,10 +31,13 @@ import org.slf4j.LoggerFactory;
 record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outboxes) {
     private static final Logger LOG = LoggerFactory.getLogger(EventPublisher.class);
 
-    /** Like {@link #publishBatch}, but returns false for a repository that cannot be read, so that it delays no other. */
-    boolean tryPublishBatch(EventShard shard, EventMark mark) {
+    /**
+     * Like {@link #publishBatch}, but returns false for a repository that cannot be read, so that it delays no other. A reader
+     * paces itself. If it {@code isPassive}, its ref updates also wait for the foremost reader.
+     */
+    boolean tryPublishBatch(EventShard shard, EventMark mark, boolean isPassive) {
         try {
-            return publishBatch(shard, mark, outboxes::pollDeletions, /* isReader= */ true);
+            return publishBatch(shard, mark, outboxes::pollDeletions, batch -> isPassive && batch.hasOnlyRefUpdates());
         } catch (UnavailableException | UnknownOutcomeException | DataLossException e) {
             LOG.warn("the events of {} are delayed: {}", mark.getSource().getName(), e.getMessage());
             return false;
@@ -42,11 +46,14 @@ record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outbox
 
     /** Returns whether every change from before this call is now published. Otherwise another batch must follow. */
     boolean publishBatch(EventShard shard, EventMark mark) {
-        return publishBatch(shard, mark, outboxes::readDeletions, /* isReader= */ false);
+        return publishBatch(shard, mark, outboxes::readDeletions, _ -> true);
     }
 
     private boolean publishBatch(
-            EventShard shard, EventMark mark, Function<String, List<EventMark>> deletionReader, boolean isReader) {
+            EventShard shard,
+            EventMark mark,
+            Function<String, List<EventMark>> deletionReader,
+            Predicate<EventBatch> isPaced) {
         EventSource source = mark.getSource();
         ByteString key = EventShard.getProgressKey(source);
         Backoff backoff = new Backoff(pools.getRuntime(), "publishing the events of " + source.getName());
@@ -67,8 +74,9 @@ record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outbox
             Condition isUnchanged = new Condition.VersionEquals(
                     key, cell.map(VersionedCell::version).orElse(0L));
             Mutation advance = new Mutation.Put(key, batch.getProgress().toByteString());
-            // A reader paces itself, and a last batch is small enough that an ordinary deletion never waits for one.
-            if (shard.tryAppend(batch.getEvents(), isUnchanged, List.of(advance), !isReader && batch.isFull())) {
+            // A last batch is small enough that an ordinary deletion never waits for one.
+            if (shard.tryAppend(
+                    batch.getEvents(), isUnchanged, List.of(advance), batch.isFull() && isPaced.test(batch))) {
                 batch.removePublishedChanges();
                 return !batch.isFull();
             }

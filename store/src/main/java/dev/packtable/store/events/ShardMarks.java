@@ -59,7 +59,7 @@ record ShardMarks(EventShard shard, EventPublisher publisher) {
     private void publishClaim(VersionedCell cell, long claimVersion) {
         EventSource source = Codecs.parseRecord(EventSource.parser(), cell.value());
         if (publisher.tryPublishBatch(
-                shard, EventMark.newBuilder().setSource(source).build())) {
+                shard, EventMark.newBuilder().setSource(source).build(), /* isPassive= */ false)) {
             shard.write(List.of(), List.of(new Mutation.Delete(KeyRange.ofKey(getClaimKey(cell)), claimVersion)));
         }
     }

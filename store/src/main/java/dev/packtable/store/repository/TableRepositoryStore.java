@@ -273,8 +273,8 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     @Override
-    public EventPage readEvents(String cursor, int limit) {
-        return events.readEvents(cursor, limit);
+    public EventPage readEvents(String cursor, int limit, boolean isPassive) {
+        return events.readEvents(cursor, limit, isPassive);
     }
 
     @Override
