@@ -24,3 +24,4 @@
   for each name. A token for an exact name needs one more read after each change of the repository. It needs cluster version
   3.
 - **Tests:** `NameReuseTest`. `RefApiTest` read a re-created repository with an old token, and now issues a new one.
+  `oldTokenWithoutIssueTimeDoesNotOpenNextRepository` and `newTokenOpensNextRepositoryAfterDeletionWithFutureClock` are expected to fail.

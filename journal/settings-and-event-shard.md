@@ -6,8 +6,8 @@
 - **Cause:** Only the last change of settings was recorded, so each request first published all earlier changes at once.
 - **Fix:** Every change has a cell of its own until the feed has published it. Only a request that finds 256 publishes them,
   which bounds the cells of a cluster whose feed nobody reads.
-- **Open:** A deletion and the clearing of a ref log still publish first, since they erase the log, so they need the shard. A fix
-  must keep the log of a deleted repository from GC and the sweep until a reader comes, which may be never. That was not built.
+- **Open:** A deletion and the clearing of a ref log still publish first, since they erase the log, so they
+  [need the shard](deletion-needs-event-shard.md).
   They [no longer erase unread events](deletion-erases-events.md).
 - **Cost:** A reader makes one more read and write for each repository whose settings have changed. It needs cluster version 3.
 - **Tests:** `EventFeedAvailabilityTest.settingsChangesNeedNoShardOfTheFeed` and

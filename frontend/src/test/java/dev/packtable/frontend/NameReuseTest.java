@@ -4,6 +4,8 @@ import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
 import static dev.packtable.frontend.TestFrontend.createToken;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jwt.JWTClaimsSet;
@@ -15,10 +17,13 @@ import dev.packtable.store.RepositoryName;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.KnownIssue;
 import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.memory.InMemoryMetadataTable;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -194,6 +199,35 @@ final class NameReuseTest extends FrontendTestBase {
         var response = frontend.callApi(token.serialize(), "GET", APP, "");
 
         KnownIssue.assertFixed("but was: 200", () -> response.assertStatus(404));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void newTokenOpensNextRepositoryAfterDeletionWithFutureClock() throws Exception {
+        frontend.callApi("DELETE", APP, "").assertStatus(204);
+        advanceReleaseTime(Duration.ofHours(1));
+        createRepository(ADMIN_TOKEN).assertStatus(201);
+        assertReadStatus(oldToken, 404);
+
+        var response = frontend.callApi(createToken(Permission.READ, "acme/app"), "GET", APP, "");
+
+        KnownIssue.assertFixed("but was: 404", () -> response.assertStatus(200));
+    }
+
+    /** Stores the release of {@code acme/app} as a front end whose clock is ahead by {@code offset} would have. */
+    private void advanceReleaseTime(Duration offset) throws Exception {
+        ByteString partition = ByteString.copyFromUtf8("name_history/" + Math.floorMod("acme/app".hashCode(), 16));
+        ByteString key = ByteString.copyFromUtf8("acme/app");
+        ByteString stored = frontend.metadata
+                .read(partition, List.of(RangeQuery.ofKey(key)))
+                .findFirst(0)
+                .orElseThrow()
+                .value();
+        ObjectNode assignment = (ObjectNode) new ObjectMapper().readTree(stored.toStringUtf8());
+        assignment.put(
+                "end_micros", assignment.required("end_micros").asLong() + TimeUnit.MICROSECONDS.convert(offset));
+        frontend.metadata.write(
+                partition, List.of(), List.of(new Mutation.Put(key, ByteString.copyFromUtf8(assignment.toString()))));
     }
 
     private void loseHistory() {
