@@ -17,8 +17,9 @@
   | With the fix | 1 | 82 MiB | 82 MiB | |
   | With the fix, `-Xmx2g` | 16 | 1,201 MiB | 1,247 MiB | 1,247 MiB |
 
-  So 16 shards took about 1,840 MiB before. A transfer was not measured, and neither was a whole node: a cluster did not become
-  ready on the saturated machine.
+  By extrapolation, 16 shards took about 1,840 MiB before. With the fix, three whole nodes in one JVM held one full shard in 252 MiB,
+  of which 18 MiB was there without it. After each in turn had lost its disk and received the snapshot, they held 243 to 282 MiB, and every
+  cell was intact. Peaks were not sampled, and no full feed ran on separate processes.
 - **Not done:** The cells themselves still do not fit a node of 1 or 4 GiB with the default heap. That needs old events in the content
   table, and so a new format with its own expiry, sweep and recovery. A larger default heap would also raise `memory_budget`, and
   overcommit a machine that a node shares with a front end.
