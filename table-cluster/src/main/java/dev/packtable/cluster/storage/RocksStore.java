@@ -70,6 +70,7 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
         this.failureListener = failureListener;
         writeBufferBytes = Math.min(memoryBytes / 4, 64 << 20);
         try {
+            RocksLogHeaders.invalidateRecycledTypes(directory);
             database = registerResource(RocksDB.open(createOptions(memoryBytes), directory.toString()));
             compactions = new RocksCompactions(database, this::reportFailure);
         } catch (RocksDBException e) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.packtable.cluster.storage.SequencedStore.Origin;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,11 +16,12 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Truncates or deletes one file of a real RocksDB store. The store must hold every write, or not count as intact. */
+/** Truncates, deletes or alters one file of a real RocksDB store. The store must hold every write, or not count as intact. */
 class TruncatedStoreTest {
     private static final long DELETED = -1;
 
@@ -75,13 +77,18 @@ class TruncatedStoreTest {
         }
     }
 
-    private void copyAndTruncate(Path file, long sizeBytes) throws IOException {
+    /** Copies the whole store, and returns the copy of {@code file}. */
+    private Path copyStore(Path file) throws IOException {
         Directories.deleteRecursively(copy);
         Files.createDirectory(copy);
         for (Path source : listFiles(".*")) {
             Files.copy(source, copy.resolve(source.getFileName()));
         }
-        Path target = copy.resolve(file.getFileName());
+        return copy.resolve(file.getFileName());
+    }
+
+    private void copyAndTruncate(Path file, long sizeBytes) throws IOException {
+        Path target = copyStore(file);
         if (sizeBytes == DELETED) {
             Files.delete(target);
             return;
@@ -127,6 +134,22 @@ class TruncatedStoreTest {
             openAndWrite();
         }
         assertEveryLossIsDetected(namePattern);
+    }
+
+    /** The timeout ends a test whose thread loops in RocksDB. */
+    @ParameterizedTest
+    @ValueSource(strings = {"MANIFEST.*", ".*\\.log"})
+    @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void detectsDamagedRecordType(String namePattern) throws IOException {
+        openAndWrite();
+        Path file = listFiles(namePattern).getFirst();
+        for (int type : new int[] {0, 3, 5, 6, 7, 8, 9, 10, 11, 17, 129, 130, 131}) {
+            ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
+            int secondHeaderOffset = 7 + content.getChar(4);
+            content.put(secondHeaderOffset + 6, (byte) type);
+            Files.write(copyStore(file), content.array());
+            assertCompleteOrDetected(file.getFileName() + " with type " + type);
+        }
     }
 
     @Test
