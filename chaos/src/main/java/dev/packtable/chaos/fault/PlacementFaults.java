@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 /** Faults that make tablets move or split. */
 final class PlacementFaults {
     private static final int MAX_SPLIT_IMPORT_COUNT = 16;
+    private static final int SPLIT_INDEX_OBJECT_COUNT = 150_000;
     private static final int KILLS_PER_MOVE_PHASE = 5;
 
     private final Injection injection;
@@ -84,6 +85,10 @@ final class PlacementFaults {
                 index < MAX_SPLIT_IMPORT_COUNT && cluster.readTablets().size() == tabletCount;
                 index++) {
             injection.probes().importBlobs(injection.createName(), 40, Probes.LARGE_BLOB_BYTES);
+        }
+        if (cluster.readTablets().size() == tabletCount) {
+            // Chunks spread evenly, and the size limit grows with the table. The index rows of one pool are adjacent.
+            injection.probes().importBlobs(injection.createName(), SPLIT_INDEX_OBJECT_COUNT, 20);
         }
         cluster.waitForTablets("a tablet has split", tablets -> tablets.size() > tabletCount);
         injection.restartNode(() -> {});
