@@ -127,21 +127,54 @@ class BackupGuardTest extends BackupTestBase {
         assertThat(cluster.listNames()).contains("c/tool");
     }
 
-    @Test
-    void interruptedRestoreResumesOnlyUntilARepositoryIsDeleted() throws Exception {
-        addSshKey();
-        createSnapshot();
+    /** The restore of the newest snapshot ends at its first SSH key, when it has restored all repositories. */
+    private void interruptRestore() throws Exception {
         try (LoadBalancer proxy = LoadBalancer.intercept(otherCluster.getFrontend(), exchange -> {
             String target = exchange.getRequestURI().toString();
             return exchange.getRequestMethod().equals("POST") ? target.replace("/ssh-keys", "/absent") : target;
         })) {
-            for (int attempt = 0; attempt < 2; attempt++) {
-                assertThat(otherCluster
-                                .executeThrough(proxy, "backup", "restore", outputDirectory)
-                                .expectFailure())
-                        .contains("HTTP 404");
-            }
+            assertThat(otherCluster
+                            .executeThrough(proxy, "backup", "restore", outputDirectory)
+                            .expectFailure())
+                    .contains("HTTP 404");
         }
+    }
+
+    @Test
+    void interruptedRestoreResumesOnlyWithItsSnapshot() throws Exception {
+        addSshKey();
+        String firstId = createSnapshot();
+        interruptRestore();
+        cluster.updateRepository("a/app", Map.of("public", true));
+        createSnapshot();
+
+        assertThat(otherCluster.execute("backup", "restore", outputDirectory).expectFailure())
+                .contains("nothing was restored", firstId.substring(firstId.indexOf('-') + 1));
+        otherCluster.run("backup", "restore", outputDirectory, "--snapshot", firstId);
+        assertThat(otherCluster.getApi().listSshKeys()).hasSize(1);
+    }
+
+    @Test
+    void restoreTellsHowToFindARepositoryThatWasDetachedIntoASkippedPool() throws Exception {
+        String fullId = createSnapshot();
+        cluster.getFrontend().runMaintenance(new RepositoryName("b/app"), MaintenanceTask.DETACH);
+        createSnapshot("--skip-pool", cluster.getPoolId("b/app"));
+        otherCluster.execute("backup", "restore", outputDirectory).expectFailure();
+
+        assertThat(otherCluster
+                        .execute("backup", "restore", outputDirectory, "--snapshot", fullId)
+                        .expectFailure())
+                .contains("by name");
+        otherCluster.run("backup", "restore", outputDirectory, "--snapshot", fullId, "b/app");
+        assertThat(otherCluster.listNames()).contains("b/app");
+    }
+
+    @Test
+    void interruptedRestoreResumesOnlyUntilARepositoryIsDeleted() throws Exception {
+        addSshKey();
+        createSnapshot();
+        interruptRestore();
+        interruptRestore();
         otherCluster.deleteRepository("c/tool");
 
         assertThat(otherCluster.execute("backup", "restore", outputDirectory).expectFailure())

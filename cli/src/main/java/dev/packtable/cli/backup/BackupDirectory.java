@@ -29,7 +29,7 @@ import org.apache.commons.codec.digest.DigestUtils;
 final class BackupDirectory implements Closeable {
     private static final String FORMAT_FILE = "format";
     private static final String FORMAT = "packtable-backup 1\n";
-    private static final int ID_DIGEST_LENGTH = 16;
+    static final int ID_DIGEST_LENGTH = 16;
     private static final String SNAPSHOT_ID_SYNTAX = "[0-9]{6,18}-[0-9a-f]{" + ID_DIGEST_LENGTH + "}";
 
     /** Held exclusively by whoever adds or deletes files. */

@@ -33,11 +33,12 @@ record RestoreGuard(ApiClient api) {
             @Nullable String startCursor,
             @Nullable Remainder remainder) {}
 
-    /** What the restore of the cluster's first snapshot has skipped or failed. */
+    /** What the restore of the cluster's first snapshot has skipped or failed. It has no pool until that restore ends. */
     record Remainder(String snapshotDigest, Set<String> poolIds) {}
 
     Optional<Remainder> findRemainder() throws IOException, InterruptedException {
-        return readProgress().findValue().map(Progress::remainder);
+        Optional<Remainder> remainder = readProgress().findValue().map(Progress::remainder);
+        return remainder.isPresent() && listContentIds().isEmpty() ? Optional.empty() : remainder;
     }
 
     /** {@code grantsAccess} tells whether the snapshot has a public repository or an SSH key. */
@@ -55,10 +56,12 @@ record RestoreGuard(ApiClient api) {
                         : !computeDigest(contentIds).equals(progress.contentDigest()));
     }
 
-    void recordStart() throws IOException, InterruptedException {
+    void recordStart(String snapshotDigest) throws IOException, InterruptedException {
         readProgress()
                 .writeValue(new Progress(
-                        null, api.readEvents("", _ -> {}), findRemainder().orElse(null)));
+                        null,
+                        api.readEvents("", _ -> {}),
+                        findRemainder().orElse(new Remainder(snapshotDigest, Set.of()))));
     }
 
     void recordEnd(Remainder remainder) throws IOException, InterruptedException {

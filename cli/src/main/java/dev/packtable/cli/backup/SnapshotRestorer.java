@@ -43,15 +43,21 @@ record SnapshotRestorer(
         // The rest of a second snapshot may have been deleted or revoked before the first one was taken.
         Optional<RestoreGuard.Remainder> remainder = jobs.runJob(guard::findRemainder)
                 .filter(found -> !allowsLiveCluster && !found.snapshotDigest().equals(digest));
-        if ((isLive && !allowsLiveCluster)
-                || (remainder.isPresent() && remainder.get().poolIds().isEmpty())) {
+        if (isLive && !allowsLiveCluster) {
             throw new CommandException(
                     "nothing was restored: the cluster is in use, or is the one that this snapshot was"
                             + " taken from, so deleted repositories and revoked SSH keys would return; name the repositories to"
                             + " restore, choose another --snapshot, or pass --allow-live-cluster");
         }
+        if (remainder.isPresent() && remainder.get().poolIds().isEmpty()) {
+            throw new CommandException(
+                    "nothing was restored: the cluster has repositories of the snapshot whose ID ends with "
+                            + remainder.get().snapshotDigest().substring(0, BackupDirectory.ID_DIGEST_LENGTH)
+                            + ", which would keep their refs and settings; choose that --snapshot, restore into an empty cluster,"
+                            + " or pass --allow-live-cluster");
+        }
         if (!isLive) {
-            jobs.runJob(guard, RestoreGuard::recordStart);
+            jobs.runJob(digest, guard::recordStart);
         }
         Set<String> missingPoolIds = new ConcurrentSkipListSet<>(
                 remainder.map(RestoreGuard.Remainder::poolIds).orElseGet(snapshot::listPoolIds));
@@ -77,7 +83,8 @@ record SnapshotRestorer(
         throwIfAnyFailed(batch);
         if (!missingPoolIds.isEmpty()) {
             throw new CommandException("the repositories of pools " + missingPoolIds
-                    + " are missing, because this snapshot skipped them; restore them from an earlier --snapshot");
+                    + " are missing, because this snapshot has no copy of those pools; restore them from an earlier"
+                    + " --snapshot, and by name if they were in another pool then, as before a detach");
         } else if (!hasRecords || !hasKeys) {
             throw new CommandException("all repositories were restored, but the "
                     + (hasKeys ? "records of imports" : "SSH keys") + " are damaged");
