@@ -110,7 +110,7 @@ class LargeSegmentTest {
 
         collectGarbage(160_000);
 
-        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(2 * (fileCount + 2));
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(2L * (fileCount + 2));
         fixture.assertCloneIsExact(UPSTREAM);
     }
 

@@ -132,8 +132,9 @@ final class Lease implements AutoCloseable {
 
     @Override
     public void close() {
-        closed.complete(true);
-        mutex.callLocked(() -> tryWrite(Mutation.deleteKey(kind.getKey())));
+        if (closed.complete(true)) {
+            mutex.callLocked(() -> tryWrite(Mutation.deleteKey(kind.getKey())));
+        }
     }
 
     private void renewUntilClosed() {

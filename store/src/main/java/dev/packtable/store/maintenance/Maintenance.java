@@ -190,9 +190,7 @@ public final class Maintenance {
     private void compactIfDue(PoolId pool) {
         if (compactingPools.add(pool)) {
             try {
-                createPoolMaintenance(pool)
-                        .compactWhileDue(major ->
-                                tasks.schedule("major compaction of pool " + pool, major, Duration.ZERO, major));
+                createPoolMaintenance(pool).compactWhileDue(() -> compactingPools.remove(pool));
             } finally {
                 compactingPools.remove(pool);
             }

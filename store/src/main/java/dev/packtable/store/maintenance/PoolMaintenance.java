@@ -20,7 +20,6 @@ import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,10 +36,12 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
     }
 
     /**
-     * Runs the minor compactions that are due, and passes a due major one to {@code majorExecutor}. If the major lease is
-     * taken, that one runs here without a delta search, during which new segments would accumulate and throttle pushes.
+     * Runs the compactions that are due, and ends with the first major one. If the major lease is taken, that one runs
+     * without a delta search, during which new segments would accumulate and throttle pushes.
+     *
+     * @param beforeMajor should let another thread run the minor compactions that become due during the major one
      */
-    void compactWhileDue(Executor majorExecutor) {
+    void compactWhileDue(Runnable beforeMajor) {
         if (selectUnclaimedInputs(readWithMajorLease()).isEmpty()) {
             return;
         }
@@ -55,8 +56,8 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                     inputs = selectUnclaimedInputs(read);
                     isMajor = CompactionPolicy.isMajor(
                             runtime, inputs, pool.getManifest().getSegments());
-                } while ((isMajor && tryStartMajor(majorExecutor))
-                        || compactReadable(pool, inputs, isMajor ? Mode.NO_DELTA_SEARCH : Mode.DEFAULT));
+                } while (!(isMajor && tryRunMajor(lease, beforeMajor))
+                        && compactReadable(pool, inputs, isMajor ? Mode.NO_DELTA_SEARCH : Mode.DEFAULT));
             }
         });
     }
@@ -138,11 +139,16 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                 runtime, read.pool().getManifest().getSegments(), claimedRank, compactor.getMaxObjectCount());
     }
 
-    /** Called under the minor lease, so that no running minor compaction replaces an input and wastes the work. */
-    private boolean tryStartMajor(Executor majorExecutor) {
+    /**
+     * Exchanges {@code minorLease} for the major one, so that no running minor compaction replaces an input and wastes the
+     * work. It uses this thread, since a task that waited for another one with the lease would block GC on request.
+     */
+    private boolean tryRunMajor(Lease minorLease, Runnable beforeMajor) {
         Optional<Lease> majorLease = Lease.tryAcquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MAJOR);
-        majorLease.ifPresent(lease -> majorExecutor.execute(() -> {
+        majorLease.ifPresent(lease -> {
             try (lease) {
+                minorLease.close();
+                beforeMajor.run();
                 Pool pool = readPool();
                 compactReadable(
                         pool,
@@ -153,7 +159,7 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                                 compactor.getMaxObjectCount()),
                         Mode.DEFAULT);
             }
-        }));
+        });
         return majorLease.isPresent();
     }
 

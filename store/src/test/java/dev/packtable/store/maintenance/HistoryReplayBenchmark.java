@@ -73,7 +73,7 @@ class HistoryReplayBenchmark {
                 if (maintenance.isCompactionDue(
                         maintenance.pools().readOrThrow(maintenance.poolId()).pool())) {
                     Duration startCpu = getProcessCpu();
-                    maintenance.compactWhileDue(Runnable::run);
+                    maintenance.compactWhileDue(() -> {});
                     compactionCpu = compactionCpu.plus(getProcessCpu()).minus(startCpu);
                 }
                 if ((commits.size() - 1 - i) % PUSHES_PER_CLONE == 0) {

@@ -17,6 +17,7 @@ import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.pool.Pools;
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.Condition;
@@ -53,6 +54,7 @@ class OverlappingMaintenanceTest {
     private PoolId poolId;
     private Set<CellKey> compactedKeys;
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+    private Map<Threshold, Integer> thresholds = Map.of();
 
     /** The pool gets unreferenced chunks for the sweep, and three unreachable objects for GC. */
     @BeforeEach
@@ -80,6 +82,28 @@ class OverlappingMaintenanceTest {
         assertThat(deferredTasks).hasSize(1);
         deferredTasks.remove().run();
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
+    }
+
+    @Test
+    void majorCompactionWaitsForNoThreadWithItsLease() throws IOException {
+        thresholds = Map.of(
+                Threshold.UNTHROTTLED_SEGMENT_COUNT,
+                8,
+                Threshold.COMPACTION_INPUT_COUNT,
+                2,
+                Threshold.MINOR_COMPACTION_BYTES,
+                0);
+        for (int index = 0; index < 8; index++) {
+            fixture.push(UPSTREAM, "refs/heads/" + index, fixture.history.createCommit(Map.of("c", "c" + index)));
+        }
+        Maintenance maintenance = createMaintenance(fixture.tables);
+        deferredTasks.remove(); // the sweep
+        maintenance.throttlePush(pools.readOrThrow(poolId).pool());
+
+        deferredTasks.remove().run();
+
+        assertThat(maintenance.isLeased(poolId)).isFalse();
+        assertThat(pools.readOrThrow(poolId).pool().getManifest().getSegments()).hasSizeLessThan(8);
     }
 
     @Test
@@ -197,6 +221,11 @@ class OverlappingMaintenanceTest {
             @Override
             public long getEpochMillis() {
                 return pools.getRuntime().getEpochMillis();
+            }
+
+            @Override
+            public int getThreshold(Threshold threshold) {
+                return thresholds.getOrDefault(threshold, threshold.getDefaultValue());
             }
 
             // The only such task is the renewal of a lease.

@@ -32,7 +32,7 @@ public final class TestMaintenance {
     }
 
     public static void compactWhileDue(StoreFixture fixture) {
-        create(fixture).compactWhileDue(Runnable::run);
+        create(fixture).compactWhileDue(() -> {});
     }
 
     public static void collectIfDue(StoreFixture fixture, PoolId pool) {
