@@ -38,3 +38,16 @@ bytes in the same state get the same answer. So a fix needs a value that differs
 Another model read `Curl_retry_request`, and found no further carrier. It resends only while no byte of the response has arrived, headers included, so a
 front end could send its headers before it commits. That is no fix: it cannot know that they have passed the proxy, and a lost connection can lose them
 too. `Expect: 100-continue` would give such proof, but only the client can send it.
+
+## No answer is right in both cases
+
+A stub server advertised the capabilities of a push, with a new random value in `session-id`, `push-cert`, `agent`, a cookie and an `ETag` each time.
+Three runs of one `git push` sent it four POSTs, since it dropped the response to the third. With git 2.39.5 and 2.56.0 in their default
+configuration, all four were equal byte for byte, headers included. So compare two executions:
+
+1. One git process pushes. The proxy receives the whole report and loses its client's connection, so libcurl sends the POST again.
+2. Two git processes with the same token read the same advertisement and push the same update. The second POST arrives after the first report.
+
+The connection that tells them apart ends at the proxy. An advertisement does not help, since any third client can ask for one and then push nothing.
+So the front ends can see the same bytes at the same times in both. The second POST must not be rejected in the first execution, and P4 requires its
+rejection in the other. Only the proxy or the client can remove the resend.
