@@ -75,6 +75,26 @@ final class ArchiveApiTest extends FrontendTestBase {
     }
 
     @Test
+    void anchoredDoubleStarMatchesAtEveryDepth() throws Exception {
+        runScript("mkdir src; touch top src/kept.php src/ignored");
+        commitFile(".gitattributes", """
+                /** export-ignore
+                /src -export-ignore
+                /src/*.php -export-ignore
+                """);
+        pushAll();
+        assertEqualsGitArchive(read("archive?format=tar"));
+    }
+
+    @Test
+    void appliesEncodingThatJavaNamesDifferently() throws Exception {
+        runScript("printf '\\351' > text");
+        commitFile(".gitattributes", "text working-tree-encoding=latin-1\n");
+        pushAll();
+        assertEqualsGitArchive(read("archive?format=tar"));
+    }
+
+    @Test
     void errorResponseHasNoEntityTag() throws Exception {
         pushOversizedLink();
         TestFrontend.Response response =

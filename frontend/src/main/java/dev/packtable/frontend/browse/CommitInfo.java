@@ -58,10 +58,14 @@ public record CommitInfo(
         }
     }
 
+    /** Returns UTF-8 for an unknown {@code encoding}. */
+    static Charset resolveCharset(String encoding) {
+        return Charset.forName(JAVA_ENCODINGS.getOrDefault(encoding.toLowerCase(Locale.ROOT), encoding), UTF_8);
+    }
+
     /** JGit ignores the declared encoding of bytes that are also valid UTF-8, as all of ISO-2022-JP is. */
     static RevCommit convertToUtf8(RevCommit commit) {
-        String encoding = requireNonNullElse(commit.getEncodingName(), "utf-8").toLowerCase(Locale.ROOT);
-        Charset charset = Charset.forName(JAVA_ENCODINGS.getOrDefault(encoding, encoding), UTF_8);
+        Charset charset = resolveCharset(requireNonNullElse(commit.getEncodingName(), "utf-8"));
         if (charset.equals(UTF_8)) {
             return commit;
         }

@@ -63,7 +63,7 @@ record ExportedFile(long sizeBytes, ContentWriter writer) {
         }
         String encoding = requireNonNullElse(attributes.getValue("working-tree-encoding"), "UTF-8")
                 .toUpperCase(Locale.ROOT);
-        Charset charset = Charset.forName(JAVA_ENCODINGS.getOrDefault(encoding, encoding), UTF_8);
+        Charset charset = CommitInfo.resolveCharset(JAVA_ENCODINGS.getOrDefault(encoding, encoding));
         if (!charset.equals(UTF_8) && charset.canEncode()) {
             file = file.rewrite(
                     reader,

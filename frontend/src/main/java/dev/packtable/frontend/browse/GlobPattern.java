@@ -21,10 +21,14 @@ final class GlobPattern {
         isDirectoryOnly = glob.endsWith("/");
         String path = isDirectoryOnly ? glob.substring(0, glob.length() - 1) : glob;
         isNameOnly = !path.contains("/");
-        regex = compileRegex(TOKEN.matcher(path.startsWith("/") ? path.substring(1) : path)
-                .results()
-                .map(token -> translateToken(token.group()))
-                .collect(Collectors.joining()));
+        String relativePath = path.startsWith("/") ? path.substring(1) : path;
+        regex = compileRegex(
+                relativePath.matches("\\*{2,}")
+                        ? ".*"
+                        : TOKEN.matcher(relativePath)
+                                .results()
+                                .map(token -> translateToken(token.group()))
+                                .collect(Collectors.joining()));
     }
 
     /** {@code path} is relative to the directory of the {@code .gitattributes} file. */
