@@ -153,10 +153,12 @@ public final class RequestContext {
             return task.call();
         }
         permit.release();
+        CURRENT.get().cpuPermit = null;
         try {
             return task.call();
         } finally {
             permit.acquire();
+            CURRENT.get().cpuPermit = permit;
         }
     }
 

@@ -9,7 +9,10 @@ import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -52,6 +55,27 @@ class RequestContextTest {
                 assertThat(RequestContext.tryReserveBuffers(MIB / 2)).isTrue();
             });
         });
+    }
+
+    @Test
+    void releasedCpuPermitIsNotRenewed() {
+        List<String> calls = new ArrayList<>();
+        var permit = (RequestContext.CpuPermit) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {RequestContext.CpuPermit.class}, (_, method, _) -> {
+                    calls.add(method.getName());
+                    return null;
+                });
+
+        runRequest(() -> RequestContext.callWithCpuPermit(permit, () -> {
+            RequestContext.callWithoutCpuPermit(() -> {
+                RequestContext.checkCancelled();
+                return true;
+            });
+            RequestContext.checkCancelled();
+            return true;
+        }));
+
+        assertThat(calls).containsExactly("acquire", "release", "acquire", "renewIfExpired", "release");
     }
 
     @Test

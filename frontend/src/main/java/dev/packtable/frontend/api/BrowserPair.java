@@ -5,6 +5,7 @@ import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.browse.RepositoryBrowser;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RequestContext;
 
 /** The repository of a request, and the {@code source} in which its {@code revision} is resolved: by default the same. */
 record BrowserPair(RepositoryBrowser target, RepositoryBrowser source, RepositoryBrowser combined) {
@@ -20,14 +21,16 @@ record BrowserPair(RepositoryBrowser target, RepositoryBrowser source, Repositor
     }
 
     private static RepositoryBrowser openBrowser(ApiCall call, RepositoryAccess access, RepositoryName name) {
-        boolean waitsForPush = call.grant().quarantineId() != null;
-        if (waitsForPush) {
-            call.permit().releaseSlot();
+        if (call.grant().quarantineId() == null) {
+            return new RepositoryBrowser(access.openBrowsable(call.grant(), name), call.grant());
         }
-        Repository repository = access.openBrowsable(call.grant(), name);
-        if (waitsForPush) {
+        // This waits for the front end of the push, which may have failed.
+        call.permit().releaseSlot();
+        Repository repository = RequestContext.callWithoutCpuPermit(() -> {
+            Repository opened = access.openBrowsable(call.grant(), name);
             call.acquireSlot(Workload.CALLBACK);
-        }
+            return opened;
+        });
         return new RepositoryBrowser(repository, call.grant());
     }
 }

@@ -63,14 +63,12 @@ public final class QuarantinedPack implements DeltaSource {
                 .flatMap(read -> read.cells()
                         .find(PoolCell.QUARANTINE, id.member().member(), id.epochMillis(), id.nonce())
                         // The owner of a short ID may be of a release that answers no probe.
-                        .filter(cell -> QuarantineId.isShortForm(text) || isConfirmed(read.pool(), id))
+                        .filter(_ -> QuarantineId.isShortForm(text) || isConfirmed(read.pool(), id))
                         .map(cell -> open(read.pool(), PoolCell.QUARANTINE.decode(cell))));
     }
 
     private static boolean isConfirmed(Pool pool, QuarantineId id) {
-        // A long ID proves the cluster version, which this process may learn later.
-        return switch (new QuarantineProbe(pool, id.getKey())
-                .awaitResult(CONFIRMATION_TIMEOUT, /* mayRequest= */ true)) {
+        return switch (SharedProbe.awaitResult(pool, id, CONFIRMATION_TIMEOUT)) {
             case CONFIRMED -> true;
             case CLOSED -> false;
             case TIMED_OUT -> throw new UnavailableException("the front end of the push does not answer");

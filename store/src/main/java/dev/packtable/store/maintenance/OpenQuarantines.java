@@ -40,7 +40,7 @@ final class OpenQuarantines {
     static RoaringBitmap readRoots(Pool pool, RoaringBitmap marked, boolean needsConfirmation) {
         RoaringBitmap roots = new RoaringBitmap();
         for (VersionedCell cell : listCells(pool)) {
-            RoaringBitmap unmarked = RoaringBitmap.and(readRoots(pool, cell), pool.listLiveNumbers());
+            RoaringBitmap unmarked = RoaringBitmap.and(readCellRoots(pool, cell), pool.listLiveNumbers());
             unmarked.andNot(marked);
             if (!unmarked.isEmpty() && (!needsConfirmation || isConfirmed(pool, cell))) {
                 roots.or(unmarked);
@@ -60,7 +60,7 @@ final class OpenQuarantines {
                 .toList();
     }
 
-    private static RoaringBitmap readRoots(Pool pool, VersionedCell cell) {
+    private static RoaringBitmap readCellRoots(Pool pool, VersionedCell cell) {
         RoaringBitmap roots = new RoaringBitmap();
         try {
             QuarantineRecord record = Codecs.parseRecord(

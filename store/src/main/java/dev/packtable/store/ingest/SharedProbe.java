@@ -1,0 +1,55 @@
+package dev.packtable.store.ingest;
+
+import dev.packtable.store.pool.Pool;
+import dev.packtable.store.runtime.Mutex;
+import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.support.SharedCache;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Runs one {@link QuarantineProbe} of a quarantine at a time in this process. Its confirmation serves all callers that
+ * arrived before it started, so parallel reads do not multiply the writes and polls. Thread-safe.
+ */
+final class SharedProbe {
+    private final Mutex mutex;
+    private final AtomicLong startedProbeCount = new AtomicLong();
+    private long lastConfirmedProbeNumber;
+
+    private SharedProbe(StoreRuntime runtime) {
+        mutex = new Mutex(runtime);
+    }
+
+    /** Requires a long {@code id}, which proves the cluster version even if this process has yet to learn it. */
+    static QuarantineProbe.Result awaitResult(Pool pool, QuarantineId id, Duration timeout) {
+        return pool.getCaches()
+                .derived()
+                .get(new Key(id), () -> new SharedProbe(pool.getRuntime()))
+                .awaitResult(new QuarantineProbe(pool, id.getKey()), timeout);
+    }
+
+    private QuarantineProbe.Result awaitResult(QuarantineProbe probe, Duration timeout) {
+        StoreRuntime runtime = probe.pool().getRuntime();
+        long startNanos = runtime.getMonotonicNanos();
+        long earlierProbeCount = startedProbeCount.get();
+        return mutex.callLocked(() -> {
+            if (lastConfirmedProbeNumber > earlierProbeCount) {
+                return QuarantineProbe.Result.CONFIRMED;
+            }
+            long probeNumber = startedProbeCount.incrementAndGet();
+            QuarantineProbe.Result result = probe.awaitResult(
+                    timeout.minusNanos(runtime.getMonotonicNanos() - startNanos), /* mayRequest= */ true);
+            if (result == QuarantineProbe.Result.CONFIRMED) {
+                lastConfirmedProbeNumber = probeNumber;
+            }
+            return result;
+        });
+    }
+
+    private record Key(QuarantineId id) implements SharedCache.Key<SharedProbe> {
+        @Override
+        public int getSizeBytes(SharedProbe probe) {
+            return 300;
+        }
+    }
+}
