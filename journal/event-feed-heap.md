@@ -25,4 +25,4 @@
   overcommit a machine that a node shares with a front end.
 - **Cost:** A start reads each snapshot twice. A leader reads each chunk that it sends, and a follower reads back those that it has
   received. No format changes.
-- **Tests:** `SnapshotEvictionTest`.
+- **Tests:** `SnapshotEvictionTest`. `MetadataHeapSlowSuite` is expected to fail.
