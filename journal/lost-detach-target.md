@@ -17,6 +17,8 @@
 - **Open:** GC on request promises to remove every object that no member reaches, so it discards a retained source unless a recovery has
   already happened. The copy is then the only record of the history, and no fix can both erase the source and restore it. Release 0.2.0
   would collect a retained source's objects, so nothing is retained before cluster version 3. A repository without objects is not retained.
+- **Result:** In one run of the tester's script on 4 storage nodes, all 10 detached repositories kept their branch, 2 of them through the
+  retained source. One copy lost records of its ref log, which salvage reported but did not take from the source.
 - **Cost:** A detach has every replica check the new chunks, and asks three nodes for their reports. While a replica is behind, the old pool
   keeps the objects, and then until the next sweep. `RepositoryRecord` has one more field. Salvage can restore a source that is not needed,
   if a ref was deleted or rewritten in the copy, or the copy was deleted, between the last sweep or detach and the recovery.
