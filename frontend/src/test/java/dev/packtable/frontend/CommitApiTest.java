@@ -349,6 +349,54 @@ final class CommitApiTest extends FrontendTestBase {
     }
 
     @Test
+    void rebaseKeepsPatchOfBinaryFileThatDiffersOnlyInWhiteSpace() throws Exception {
+        String mainId = runScript(FUNCTIONS + """
+                echo 'a -diff' > .gitattributes; commit
+                git checkout -qb topic; edit a 1 ' x y'; commit topic
+                git checkout -q main; edit a 1 ' xy'; commit; git checkout -q HEAD~ a; commit revert; git rev-parse HEAD
+                """);
+        assertRebaseHasTreeOfGit(mainId);
+    }
+
+    @Test
+    void rebaseDropsRevertedPatchOfLargeFile() throws Exception {
+        assertRebaseHasTreeOfGit(createRevertedPatch(1_100));
+    }
+
+    @Test
+    void rebaseIsAConflictIfPatchesAreTooLargeToCompare() throws Exception {
+        String mainId = createRevertedPatch(8_400);
+        pushAll();
+
+        assertThat(post(ADMIN_TOKEN, "merge", "main", mainId, "'method':'rebase','revision':'topic'")
+                        .assertStatus(409)
+                        .getJson()
+                        .get("conflicts")
+                        .toString())
+                .isEqualTo("[\"a\"]");
+    }
+
+    /** Returns the tip of main, which has made and reverted the change of topic in another version of a large file. */
+    private String createRevertedPatch(int kilobyteCount) throws Exception {
+        return runScript(FUNCTIONS + "seq -f %0999g " + kilobyteCount + """
+                 > a; commit
+                git checkout -qb topic; edit a 1; commit topic
+                git checkout -q main; edit a 20; commit; edit a 1; commit; git checkout -q HEAD~2 a; commit revert
+                git rev-parse HEAD
+                """);
+    }
+
+    private void assertRebaseHasTreeOfGit(String mainId) throws Exception {
+        pushAll();
+        assertThat(post(ADMIN_TOKEN, "merge", "main", mainId, "'method':'rebase','revision':'topic'")
+                        .assertStatus(200)
+                        .getJson()
+                        .get("tree_id")
+                        .asText())
+                .isEqualTo(runScript("git rebase -q main topic 2>/dev/null; git rev-parse HEAD^{tree}"));
+    }
+
+    @Test
     void refusesNonAsciiObjectId() throws Exception {
         post(ADMIN_TOKEN, "merge", "main", baseId.substring(1) + Character.toString(0x430), "'revision':'main'")
                 .assertStatus(400);

@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevCommit;
@@ -202,30 +201,54 @@ public final class BranchMerger {
     }
 
     /** Returns whether a commit that only {@code target} reaches has the same patch. It must change the same paths. */
-    private boolean isAlreadyApplied(RevCommit commit, RevCommit target, RevCommit topic) throws IOException {
+    private boolean isAlreadyApplied(RevCommit commit, RevCommit target, RevCommit topic)
+            throws IOException, MergeConflictException {
         List<String> paths = listPaths(commit);
         if (paths.isEmpty()) {
             return false;
         }
         for (ObjectId candidate :
                 history.streamFullHistory(target, topic, paths.getFirst()).toList()) {
-            if (paths.equals(listPaths(candidate)) && hasSamePatches(listChanges(commit), listChanges(candidate))) {
+            if (paths.equals(listPaths(candidate))
+                    && hasSamePatches(listChanges(commit), listChanges(candidate), readAttributes(topic))) {
                 return true;
             }
         }
         return false;
     }
 
-    private boolean hasSamePatches(List<PathChange> changes, List<PathChange> otherChanges) {
-        PatchFormatter formatter = new PatchFormatter(browser.getReader(), differ);
+    /** Throws if the answer depends on text files that are too large to compare. */
+    private boolean hasSamePatches(List<PathChange> changes, List<PathChange> otherChanges, MergeAttributes attributes)
+            throws MergeConflictException {
+        Set<String> largeTextPaths = new HashSet<>();
+        PatchFormatter formatter = new PatchFormatter(browser.getReader(), differ, (path, blob) -> {
+            boolean isBinary = attributes.isBinary(path, blob);
+            if (!isBinary && blob.getSize() > TreeMerger.MAX_TEXT_BYTES) {
+                largeTextPaths.add(path);
+                return true;
+            }
+            return isBinary;
+        });
         Function<PathChange, String> formatContent = change -> {
             FilePatch patch = formatter.formatPatch(change);
             return patch.isBinary()
                     ? patch.text()
                     : PATCH_POSITIONS.matcher(patch.text()).replaceAll("");
         };
-        return IntStream.range(0, changes.size())
-                .allMatch(i -> formatContent.apply(changes.get(i)).equals(formatContent.apply(otherChanges.get(i))));
+        List<String> unknownPaths = new ArrayList<>();
+        for (int index = 0; index < changes.size(); index++) {
+            PathChange change = changes.get(index);
+            if (!formatContent.apply(change).equals(formatContent.apply(otherChanges.get(index)))) {
+                if (!largeTextPaths.contains(change.newPath())) {
+                    return false;
+                }
+                unknownPaths.add(change.newPath());
+            }
+        }
+        if (!unknownPaths.isEmpty()) {
+            throw new MergeConflictException("both sides have patches that are too large to compare", unknownPaths);
+        }
+        return true;
     }
 
     private List<String> listPaths(ObjectId commitId) throws IOException {

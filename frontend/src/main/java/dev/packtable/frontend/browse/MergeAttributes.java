@@ -28,7 +28,7 @@ final class MergeAttributes {
                 && !Constants.ATTR_BUILTIN_BINARY_MERGER.equals(attributes.getValue(Constants.ATTR_MERGE));
     }
 
-    /** Returns whether rename detection treats {@code blob} as binary. */
+    /** Returns whether a diff or rename detection treats {@code blob} as binary. */
     boolean isBinary(String path, GitObject blob) {
         Attributes attributes = getAttributes(path);
         return attributes.isUnset(Constants.ATTR_DIFF)

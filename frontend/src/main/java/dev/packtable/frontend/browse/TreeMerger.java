@@ -29,7 +29,7 @@ import org.eclipse.jgit.merge.MergeResult;
  */
 final class TreeMerger {
     private static final int MAX_PATH_COUNT = 200_000;
-    private static final int MAX_TEXT_BYTES = 8 << 20;
+    static final int MAX_TEXT_BYTES = 8 << 20;
 
     /**
      * @param contentConflicts the paths at which {@code root} and git's result both have a file, but not the same one
