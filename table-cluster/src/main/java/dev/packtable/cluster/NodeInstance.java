@@ -86,6 +86,9 @@ final class NodeInstance implements AutoCloseable {
                         state.contentWatermark,
                         /* formerWatermark= */ null,
                         valueFiles::sync),
+                state.groupWatermarks.getWatermarks().stream()
+                        .map(this::addFailureReporting)
+                        .toList(),
                 valueFiles,
                 freeDiskBytes);
         int threadCount = Math.clamp(

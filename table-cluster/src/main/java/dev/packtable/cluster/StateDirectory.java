@@ -2,6 +2,7 @@ package dev.packtable.cluster;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.storage.Directories;
 import dev.packtable.cluster.storage.WatermarkFile;
 import java.io.IOException;
@@ -13,12 +14,15 @@ import java.nio.file.StandardOpenOption;
 final class StateDirectory implements AutoCloseable {
     final WatermarkFile raftWatermark;
     final WatermarkFile formerRaftWatermark;
+    final WatermarkFile groupWatermarks;
     final WatermarkFile contentWatermark;
 
     StateDirectory(Path directory, String nodeId) throws IOException {
         claimDirectory(directory, nodeId);
         raftWatermark = new WatermarkFile(directory.resolve("raft.watermark"));
         formerRaftWatermark = new WatermarkFile(directory.resolve("raft.former-watermark"));
+        groupWatermarks =
+                new WatermarkFile(directory.resolve("raft.group-watermarks"), 1 + TabletMap.METADATA_GROUP_COUNT);
         contentWatermark = new WatermarkFile(directory.resolve("content.watermark"));
         Directories.sync(directory);
     }
@@ -38,6 +42,7 @@ final class StateDirectory implements AutoCloseable {
     @Override
     public void close() throws IOException {
         contentWatermark.close();
+        groupWatermarks.close();
         formerRaftWatermark.close();
         raftWatermark.close();
     }

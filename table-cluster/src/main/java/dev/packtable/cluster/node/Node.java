@@ -107,8 +107,15 @@ public final class Node {
         statistics = new TabletStatistics(content, context.settings().tabletSplitBytes());
         peers = new PeerMonitor(context, this::getNewestMap, this::handlePingReply);
         peerWatermarks = new PeerWatermarks(disk.raftStore(), context.scheduler());
-        raft = new RaftHost(new RaftContext(
-                nodeId, disk.raftStore(), context.scheduler(), peers, context.random(), context.failureListener()));
+        raft = new RaftHost(
+                new RaftContext(
+                        nodeId,
+                        disk.raftStore(),
+                        context.scheduler(),
+                        peers,
+                        context.random(),
+                        context.failureListener()),
+                disk.groupWatermarks());
         controller = new PlacementController(context, raft, content::getMap, this::installMap);
         CellCopier copier = createCopier(context::isDiskFull);
         catchUp = new CatchUp(copier, peers::isReachable);

@@ -7,8 +7,10 @@ import dev.packtable.cluster.rpc.Transport;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.cluster.storage.SequencedStore;
 import dev.packtable.cluster.storage.ValueFiles;
+import dev.packtable.cluster.storage.Watermark;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -44,7 +46,11 @@ public record NodeContext(
 
     /** The stores are separate so that corrupt content never costs a Raft vote. {@code freeBytes} must not block. */
     public record Disk(
-            SequencedStore raftStore, SequencedStore contentStore, ValueFiles valueFiles, LongSupplier freeBytes) {}
+            SequencedStore raftStore,
+            SequencedStore contentStore,
+            List<Watermark> groupWatermarks,
+            ValueFiles valueFiles,
+            LongSupplier freeBytes) {}
 
     String getNodeId() {
         return settings.self().getId();

@@ -69,13 +69,30 @@ final class MembershipDriver {
         } else if (member.isEmpty()) {
             changeMembers(current, joiner, MembershipChangeMode.ADD_LEARNER);
         } else if (!member.get().equals(joiner)) {
-            changeMembers(current, member.get(), MembershipChangeMode.REMOVE_MEMBER);
+            removeReplacedMember(current, member.get());
         } else if (!current.getVotingMembers().contains(joiner)) {
             withReport(report -> {
                 if (isFollowing(report, joiner)) {
                     promoteOrTransfer(report, current, joiner, tablet);
                 }
             });
+        }
+    }
+
+    /**
+     * A removal takes effect once it is appended. Without a quorum it would leave this replica dependent on the third voter,
+     * even if the disk of {@code member} returns.
+     */
+    private void removeReplacedMember(RaftGroupMembers current, Endpoint member) {
+        Runnable removal = () -> changeMembers(current, member, MembershipChangeMode.REMOVE_MEMBER);
+        if (current.getVotingMembers().size() == TabletMap.REPLICATION_FACTOR) {
+            scheduler.onCompletion(
+                    replica.confirmLeadership(),
+                    _ -> removal.run(),
+                    failure -> LOG.debug(
+                            "group {}: the removal of {} will be retried", replica.getGroupId(), member, failure));
+        } else {
+            removal.run();
         }
     }
 

@@ -18,7 +18,9 @@ import dev.packtable.cluster.proto.WriteOutcome;
 import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.StorageException;
+import dev.packtable.cluster.storage.Watermark;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,22 +34,42 @@ public final class RaftHost {
     private record Group(RaftReplica replica, MembershipDriver membership, HistoryCheck history) {}
 
     private final RaftContext context;
+    private final FormerReplicas formerReplicas;
     private final Map<Long, Group> groups = new TreeMap<>();
 
-    public RaftHost(RaftContext context) {
+    /** {@code groupWatermarks} is indexed by group ID, and is kept apart from the store. */
+    public RaftHost(RaftContext context, List<Watermark> groupWatermarks) {
         this.context = context;
+        this.formerReplicas = new FormerReplicas(context.store(), groupWatermarks);
     }
 
     /** Starts the stored replicas. A store that lost writes has none, so its endpoints never vote again. */
     public void start(TabletMap initialMap) {
         switch (context.store().getOrigin()) {
-            case INTACT -> loadReplicas().forEach(this::startReplica);
+            case INTACT -> resumeReplicas(loadReplicas());
             case LOST_WRITES -> persist(RaftKeys.deleteAllGroups());
             case NEW ->
                 initialMap.getHostedTablets(context.nodeId()).stream()
                         .filter(tablet -> !tablet.isContent())
                         .forEach(tablet -> startEmptyReplica(tablet, Endpoint.INITIAL_MEMBER_TOKEN));
         }
+    }
+
+    /** The deletions share the store's first write, after which it no longer counts as one that has returned. */
+    private void resumeReplicas(List<StoredReplica> replicas) {
+        Batch deletions = new Batch();
+        List<StoredReplica> resumed = new ArrayList<>();
+        for (StoredReplica stored : replicas) {
+            if (formerReplicas.isRejected(stored.record())) {
+                RaftKeys.deleteGroup(deletions, stored.record().getGroupId());
+            } else {
+                resumed.add(stored);
+            }
+        }
+        if (!deletions.getChanges().isEmpty()) {
+            persist(deletions);
+        }
+        resumed.forEach(this::startReplica);
     }
 
     private List<StoredReplica> loadReplicas() {
@@ -91,7 +113,7 @@ public final class RaftHost {
         if (groups.remove(group.replica().getGroupId(), group)) {
             group.replica().stop();
             group.replica().getLog().flush();
-            persist(RaftKeys.deleteGroup(group.replica().getGroupId()));
+            persist(RaftKeys.deleteGroup(new Batch(), group.replica().getGroupId()));
         }
     }
 
@@ -108,6 +130,10 @@ public final class RaftHost {
 
     /** Takes the next step toward the replicas and members that {@code map} names. Called periodically. */
     public void reconcile(TabletMap map) {
+        map.getTablets().stream()
+                .filter(tablet -> !tablet.isContent() && !isSoleReplica(tablet))
+                .forEach(tablet -> formerReplicas.rejectReplicaCreatedBefore(
+                        tablet.getId(), tablet.getRecord().getRecoveryEpoch()));
         for (Group group : List.copyOf(groups.values())) {
             Tablet tablet = map.getTablet(group.replica().getGroupId());
             group.replica().compactLog();
@@ -125,11 +151,15 @@ public final class RaftHost {
         }
     }
 
+    private boolean isSoleReplica(Tablet tablet) {
+        return tablet.getReplicas().equals(List.of(context.nodeId()));
+    }
+
     private void reconcileGroup(Group group, Tablet tablet) {
         RaftReplica replica = group.replica();
         boolean superseded = tablet.getRecord().getRecoveryEpoch()
                 > replica.getLog().getRecord().getCreatedEpoch();
-        if (superseded && tablet.getReplicas().equals(List.of(context.nodeId()))) {
+        if (superseded && isSoleReplica(tablet)) {
             replica.stop();
             replica.getLog().runWhenDurable(() -> restartAsSoleMember(group, tablet));
         } else if (superseded) {
@@ -151,12 +181,12 @@ public final class RaftHost {
             return;
         }
         Endpoint endpoint = new Endpoint(context.nodeId(), createToken());
-        context.store().rejectFormerStore();
+        formerReplicas.rejectReplica(tablet.getId());
         try {
             RaftLogStore log = group.replica().getLog();
             StoredReplica recovered = StoredReplica.load(context.store(), log.getRecord())
                     .toSoleMember(createRecord(tablet, endpoint, List.of(endpoint)), log, tablet.getRecord());
-            Batch batch = RaftKeys.deleteGroup(tablet.getId())
+            Batch batch = RaftKeys.deleteGroup(new Batch(), tablet.getId())
                     .put(RaftKeys.ofReplica(tablet.getId()), recovered.record().toByteArray());
             for (SnapshotChunkRecord chunk : recovered.snapshot()) {
                 batch.put(
@@ -197,11 +227,11 @@ public final class RaftHost {
                 || !context.network().isVerifiedBy(envelope.getSender().getNodeId())) {
             return;
         }
-        if (envelope.getKind() == RaftEnvelope.Kind.APPEND
+        if ((envelope.getKind() == RaftEnvelope.Kind.APPEND || envelope.hasSnapshot())
                 && envelope.getTargetToken()
                         == group.replica().getLog().getRecord().getEndpoint().getToken()) {
             // The group has admitted this endpoint, and so gives up any that a former store of this node has.
-            context.store().rejectFormerStore();
+            formerReplicas.rejectReplica(groupId);
         }
         if (envelope.getKind() != RaftEnvelope.Kind.APPEND_SUCCESS
                 || !group.membership().wouldCommitInOneZone(Endpoint.of(envelope.getSender()))) {

@@ -23,9 +23,8 @@ final class RaftKeys {
         return encode(SNAPSHOT, groupId, logIndex, chunkIndex);
     }
 
-    static Batch deleteGroup(long groupId) {
-        return new Batch()
-                .delete(ofReplica(groupId))
+    static Batch deleteGroup(Batch batch, long groupId) {
+        return batch.delete(ofReplica(groupId))
                 .deleteRange(ofEntry(groupId, 0), ofEntry(groupId + 1, 0))
                 .deleteRange(ofSnapshotChunk(groupId, 0, 0), ofSnapshotChunk(groupId + 1, 0, 0));
     }

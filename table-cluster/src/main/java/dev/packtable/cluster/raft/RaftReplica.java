@@ -208,9 +208,14 @@ final class RaftReplica implements Transport {
         timing.stop();
     }
 
-    CompletableFuture<MetadataReadResult> read(MetadataRead read) {
+    /** Completes once a majority of the voters has answered. */
+    CompletableFuture<Done> confirmLeadership() {
         checkLeader();
-        return leadershipCheck.confirm().thenCompose(_ -> {
+        return leadershipCheck.confirm();
+    }
+
+    CompletableFuture<MetadataReadResult> read(MetadataRead read) {
+        return confirmLeadership().thenCompose(_ -> {
             checkLeader();
             checkNotHalted();
             if (getState().hasLost(read.getObserved())) {

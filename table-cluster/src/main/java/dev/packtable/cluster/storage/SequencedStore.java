@@ -38,7 +38,7 @@ public final class SequencedStore implements KeyValueStore {
     private static final int MIN_FORMAT_VERSION = 1;
     private static final byte[] SEQUENCE_KEY = {0, 0};
     /** A store that lost writes skips this many numbers, to pass any that a peer remembers. */
-    private static final long SEQUENCE_GAP = 1L << 40;
+    public static final long SEQUENCE_GAP = 1L << 40;
 
     private final KeyValueStore store;
     private final Watermark watermark;
@@ -46,6 +46,7 @@ public final class SequencedStore implements KeyValueStore {
     private final WriteChain chain;
     private final byte[] nodeId;
     private final Origin origin;
+    private final boolean hasReturned;
     private final long bootWatermark;
     private final long bootSequence;
     private final AtomicLong durableSequence = new AtomicLong();
@@ -56,7 +57,7 @@ public final class SequencedStore implements KeyValueStore {
     }
 
     /**
-     * With {@code formerWatermark}, a store that returns whole after one other has replaced it is {@link Origin#INTACT}, unless that one has called {@link #rejectFormerStore}. That is safe only if
+     * With {@code formerWatermark}, a store that returns whole after one other has replaced it is {@link Origin#INTACT}, unless a peer has objected to that one. That is safe only if
      * the owner acted under another identity meanwhile, so that nobody expects the other store's writes from this one.
      */
     public SequencedStore(
@@ -72,8 +73,9 @@ public final class SequencedStore implements KeyValueStore {
             watermark.raise(storedSequence + 1);
         }
         chain.resumeAt(storedSequence);
+        hasReturned = isFormerStore(storedSequence);
         if (storedSequence < watermark.get()) {
-            origin = isFormerStore(storedSequence) ? Origin.INTACT : Origin.LOST_WRITES;
+            origin = hasReturned ? Origin.INTACT : Origin.LOST_WRITES;
             bootSequence = watermark.get() + SEQUENCE_GAP;
         } else {
             origin = storedSequence == 0 ? Origin.NEW : Origin.INTACT;
@@ -99,7 +101,7 @@ public final class SequencedStore implements KeyValueStore {
     }
 
     /** Makes the store that this one replaces count as {@link Origin#LOST_WRITES} if it returns. Only the first call syncs. */
-    public void rejectFormerStore() {
+    private void rejectFormerStore() {
         raiseFormerWatermark(origin == Origin.LOST_WRITES ? bootWatermark : 0, /* isRejected= */ true);
     }
 
@@ -137,6 +139,20 @@ public final class SequencedStore implements KeyValueStore {
 
     public Origin getOrigin() {
         return origin;
+    }
+
+    /** Returns whether this store is {@link Origin#INTACT} although another one has replaced it since its last boot. */
+    public boolean hasReturned() {
+        return hasReturned;
+    }
+
+    /** Returns the sum of the gaps before the last durable write. It is 0 until the first write that follows a gap. */
+    public long getGenerationStart() {
+        return toGenerationStart(getDurableSequence());
+    }
+
+    public static long toGenerationStart(long sequence) {
+        return sequence - sequence % SEQUENCE_GAP;
     }
 
     /** Returns the last write that this machine knew of at boot. It excludes a new gap, which would hide a rolled-back watermark. */

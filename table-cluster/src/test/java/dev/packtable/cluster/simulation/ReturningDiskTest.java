@@ -1,21 +1,19 @@
 package dev.packtable.cluster.simulation;
 
-import static dev.packtable.table.KnownIssue.assertFixed;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.storage.SequencedStore.Origin;
 import dev.packtable.table.Cell;
-import dev.packtable.table.KnownIssue;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node gets its disk back after it has run with an empty one. */
 class ReturningDiskTest {
@@ -121,19 +119,21 @@ class ReturningDiskTest {
         assertThatThrownBy(new SimulatedClient(cluster, "new")::getValue).isInstanceOf(UnavailableException.class);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "one group's new endpoint discards the former store of all groups",
-            withExceptions = KnownIssue.class)
-    void returningDiskKeepsGroupThatHadNoQuorum() {
-        SimulatedCluster large = new SimulatedCluster(1, 4);
+    /** Returns the replicas of the metadata group, by whether they are replicas of the placement group too. */
+    private static Map<Boolean, List<SimulatedNode>> partitionByPlacementGroup(SimulatedCluster large) {
         TabletMap map = large.runUntilConverged(3);
         List<String> placementIds = map.getTablet(TabletMap.PLACEMENT_GROUP_ID).getReplicas();
-        Map<Boolean, List<SimulatedNode>> replicasByPlacement =
-                map.getTablet(SimulatedCluster.METADATA_GROUP_ID).getReplicas().stream()
-                        .map(large::getNode)
-                        .collect(Collectors.partitioningBy(node -> placementIds.contains(node.id)));
-        SimulatedNode node = replicasByPlacement.get(true).getFirst();
+        return map.getTablet(SimulatedCluster.METADATA_GROUP_ID).getReplicas().stream()
+                .map(large::getNode)
+                .collect(Collectors.partitioningBy(node -> placementIds.contains(node.id)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void returningDiskKeepsGroupThatHadNoQuorum(int nodeIndex) {
+        SimulatedCluster large = new SimulatedCluster(1, 4);
+        Map<Boolean, List<SimulatedNode>> replicasByPlacement = partitionByPlacementGroup(large);
+        SimulatedNode node = replicasByPlacement.get(true).get(nodeIndex);
         large.client.putValue("value");
         replicasByPlacement.get(false).getFirst().kill();
         Runnable restoreDisk = startWithEmptyDisk(node);
@@ -142,9 +142,83 @@ class ReturningDiskTest {
         restoreDisk.run();
         node.start();
 
-        assertFixed(
-                "metadata tablet 1 was unavailable",
-                () -> assertThatCode(large.client::getValue).doesNotThrowAnyException());
+        assertThat(large.client.getValue()).isEqualTo("value");
+        assertThat(large.client.mayValueBeReverted()).isFalse();
+    }
+
+    @Test
+    void returningDiskKeepsTheOnlyCopyOfAWrite() {
+        SimulatedCluster large = new SimulatedCluster(1, 4);
+        Map<Boolean, List<SimulatedNode>> replicasByPlacement = partitionByPlacementGroup(large);
+        SimulatedNode node = replicasByPlacement.get(true).getFirst();
+        SimulatedNode stale = replicasByPlacement.get(true).getLast();
+        stale.kill();
+        large.client.putValue("acknowledged");
+        replicasByPlacement.get(false).getFirst().kill();
+        Runnable restoreDisk = startWithEmptyDisk(node);
+        stale.start();
+        large.pollUntil(
+                "the placement group admits the new store", () -> isCaughtUp(node, TabletMap.PLACEMENT_GROUP_ID));
+
+        restoreDisk.run();
+        node.start();
+
+        assertThat(large.client.getValue()).isEqualTo("acknowledged");
+        assertThat(large.client.mayValueBeReverted()).isFalse();
+    }
+
+    private static boolean isCaughtUp(SimulatedNode node, long groupId) {
+        return node.getReport().getReplicasList().stream()
+                .anyMatch(replica -> replica.getTabletId() == groupId && replica.getCaughtUp());
+    }
+
+    @Test
+    void disksThatReturnDoNotFormARecoveredGroupThatNeverAdmittedTheirSuccessors() {
+        SimulatedNode survivor = cluster.getNode("node-0");
+        List<SimulatedNode> others = cluster.getNodesExcept(survivor);
+        client.putValue("old");
+        cluster.network.interceptor = (_, request) ->
+                request.hasJoinGroup() && request.getTabletId() == SimulatedCluster.METADATA_GROUP_ID
+                        ? Duration.ofDays(1)
+                        : Duration.ZERO;
+        List<Runnable> diskRestores =
+                others.stream().map(this::startWithEmptyDisk).toList();
+        cluster.simulation.runFor(Duration.ofSeconds(15));
+        recoverTablets();
+        client.putValue("new");
+
+        survivor.kill();
+        diskRestores.forEach(Runnable::run);
+        others.forEach(SimulatedNode::start);
+
+        assertThatThrownBy(new SimulatedClient(cluster, "new")::getValue).isInstanceOf(UnavailableException.class);
+    }
+
+    /** The group has removed the former endpoint, and has sent entries to the new one only if {@code isAdmitted}. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removedEndpointDoesNotPreventARecovery(boolean isAdmitted) {
+        SimulatedNode leader = cluster.findLeader(SimulatedCluster.METADATA_GROUP_ID);
+        SimulatedNode node = cluster.getNodesExcept(leader).getFirst();
+        client.putValue("value");
+        Runnable restoreDisk = startWithEmptyDisk(node);
+        if (isAdmitted) {
+            cluster.runUntilConverged(3);
+        } else {
+            cluster.network.interceptor =
+                    (_, request) -> request.getRaft().getTargetToken() != 0 ? Duration.ofDays(1) : Duration.ZERO;
+            cluster.simulation.runFor(Duration.ofSeconds(3));
+        }
+
+        leader.kill();
+        cluster.network.interceptor = (_, _) -> Duration.ZERO;
+        restoreDisk.run();
+        node.start();
+        cluster.simulation.runFor(Duration.ofSeconds(15));
+
+        assertThat(client.collectNodeReports().listTabletsWithoutQuorum()).contains(SimulatedCluster.METADATA_GROUP_ID);
+        recoverTablets();
+        assertThat(client.getValue()).isEqualTo("value");
     }
 
     @Test

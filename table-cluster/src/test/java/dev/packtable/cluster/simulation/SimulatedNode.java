@@ -84,6 +84,7 @@ final class SimulatedNode {
                 new NodeContext.Disk(
                         raftStore.open(id, process),
                         contentStore.open(id, process),
+                        raftStore.getGroupWatermarks(),
                         createUnusedValueFiles(),
                         () -> freeDiskBytes),
                 cluster.simulation.random.split(),

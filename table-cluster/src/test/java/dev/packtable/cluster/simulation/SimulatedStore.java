@@ -1,6 +1,7 @@
 package dev.packtable.cluster.simulation;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.FlushableStore;
@@ -16,7 +17,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A store whose writes become durable after a delay. Those still pending when its process is killed are lost. */
 final class SimulatedStore implements FlushableStore {
@@ -35,6 +39,9 @@ final class SimulatedStore implements FlushableStore {
     private final Simulation simulation;
     private final AtomicLong watermark = new AtomicLong();
     private final AtomicLong formerWatermark = new AtomicLong();
+    private final List<AtomicLong> groupWatermarks = Stream.generate(AtomicLong::new)
+            .limit(1 + TabletMap.METADATA_GROUP_COUNT)
+            .toList();
     private final boolean keepsFormerWatermark;
     private SimulatedProcess process;
     private long lastSyncNanos;
@@ -60,6 +67,10 @@ final class SimulatedStore implements FlushableStore {
                 nodeId);
     }
 
+    List<Watermark> getGroupWatermarks() {
+        return groupWatermarks.stream().map(SimulatedStore::createWatermark).toList();
+    }
+
     private static Watermark createWatermark(AtomicLong value) {
         return new Watermark() {
             @Override
@@ -77,13 +88,13 @@ final class SimulatedStore implements FlushableStore {
     /** Returns an action that restores the present entries and, if {@code includeWatermark}, the present watermark. */
     Runnable takeImage(boolean includeWatermark) {
         NavigableMap<byte[], byte[]> savedEntries = new TreeMap<>(entries);
-        long savedWatermark = watermark.get();
-        long savedFormerWatermark = formerWatermark.get();
+        Map<AtomicLong, Long> savedWatermarks = Stream.concat(
+                        Stream.of(watermark, formerWatermark), groupWatermarks.stream())
+                .collect(Collectors.toMap(Function.identity(), AtomicLong::get));
         return () -> {
             restoreEntries(savedEntries);
             if (includeWatermark) {
-                watermark.set(savedWatermark);
-                formerWatermark.set(savedFormerWatermark);
+                savedWatermarks.forEach(AtomicLong::set);
             }
         };
     }
