@@ -48,11 +48,22 @@ public final class RaftHost {
         switch (context.store().getOrigin()) {
             case INTACT -> resumeReplicas(loadReplicas());
             case LOST_WRITES -> persist(RaftKeys.deleteAllGroups());
-            case NEW ->
-                initialMap.getHostedTablets(context.nodeId()).stream()
-                        .filter(tablet -> !tablet.isContent())
-                        .forEach(tablet -> startEmptyReplica(tablet, Endpoint.INITIAL_MEMBER_TOKEN));
+            case NEW -> bootstrapReplicas(initialMap);
         }
+    }
+
+    /** All records share the store's first write. After a crash, a group without one would be joined as a learner. */
+    private void bootstrapReplicas(TabletMap initialMap) {
+        List<StoredReplica> replicas = initialMap.getHostedTablets(context.nodeId()).stream()
+                .filter(tablet -> !tablet.isContent())
+                .map(tablet -> createEmptyReplica(tablet, Endpoint.INITIAL_MEMBER_TOKEN))
+                .toList();
+        Batch records = new Batch();
+        replicas.forEach(stored -> records.put(
+                RaftKeys.ofReplica(stored.record().getGroupId()),
+                stored.record().toByteArray()));
+        context.store().includeInFirstWrite(records);
+        replicas.forEach(this::startReplica);
     }
 
     /** The deletions share the store's first write, after which it no longer counts as one that has returned. */
@@ -66,9 +77,7 @@ public final class RaftHost {
                 resumed.add(stored);
             }
         }
-        if (!deletions.getChanges().isEmpty()) {
-            persist(deletions);
-        }
+        context.store().includeInFirstWrite(deletions);
         resumed.forEach(this::startReplica);
     }
 
@@ -84,12 +93,11 @@ public final class RaftHost {
     }
 
     /** A learner starts from a guess of the initial members, which the leader's log or snapshot then replaces. */
-    private void startEmptyReplica(Tablet tablet, long token) {
+    private StoredReplica createEmptyReplica(Tablet tablet, long token) {
         List<Endpoint> initialMembers = tablet.getReplicas().stream()
                 .map(nodeId -> new Endpoint(nodeId, Endpoint.INITIAL_MEMBER_TOKEN))
                 .toList();
-        startReplica(
-                StoredReplica.ofEmptyLog(createRecord(tablet, new Endpoint(context.nodeId(), token), initialMembers)));
+        return StoredReplica.ofEmptyLog(createRecord(tablet, new Endpoint(context.nodeId(), token), initialMembers));
     }
 
     private static ReplicaRecord createRecord(Tablet tablet, Endpoint endpoint, List<Endpoint> initialMembers) {
@@ -146,7 +154,7 @@ public final class RaftHost {
             if (!tablet.isContent()
                     && tablet.getTargetReplicas().contains(context.nodeId())
                     && !groups.containsKey(tablet.getId())) {
-                startEmptyReplica(tablet, createToken());
+                startReplica(createEmptyReplica(tablet, createToken()));
             }
         }
     }

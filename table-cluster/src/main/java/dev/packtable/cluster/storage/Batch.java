@@ -21,6 +21,11 @@ public final class Batch {
         return this;
     }
 
+    Batch addAll(Batch other) {
+        changes.addAll(other.changes);
+        return this;
+    }
+
     public Batch delete(byte[] key) {
         changes.add(new Delete(key));
         return this;

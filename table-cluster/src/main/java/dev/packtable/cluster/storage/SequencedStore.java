@@ -51,6 +51,7 @@ public final class SequencedStore implements KeyValueStore {
     private final long bootSequence;
     private final AtomicLong durableSequence = new AtomicLong();
     private long lastSequence;
+    private Batch firstChanges = new Batch();
 
     public SequencedStore(FlushableStore store, Watermark watermark, String nodeId) {
         this(store, watermark, null, nodeId);
@@ -181,6 +182,17 @@ public final class SequencedStore implements KeyValueStore {
         recordPeerWatermark(bootSequence + 1);
     }
 
+    /**
+     * Puts {@code batch} at the start of this boot's first write, which must not have begun. That write changes what the
+     * next boot finds for {@link #getOrigin} and {@link #hasReturned}.
+     */
+    public synchronized void includeInFirstWrite(Batch batch) {
+        if (lastSequence != bootSequence) {
+            throw new IllegalStateException("the store has been written since its boot at sequence " + bootSequence);
+        }
+        firstChanges = batch;
+    }
+
     @Override
     public CompletableFuture<Done> write(Batch batch) {
         return writeNumbered(_ -> batch);
@@ -194,7 +206,12 @@ public final class SequencedStore implements KeyValueStore {
                 .putLong(sequence)
                 .put(nodeId)
                 .array();
-        return store.write(chain.addMarker(batchFactory.apply(sequence).put(SEQUENCE_KEY, value), sequence))
+        Batch batch = batchFactory.apply(sequence);
+        if (sequence == bootSequence + 1) {
+            batch = firstChanges.addAll(batch);
+            firstChanges = new Batch();
+        }
+        return store.write(chain.addMarker(batch.put(SEQUENCE_KEY, value), sequence))
                 .thenApply(done -> {
                     markDurable(sequence);
                     return done;
