@@ -6,6 +6,7 @@ import dev.packtable.cluster.placement.ClusterVersions.UnsupportedVersionExcepti
 import dev.packtable.cluster.proto.NodeReport;
 import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.cluster.storage.Directories;
+import dev.packtable.cluster.storage.RocksStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,7 +49,7 @@ public final class StorageNode implements AutoCloseable {
         this.instance = new NodeInstance(config, meters);
     }
 
-    /** Returns once the node is listening, or is waiting for disk space. It does not wait for any other node. */
+    /** Returns once the node is listening, or is waiting for a disk that is full or fails. It does not wait for any other node. */
     public static StorageNode start(StorageNodeConfig config, MeterRegistry meters) throws IOException {
 
         StorageNode node = new StorageNode(config, meters);
@@ -57,7 +58,8 @@ public final class StorageNode implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             if (!(e instanceof UnsupportedVersionException)
                     && !node.instance.hasFoundCorruption()
-                    && !node.isOutOfSpace()) {
+                    && !node.isOutOfSpace()
+                    && !RocksStore.isDiskFailure(e)) {
                 node.close();
                 throw e;
             }

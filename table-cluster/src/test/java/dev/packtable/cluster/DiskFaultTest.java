@@ -30,6 +30,8 @@ import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -207,6 +209,30 @@ class DiskFaultTest {
         startDamagedNode();
         assertThat(cluster.connect().getContentTable("chunk").repair(getKeys(cells)))
                 .isEqualTo(NOTHING_TO_REPAIR);
+    }
+
+    /** RocksDB writes the name of its new manifest to a temporary file. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void nodeThatStartsWhileWritesFailResumesByItself() throws IOException {
+        cluster.stopNode(0);
+        for (int fileNumber = 0; fileNumber < 1000; fileNumber++) {
+            Files.createSymbolicLink(
+                    dataDirectory.resolve("raft", "%06d.dbtmp".formatted(fileNumber)), Path.of("/dev/full"));
+        }
+        double failureCount =
+                cluster.meters.counter("packtable.node.store.failures").count();
+
+        cluster.startNode(0);
+
+        assertThat(cluster.meters.counter("packtable.node.store.failures").count())
+                .isGreaterThan(failureCount);
+        for (Path link : listFiles("raft", ".*\\.dbtmp")) {
+            if (Files.isSymbolicLink(link)) {
+                Files.deleteIfExists(link);
+            }
+        }
+        cluster.waitUntilReady();
     }
 
     @Test
