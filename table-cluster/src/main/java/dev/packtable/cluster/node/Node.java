@@ -72,6 +72,10 @@ public final class Node {
     private final Handoff handoff;
     private final LostValueRepair lostValues;
     private final Set<String> peerIdsWithHints = new TreeSet<>();
+
+    /** The tablets whose replica has been caught up at some time since this boot. */
+    private final Set<Long> caughtUpTabletIds = new TreeSet<>();
+
     private Scheduler.Timer reconcileTimer = Scheduler.Timer.NONE;
     private boolean admitted;
     private boolean raftStarted;
@@ -384,10 +388,14 @@ public final class Node {
             } else {
                 raft.describeReplica(tablet.getId(), replica);
             }
-            // A replica that is moving in or out serves no request that the others could not.
-            boolean retained = tablet.getReplicas().contains(nodeId)
-                    && tablet.getTargetReplicas().contains(nodeId);
-            ready &= replica.getCaughtUp() || !retained;
+            if (replica.getCaughtUp()) {
+                caughtUpTabletIds.add(tablet.getId());
+            }
+            // The source of a move leaves its group before the map says so. One that has lost its disk is not rebuilt,
+            // so the tablet lacks a replica until the move ends.
+            boolean isExempt = !tablet.getReplicas().contains(nodeId)
+                    || (!tablet.getTargetReplicas().contains(nodeId) && caughtUpTabletIds.contains(tablet.getId()));
+            ready &= replica.getCaughtUp() || isExempt;
         }
         return report.setReady(ready).build();
     }
