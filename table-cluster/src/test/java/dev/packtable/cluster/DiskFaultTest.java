@@ -211,15 +211,14 @@ class DiskFaultTest {
                 .isEqualTo(NOTHING_TO_REPAIR);
     }
 
-    /** RocksDB writes the name of its new manifest to a temporary file. */
+    /** RocksDB writes the name of its first manifest to this temporary file. */
     @Test
     @EnabledOnOs(OS.LINUX)
     void nodeThatStartsWhileWritesFailResumesByItself() throws IOException {
         cluster.stopNode(0);
-        for (int fileNumber = 0; fileNumber < 1000; fileNumber++) {
-            Files.createSymbolicLink(
-                    dataDirectory.resolve("raft", "%06d.dbtmp".formatted(fileNumber)), Path.of("/dev/full"));
-        }
+        Path store = dataDirectory.resolve("raft");
+        Directories.deleteRecursively(store);
+        Path link = Files.createSymbolicLink(Directories.create(store).resolve("000001.dbtmp"), Path.of("/dev/full"));
         double failureCount =
                 cluster.meters.counter("packtable.node.store.failures").count();
 
@@ -227,11 +226,7 @@ class DiskFaultTest {
 
         assertThat(cluster.meters.counter("packtable.node.store.failures").count())
                 .isGreaterThan(failureCount);
-        for (Path link : listFiles("raft", ".*\\.dbtmp")) {
-            if (Files.isSymbolicLink(link)) {
-                Files.deleteIfExists(link);
-            }
-        }
+        Files.deleteIfExists(link);
         cluster.waitUntilReady();
     }
 
