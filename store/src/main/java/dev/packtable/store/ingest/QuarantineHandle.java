@@ -3,6 +3,7 @@ package dev.packtable.store.ingest;
 import dev.packtable.store.PendingPush;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.QuarantineProbe;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
@@ -96,7 +97,7 @@ final class QuarantineHandle implements PendingPush.Quarantine {
     /** Also deletes the cells that failed front ends have left in this repository. */
     private void deleteCells() {
         long member = state.getId().member();
-        long abandonedMillis = Math.max(0, id.epochMillis() - QuarantinedPack.MAX_CELL_AGE.toMillis());
+        long abandonedMillis = Math.max(0, id.epochMillis() - QuarantineProbe.MAX_CELL_AGE.toMillis());
         List<Mutation> deletions = new ArrayList<>();
         for (PoolCell<?> kind : PoolCell.QUARANTINE_KINDS) {
             deletions.add(Mutation.deleteRange(kind.getRange(member, id.epochMillis(), id.nonce())));

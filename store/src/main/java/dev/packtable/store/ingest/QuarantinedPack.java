@@ -35,9 +35,6 @@ import org.roaringbitmap.RoaringBitmap;
  * so nothing else can find them. Thread-safe.
  */
 public final class QuarantinedPack implements DeltaSource {
-    /** The age from which the cells of a quarantine are deleted, since its front end has failed. */
-    public static final Duration MAX_CELL_AGE = Duration.ofMinutes(10);
-
     /** A callback that waits this long for one read has timed out. */
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
 

@@ -1,6 +1,7 @@
 package dev.packtable.store.ingest;
 
 import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.QuarantineProbe;
 import dev.packtable.store.runtime.Mutex;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.SharedCache;

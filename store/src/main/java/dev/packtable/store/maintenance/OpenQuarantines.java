@@ -2,12 +2,11 @@ package dev.packtable.store.maintenance;
 
 import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.format.DeltaSource;
-import dev.packtable.store.ingest.QuarantineProbe;
-import dev.packtable.store.ingest.QuarantinedPack;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolRead;
+import dev.packtable.store.pool.QuarantineProbe;
 import dev.packtable.store.proto.QuarantineRecord;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.Mutation;
@@ -51,7 +50,7 @@ final class OpenQuarantines {
 
     /** Returns the deletions of the cells that failed front ends have left, up to {@code maxVersion}. */
     static List<Mutation> createCleanup(PoolRead read, long maxVersion) {
-        long maxEpochMillis = read.pool().getRuntime().getEpochMillis() - QuarantinedPack.MAX_CELL_AGE.toMillis();
+        long maxEpochMillis = read.pool().getRuntime().getEpochMillis() - QuarantineProbe.MAX_CELL_AGE.toMillis();
         return PoolCell.QUARANTINE_KINDS.stream()
                 .flatMap(kind -> read.cells().list(kind).stream())
                 .filter(cell -> cell.version() <= maxVersion && parseEpochMillis(cell) < maxEpochMillis)

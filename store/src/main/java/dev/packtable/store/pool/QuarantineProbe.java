@@ -1,9 +1,7 @@
-package dev.packtable.store.ingest;
+package dev.packtable.store.pool;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.RequestContext;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.support.Codecs;
@@ -26,7 +24,10 @@ import java.util.function.BooleanSupplier;
  * @param quarantineKey the key of the {@link PoolCell#QUARANTINE} cell in {@code pool}
  */
 public record QuarantineProbe(Pool pool, ByteString quarantineKey) {
-    static final int CLUSTER_VERSION = 3;
+    public static final int CLUSTER_VERSION = 3;
+
+    /** The age from which the cells of a quarantine are deleted, since its front end has failed. */
+    public static final Duration MAX_CELL_AGE = Duration.ofMinutes(10);
 
     private static final long REQUEST_SUFFIX = 0;
     private static final long CONFIRMATION_SUFFIX = 1;
@@ -44,7 +45,7 @@ public record QuarantineProbe(Pool pool, ByteString quarantineKey) {
     private record Cells(VersionedCell quarantine, long requestVersion, long confirmedVersion) {}
 
     /** Unless {@code mayRequest}, this writes nothing, and only waits for the quarantine to be closed. */
-    Result awaitResult(Duration timeout, boolean mayRequest) {
+    public Result awaitResult(Duration timeout, boolean mayRequest) {
         StoreRuntime runtime = pool.getRuntime();
         long startNanos = runtime.getMonotonicNanos();
         long requestVersion = 0;
@@ -75,7 +76,7 @@ public record QuarantineProbe(Pool pool, ByteString quarantineKey) {
     }
 
     /** Confirms the requests so far if {@code isOpen} holds after they were read. Returns whether there were any. */
-    boolean confirmRequests(BooleanSupplier isOpen) {
+    public boolean confirmRequests(BooleanSupplier isOpen) {
         Optional<Cells> pending =
                 readCells().filter(cells -> cells.requestVersion() > cells.confirmedVersion() && isOpen.getAsBoolean());
         pending.ifPresent(cells -> tryPut(cells, CONFIRMATION_SUFFIX, Codecs.encodeLongs(cells.requestVersion())));
@@ -83,7 +84,7 @@ public record QuarantineProbe(Pool pool, ByteString quarantineKey) {
     }
 
     /** Polling then adds about a quarter to a short wait, and few reads to a long one. */
-    static Duration computePollInterval(long elapsedNanos) {
+    public static Duration computePollInterval(long elapsedNanos) {
         return Duration.ofNanos(Math.clamp(elapsedNanos / 4, MIN_POLL_INTERVAL.toNanos(), MAX_POLL_INTERVAL.toNanos()));
     }
 
