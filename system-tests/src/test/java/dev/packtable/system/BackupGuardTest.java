@@ -1,5 +1,6 @@
 package dev.packtable.system;
 
+import static dev.packtable.table.KnownIssue.assertFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import dev.packtable.cli.client.Endpoint;
 import dev.packtable.cli.client.Git;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.table.KnownIssue;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -24,6 +26,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No command omits, deletes or revives data and then exits with 0. */
 class BackupGuardTest extends BackupTestBase {
@@ -152,6 +155,21 @@ class BackupGuardTest extends BackupTestBase {
                 .contains("nothing was restored", firstId.substring(firstId.indexOf('-') + 1));
         otherCluster.run("backup", "restore", outputDirectory, "--snapshot", firstId);
         assertThat(otherCluster.getApi().listSshKeys()).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void forkRejoinsPoolThatWasRestoredBeforeVersion3() throws Exception {
+        createSnapshot();
+        otherCluster.setClusterVersion(2);
+        otherCluster.run("backup", "restore", outputDirectory, "a/app");
+        otherCluster.run("backup", "restore", outputDirectory, "b/app");
+
+        assertFixed(
+                "[pool of the fork]",
+                () -> assertThat(otherCluster.getPoolId("b/app"))
+                        .as("pool of the fork")
+                        .isEqualTo(otherCluster.getPoolId("a/app")));
     }
 
     @Test

@@ -1,15 +1,18 @@
 package dev.packtable.cluster.simulation;
 
+import static dev.packtable.table.KnownIssue.assertFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.proto.ClientRecord;
 import dev.packtable.cluster.proto.Software;
+import dev.packtable.table.KnownIssue;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UpgradeTest {
     private static final Software OLD = ClusterVersions.THIS_BUILD;
@@ -65,6 +68,18 @@ class UpgradeTest {
         assertThat(finalizeUpgrade()).isEqualTo(OLD_VERSION + 1);
         cluster.simulation.runFor(Duration.ofSeconds(3));
         assertThat(getVersion(frontend)).isEqualTo(OLD_VERSION + 1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void finalizationIsRefusedForOldFrontendWithTheNameOfANewOne() {
+        restartInTurn(cluster.nodes, NEW);
+        startClient("127.0.0.1:8080", OLD);
+        startClient("127.0.0.1:8080", NEW);
+
+        assertFixed(
+                "Expecting code to raise a throwable",
+                () -> assertThatThrownBy(this::finalizeUpgrade).hasMessageContaining("front end 127.0.0.1:8080"));
     }
 
     @Test
