@@ -83,7 +83,7 @@ record SnapshotRestorer(
         throwIfAnyFailed(batch);
         if (!missingPoolIds.isEmpty()) {
             throw new CommandException("the repositories of pools " + missingPoolIds
-                    + " are missing, because this snapshot has no copy of those pools; restore them from an earlier"
+                    + " are missing, because this snapshot skipped them or lacks those pools; restore them from an earlier"
                     + " --snapshot, and by name if they were in another pool then, as before a detach");
         } else if (!hasRecords || !hasKeys) {
             throw new CommandException("all repositories were restored, but the "
