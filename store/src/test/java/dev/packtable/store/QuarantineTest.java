@@ -16,9 +16,11 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.layout.TestPack;
 import dev.packtable.store.maintenance.TestMaintenance;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.QuarantineProbe;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
+import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.memory.InMemoryMetadataTable;
@@ -106,6 +108,57 @@ class QuarantineTest {
         }
 
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
+    }
+
+    /** A push closes its quarantine before it commits. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void gcKeepsObjectsOfAQuarantineThatClosesDuringItsProbe(int clusterVersion) throws IOException {
+        ((InMemoryMetadataTable) fixture.tables.metadata()).setClusterVersion(clusterVersion);
+        crashDuringCallback(new SystemRuntime(fixture.metrics));
+        deleteTopic();
+        PoolId pool = fixture.getMemberId(UPSTREAM).pool();
+
+        try (RepositoryStore store = fixture.createHookedStore(() -> {
+            if (isInProbe()) {
+                fixture.createPools()
+                        .getMetadata()
+                        .write(pool, List.of(), List.of(Mutation.deleteRange(PoolCell.QUARANTINE.getRange())));
+            }
+        })) {
+            store.runMaintenance(UPSTREAM, Set.of(GC), ProgressListener.NONE);
+        }
+
+        assertThat(listQuarantineCells(pool)).isEmpty();
+        assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(6);
+    }
+
+    /** Without a quorum, each such call would delay all later readers by the table's timeout. */
+    @Test
+    void readWhoseTimeoutPassedBehindAnotherProbeCallsNoTable() {
+        String id = crashDuringCallback(new SystemRuntime(fixture.metrics));
+        AtomicLong callCount = new AtomicLong();
+        Tables tables = fixture.createHookedTables(() -> callCount.addAndGet(isInProbe() ? 1 : 0));
+        StoreRuntime runtime = new SystemRuntime(fixture.metrics);
+        AtomicLong nanos = new AtomicLong();
+        StoreRuntime fastRuntime = (StoreRuntime) Proxy.newProxyInstance(
+                StoreRuntime.class.getClassLoader(),
+                new Class<?>[] {StoreRuntime.class},
+                (_, method, arguments) -> method.getName().equals("getMonotonicNanos")
+                        ? nanos.addAndGet(TimeUnit.MINUTES.toNanos(1))
+                        : method.invoke(runtime, arguments));
+
+        try (RepositoryStore store = createStore(tables, fastRuntime)) {
+            assertThatThrownBy(() -> store.open(UPSTREAM).openQuarantine(id))
+                    .hasMessage("the front end of the push does not answer");
+        }
+
+        assertThat(callCount).hasValue(0);
+    }
+
+    private static boolean isInProbe() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(QuarantineProbe.class.getName())));
     }
 
     @Test

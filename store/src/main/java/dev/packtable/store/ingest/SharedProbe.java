@@ -37,9 +37,13 @@ final class SharedProbe {
             if (lastConfirmedProbeNumber > earlierProbeCount) {
                 return QuarantineProbe.Result.CONFIRMED;
             }
+            Duration remaining = timeout.minusNanos(runtime.getMonotonicNanos() - startNanos);
+            if (!remaining.isPositive()) {
+                // Without a quorum, even one read would delay every later caller by the table's timeout.
+                return QuarantineProbe.Result.TIMED_OUT;
+            }
             long probeNumber = startedProbeCount.incrementAndGet();
-            QuarantineProbe.Result result = probe.awaitResult(
-                    timeout.minusNanos(runtime.getMonotonicNanos() - startNanos), /* mayRequest= */ true);
+            QuarantineProbe.Result result = probe.awaitResult(remaining, /* mayRequest= */ true);
             if (result == QuarantineProbe.Result.CONFIRMED) {
                 lastConfirmedProbeNumber = probeNumber;
             }

@@ -41,7 +41,7 @@ final class OpenQuarantines {
         for (VersionedCell cell : listCells(pool)) {
             RoaringBitmap unmarked = RoaringBitmap.and(readCellRoots(pool, cell), pool.listLiveNumbers());
             unmarked.andNot(marked);
-            if (!unmarked.isEmpty() && (!needsConfirmation || isConfirmed(pool, cell))) {
+            if (!unmarked.isEmpty() && (!needsConfirmation || !isAbandoned(pool, cell))) {
                 roots.or(unmarked);
             }
         }
@@ -74,10 +74,11 @@ final class OpenQuarantines {
         return roots;
     }
 
-    private static boolean isConfirmed(Pool pool, VersionedCell cell) {
+    /** A quarantine that closes meanwhile is not, since its push has yet to commit. */
+    private static boolean isAbandoned(Pool pool, VersionedCell cell) {
         long ageMillis = Math.max(0, pool.getRuntime().getEpochMillis() - parseEpochMillis(cell));
         return new QuarantineProbe(pool, cell.key()).awaitResult(MAX_RETENTION.minusMillis(ageMillis))
-                == QuarantineProbe.Result.CONFIRMED;
+                == QuarantineProbe.Result.TIMED_OUT;
     }
 
     private static long parseEpochMillis(VersionedCell cell) {
