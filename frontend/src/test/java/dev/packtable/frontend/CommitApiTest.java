@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares commits, merges and rebases with stock git's. */
 final class CommitApiTest extends FrontendTestBase {
@@ -356,6 +358,20 @@ final class CommitApiTest extends FrontendTestBase {
                 git checkout -q main; edit a 1 ' xy'; commit; git checkout -q HEAD~ a; commit revert; git rev-parse HEAD
                 """);
         assertRebaseHasTreeOfGit(mainId);
+    }
+
+    /** The columns are the set-up, the change of topic, and commits of main, which then reverts them all. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            true | printf end >> a | echo end >> a
+            true | printf 'x\\fy\\n' >> a | echo xy >> a
+            printf '\\0' > a | printf 1 >> a | chmod +x a; commit; printf 1 >> a
+            echo 'l -diff' > .gitattributes; ln -s x l | ln -sf 'y z' l | ln -sf yz l
+            """)
+    void rebaseIdentifiesPatchesAsGitDoes(String setUp, String topicChange, String mainChanges) throws Exception {
+        assertRebaseHasTreeOfGit(runScript(FUNCTIONS + setUp + "; commit; git checkout -qb topic; " + topicChange
+                + "; commit topic; git checkout -q main; base=$(git rev-parse HEAD); " + mainChanges
+                + "; commit; git checkout -q $base .; commit revert; git rev-parse HEAD"));
     }
 
     @Test

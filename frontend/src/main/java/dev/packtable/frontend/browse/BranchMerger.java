@@ -16,8 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevCommit;
@@ -29,9 +27,6 @@ import org.eclipse.jgit.revwalk.RevCommit;
 public final class BranchMerger {
     private static final int MAX_REBASED_COMMIT_COUNT = 1_000;
     private static final int MAX_BASE_MERGE_COUNT = 100;
-
-    /** The parts of a patch that git's patch ID ignores: blob IDs, line numbers and white space. */
-    private static final Pattern PATCH_POSITIONS = Pattern.compile("(?md)^(index|@@) .*|\\s");
 
     private final RepositoryBrowser browser;
     private final History history;
@@ -66,9 +61,10 @@ public final class BranchMerger {
     /** As {@code git rebase TARGET TOPIC}: drops merges, and the commits whose change {@code target} already has. */
     public RevCommit rebase(RevCommit target, RevCommit topic) throws IOException, MergeConflictException {
         var _ = findBases(target, topic);
+        PatchMatcher patches = new PatchMatcher(browser.getReader(), differ, readAttributes(topic));
         RevCommit tip = target;
         for (RevCommit commit : listRebasedCommits(target, topic)) {
-            if (isAlreadyApplied(commit, target, topic)) {
+            if (isAlreadyApplied(commit, target, topic, patches)) {
                 continue;
             }
             if (commit.getParentCount() == 1 && commit.getParent(0).equals(tip)) {
@@ -201,7 +197,7 @@ public final class BranchMerger {
     }
 
     /** Returns whether a commit that only {@code target} reaches has the same patch. It must change the same paths. */
-    private boolean isAlreadyApplied(RevCommit commit, RevCommit target, RevCommit topic)
+    private boolean isAlreadyApplied(RevCommit commit, RevCommit target, RevCommit topic, PatchMatcher patches)
             throws IOException, MergeConflictException {
         List<String> paths = listPaths(commit);
         if (paths.isEmpty()) {
@@ -210,45 +206,11 @@ public final class BranchMerger {
         for (ObjectId candidate :
                 history.streamFullHistory(target, topic, paths.getFirst()).toList()) {
             if (paths.equals(listPaths(candidate))
-                    && hasSamePatches(listChanges(commit), listChanges(candidate), readAttributes(topic))) {
+                    && patches.hasSamePatches(listChanges(commit), listChanges(candidate))) {
                 return true;
             }
         }
         return false;
-    }
-
-    /** Throws if the answer depends on text files that are too large to compare. */
-    private boolean hasSamePatches(List<PathChange> changes, List<PathChange> otherChanges, MergeAttributes attributes)
-            throws MergeConflictException {
-        Set<String> largeTextPaths = new HashSet<>();
-        PatchFormatter formatter = new PatchFormatter(browser.getReader(), differ, (path, blob) -> {
-            boolean isBinary = attributes.isBinary(path, blob);
-            if (!isBinary && blob.getSize() > TreeMerger.MAX_TEXT_BYTES) {
-                largeTextPaths.add(path);
-                return true;
-            }
-            return isBinary;
-        });
-        Function<PathChange, String> formatContent = change -> {
-            FilePatch patch = formatter.formatPatch(change);
-            return patch.isBinary()
-                    ? patch.text()
-                    : PATCH_POSITIONS.matcher(patch.text()).replaceAll("");
-        };
-        List<String> unknownPaths = new ArrayList<>();
-        for (int index = 0; index < changes.size(); index++) {
-            PathChange change = changes.get(index);
-            if (!formatContent.apply(change).equals(formatContent.apply(otherChanges.get(index)))) {
-                if (!largeTextPaths.contains(change.newPath())) {
-                    return false;
-                }
-                unknownPaths.add(change.newPath());
-            }
-        }
-        if (!unknownPaths.isEmpty()) {
-            throw new MergeConflictException("both sides have patches that are too large to compare", unknownPaths);
-        }
-        return true;
     }
 
     private List<String> listPaths(ObjectId commitId) throws IOException {

@@ -10,7 +10,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.eclipse.jgit.diff.DiffEntry;
 import org.eclipse.jgit.diff.DiffFormatter;
@@ -29,14 +29,14 @@ final class PatchFormatter {
 
     private final StoreObjectReader reader;
     private final LineDiffer differ;
-    private final BiPredicate<String, GitObject> isBinary;
+    private final Predicate<GitObject> isBinary;
 
     PatchFormatter(StoreObjectReader reader, LineDiffer differ) {
-        this(reader, differ, (_, blob) -> blob.getSize() > MAX_TEXT_BYTES || LineDiffer.isBinary(blob));
+        this(reader, differ, blob -> blob.getSize() > MAX_TEXT_BYTES || LineDiffer.isBinary(blob));
     }
 
-    /** {@code isBinary} selects the paths and blobs that get no hunks. */
-    PatchFormatter(StoreObjectReader reader, LineDiffer differ, BiPredicate<String, GitObject> isBinary) {
+    /** {@code isBinary} selects the blobs that get no hunks. */
+    PatchFormatter(StoreObjectReader reader, LineDiffer differ, Predicate<GitObject> isBinary) {
         this.isBinary = isBinary;
         this.reader = reader;
         this.differ = differ;
@@ -59,8 +59,8 @@ final class PatchFormatter {
         }
         String oldLabel = change.isAddition() ? DiffEntry.DEV_NULL : quotePath("a/" + change.oldPath());
         String newLabel = change.isDeletion() ? DiffEntry.DEV_NULL : quotePath("b/" + change.newPath());
-        RawText oldText = readText(change.oldPath(), change.oldEntry());
-        RawText newText = readText(change.newPath(), change.newEntry());
+        RawText oldText = readText(change.oldEntry());
+        RawText newText = readText(change.newEntry());
         if (oldText == null || newText == null) {
             return new FilePatch(
                     change, header + "Binary files " + oldLabel + " and " + newLabel + " differ\n", true, 0, 0);
@@ -78,7 +78,7 @@ final class PatchFormatter {
     }
 
     /** Returns null for a binary or large file. */
-    private @Nullable RawText readText(String path, TreeEntry entry) {
+    private @Nullable RawText readText(TreeEntry entry) {
         if (!entry.isBlob()) {
             return entry.isAbsent()
                     ? RawText.EMPTY_TEXT
@@ -86,7 +86,7 @@ final class PatchFormatter {
                             "Subproject commit " + entry.id().name() + "\n"));
         }
         GitObject blob = reader.getObject(entry.id());
-        return isBinary.test(path, blob) ? null : differ.readText(blob);
+        return isBinary.test(blob) ? null : differ.readText(blob);
     }
 
     private static String formatHeader(PathChange change) {
