@@ -63,6 +63,11 @@ final class FaultInjector {
         return hasClockJumped;
     }
 
+    /** Returns whether an injected pause or delay has lasted beyond {@code timeNanos}. */
+    boolean hasDelayedSince(long timeNanos) {
+        return recoveryTimeNanos > timeNanos;
+    }
+
     /** Delays a request to a table, and can fail it before it has any effect. */
     void simulateRequest(String callSite) {
         simulateTransfer(callSite);

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /** Decides whether the cause that an {@link UnavailableException} names has occurred. A front end reports one as a 503. */
-record RefusalChecker(Scheduler scheduler, Duration gracePeriod, StepChecker steps) {
+record RefusalChecker(Scheduler scheduler, FaultInjector faults, Duration gracePeriod, StepChecker steps) {
     private static final Duration CALLBACK_TIMEOUT = Duration.ofSeconds(10);
 
     boolean isJustified(Operation operation, Throwable refusal) {
@@ -42,7 +42,8 @@ record RefusalChecker(Scheduler scheduler, Duration gracePeriod, StepChecker ste
                     && hasGcRemovedAny(push, _ -> push.computeQuarantineDependencies());
         }
         if (message.equals("the front end of the push does not answer")) {
-            return scheduler.getTimeNanos() - operation.getStartNanos() >= CALLBACK_TIMEOUT.toNanos();
+            return scheduler.getTimeNanos() - operation.getStartNanos() >= CALLBACK_TIMEOUT.toNanos()
+                    && faults.hasDelayedSince(operation.getStartNanos());
         }
         if (message.startsWith("the detach lost its lease")) {
             return hasLostCopy(operation);

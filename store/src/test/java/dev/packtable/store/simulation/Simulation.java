@@ -99,7 +99,7 @@ final class Simulation {
                 new PackCodec(graph, random),
                 model,
                 events,
-                new RefusalChecker(scheduler, options.gracePeriod(), checker),
+                new RefusalChecker(scheduler, faults, options.gracePeriod(), checker),
                 metadata.getClusterVersion());
         workload = new Workload(context, focus);
     }
