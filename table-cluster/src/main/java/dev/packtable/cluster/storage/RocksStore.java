@@ -40,7 +40,7 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
     /** For a new manifest and options file. */
     private static final long BOOKKEEPING_BYTES = 2 << 20;
 
-    /** RocksDB reports {@code errno} only as text. */
+    /** RocksDB and the JDK report {@code errno} only as text. */
     private static final List<String> DISK_ERRORS = List.of(
             "Read-only file system",
             "Input/output error",
@@ -100,8 +100,7 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
 
     /** Returns whether the disk caused {@code failure}, unlike a missing permission or another process's lock. */
     public static boolean isDiskFailure(Exception failure) {
-        return failure.getCause() instanceof RocksDBException cause
-                && DISK_ERRORS.stream().anyMatch(String.valueOf(cause.getMessage())::contains);
+        return DISK_ERRORS.stream().anyMatch(String.valueOf(failure.getMessage())::contains);
     }
 
     private <T extends RocksObject> T registerResource(T resource) {
