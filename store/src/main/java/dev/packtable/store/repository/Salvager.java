@@ -138,11 +138,11 @@ public final class Salvager {
         }
     }
 
-    /** A copy that is left keeps the name, since it can have later pushes. */
+    /** A copy that is left keeps the name and the ID, since it can have later pushes. */
     private boolean restoreSource(MemberId id) {
         Backoff backoff = new Backoff(runtime, "redirecting a name");
         while (!RepositoryState.read(pools, id).stream()
-                .allMatch(pointer -> names.tryRedirect(pointer.getSettings().name()))) {
+                .allMatch(pointer -> names.tryRedirect(pointer.getSettings().name()) && ids.tryRedirect(pointer))) {
             backoff.awaitRetry();
         }
         return new RetainedSources(pools).restoreIfCopyIsLost(id);

@@ -107,14 +107,7 @@ class RetainedSourceTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void salvageRestoresSourceOfACopyThatLostChunks(boolean isCopySalvagedFirst) throws IOException {
-        ContentTable chunks = replaceMethod(
-                ContentTable.class, fixture.chunks, "repair", new RepairReport(0, List.of(), Set.of("storage-0")));
-        detachFork(createStore(new Tables(chunks, fixture.objectIndex, getMetadata())));
-        PoolId newPool = fixture.getMemberId(FORK).pool();
-        Map<CellKey, byte[]> survivors = new TreeMap<>(fixture.chunks.getValues());
-        survivors.keySet().removeIf(key -> WriteId.parse(key.column()).pool().equals(newPool));
-        fixture.chunks.recoverFromEmptyReplica();
-        fixture.chunks.getValues().putAll(survivors);
+        PoolId newPool = detachAndLoseChunks();
         if (isCopySalvagedFirst) {
             salvagePools(List.of(newPool));
             runSweep(createStore(fixture.tables));
@@ -126,6 +119,25 @@ class RetainedSourceTest {
         assertThat(reports).contains(new SalvagedRepository(name, Set.of(Loss.DETACH), List.of()));
         assertThat(readRefs(name)).isEqualTo(sourceRefs);
         fixture.assertCloneIsExact(name);
+        assertThat(fixture.store.list("", "", 10))
+                .extracting(Repository::getId)
+                .hasSize(3)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void sourceAndCopyGetDistinctIdsAlthoughTheReservationIsLost() {
+        PoolId newPool = detachAndLoseChunks();
+        for (int index = 0; index < 16; index++) {
+            getMetadata()
+                    .write(
+                            ByteString.copyFromUtf8("repository_id/" + index),
+                            List.of(),
+                            List.of(Mutation.deleteRange(KeyRange.ALL)));
+        }
+
+        salvagePools(List.of(newPool, sourceId.pool()));
+
         assertThat(fixture.store.list("", "", 10))
                 .extracting(Repository::getId)
                 .hasSize(3)
@@ -194,6 +206,19 @@ class RetainedSourceTest {
         runSweep(store);
         assertThat(RepositoryState.read(fixture.createPools(), sourceId)).isEmpty();
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
+    }
+
+    /** Returns the new pool. */
+    private PoolId detachAndLoseChunks() {
+        ContentTable chunks = replaceMethod(
+                ContentTable.class, fixture.chunks, "repair", new RepairReport(0, List.of(), Set.of("storage-0")));
+        detachFork(createStore(new Tables(chunks, fixture.objectIndex, getMetadata())));
+        PoolId newPool = fixture.getMemberId(FORK).pool();
+        Map<CellKey, byte[]> survivors = new TreeMap<>(fixture.chunks.getValues());
+        survivors.keySet().removeIf(key -> WriteId.parse(key.column()).pool().equals(newPool));
+        fixture.chunks.recoverFromEmptyReplica();
+        fixture.chunks.getValues().putAll(survivors);
+        return newPool;
     }
 
     private void detachWithoutMetadataReplica() {
