@@ -9,7 +9,8 @@
   If the answer depends on a larger one, the rebase is a conflict.
 - **A second tester** found that this first fix compared each pair of commits anew: 10 onto 30 commits of a 2 MB file took 87 and 124 s instead
   of 4.6 s. `PatchMatcher` now keeps a digest of each patch. That tester also found four more differences from git, which are fixed: a missing last
-  newline, a form feed, the unchanged mode of a binary file, and `-diff` on a symbolic link.
+  newline, a form feed, the unchanged mode of a binary file, and `-diff` on a symbolic link. A third found a fifth, which is fixed too: a change
+  of only the mode of a binary file.
 - **Cost:** A rebase compares text files of 1 to 8 MiB. That was not timed.
 - **Tests:** `CommitApiTest.rebaseKeepsPatchOfBinaryFileThatDiffersOnlyInWhiteSpace`, `rebaseIdentifiesPatchesAsGitDoes`,
   `rebaseDropsRevertedPatchOfLargeFile` and

@@ -366,6 +366,7 @@ final class CommitApiTest extends FrontendTestBase {
             true | printf end >> a | echo end >> a
             true | printf 'x\\fy\\n' >> a | echo xy >> a
             printf '\\0' > a | printf 1 >> a | chmod +x a; commit; printf 1 >> a
+            printf '\\0' > a | chmod +x a | printf 1 >> a; commit; chmod +x a
             echo 'l -diff' > .gitattributes; ln -s x l | ln -sf 'y z' l | ln -sf yz l
             """)
     void rebaseIdentifiesPatchesAsGitDoes(String setUp, String topicChange, String mainChanges) throws Exception {

@@ -62,6 +62,8 @@ final class PatchMatcher {
         String content = patch.isBinary()
                 ? UNCHANGED_MODE.matcher(patch.text()).replaceAll("$1")
                 : IGNORED_TEXT.matcher(patch.text()).replaceAll("");
-        return new PatchId(DigestUtils.sha256Hex(content), isLargeText);
+        // The patch of a mode alone has no blob ID, but git's ID of a binary patch always does.
+        String blobId = isBinary ? change.newEntry().id().name() : "";
+        return new PatchId(DigestUtils.sha256Hex(content + blobId), isLargeText);
     }
 }
