@@ -5,4 +5,4 @@
   table's bytes per node. That cluster had 3 nodes and at least 24 chunk tablets, so none could reach a twelfth of the table.
 - **Fix:** If those imports split nothing, the fault also imports 150,000 small objects, whose index rows are adjacent. It still requires a
   split within the same timeout, and still kills a node afterwards.
-- **Test:** The same seed.
+- **Test:** None. The same seed passed afterwards, but its split came within 24 s, and probably without the new import.

@@ -9,3 +9,8 @@
 - **Cost:** While all four background threads are busy, a pool's minor compactions wait during its major one. A sweep that finds a due
   major compaction waits for it. Neither was timed.
 - **Test:** `OverlappingMaintenanceTest.majorCompactionWaitsForNoThreadWithItsLease`.
+
+## Still open
+
+With the fix, seed 61002 passed on a less busy machine. In a run of 20 new seeds at a load average of over 200, a client of seed 63011 abandoned
+one GC with a compaction after 60 s. That wait was not traced.

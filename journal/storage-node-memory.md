@@ -40,4 +40,15 @@ A second reading found no leak either, and two more things that fill slowly:
 - The serial collector keeps promoted garbage until the old generation is full, so resident memory rises steadily toward the heap's limit.
 - The event feed is metadata, so its 16 shards of up to 32 MiB are on the heap of three nodes each, and again in each group's last snapshot. They fill in about 6 days at 20,000 pushes an hour, which is too slow to explain 4 MiB a minute. [The snapshots have since left the heap](event-feed-heap.md).
 
-**Next step.** Repeat the first load test, and record the live heap beside the resident memory. No test shows the bug yet.
+A fourth run used separate processes for 103 minutes: 3 storage nodes and 2 front ends, at 1 unit of the hosting mix a second on a history of
+50,000 objects. Each node had a budget of 64 MiB and a pre-touched heap of 512 MiB. The figures are the range of the three nodes.
+
+| Minutes | Live heap | Resident anonymous memory |
+| --- | --- | --- |
+| 0 | 12 to 13 MiB | 689 to 696 MiB |
+| 28 | 16 MiB | 707 to 711 MiB |
+| 59 | 17 MiB | 712 to 713 MiB |
+| 103 | 18 MiB | 716 to 718 MiB |
+
+After the first 28 minutes, that is 0.1 MiB a minute, while the data grew. So the first test probably saw a heap and a budget that were still
+filling. It had another load, and has not been repeated. No test shows the bug yet.
