@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.packtable</groupId>
     <artifactId>packtable</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>packtable-system-tests</artifactId>
 

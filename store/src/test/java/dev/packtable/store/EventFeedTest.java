@@ -14,9 +14,9 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolMetadata;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
-import dev.packtable.table.Outbox;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
@@ -265,7 +265,7 @@ final class EventFeedTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void deletionPrecedesTheRestoreOfItsIdAfterFinalization(boolean isKilled) {
-        setClusterVersion(Outbox.CLUSTER_VERSION);
+        setClusterVersion(ClusterVersion.V3.getNumber());
         String id = fixture.store.create(RepositorySettings.createDefault(FORK)).getId();
         readNewEvents();
         boolean hasMoreSteps = true;
@@ -291,7 +291,7 @@ final class EventFeedTest {
 
     @Test
     void pushOfAKilledFrontEndHasAnEventAfterFinalization() {
-        setClusterVersion(Outbox.CLUSTER_VERSION);
+        setClusterVersion(ClusterVersion.V3.getNumber());
         boolean hasMoreSteps = true;
         for (int step = 0; hasMoreSteps; step++) {
             String prefix = "step" + step;
@@ -318,7 +318,7 @@ final class EventFeedTest {
             try (var push = new PausedOperation(fixture, step, store -> createTags(store, UPSTREAM, prefix, 1))) {
                 hasMoreSteps = push.wasPaused();
                 createTags(fixture.store, FORK, "before", 1);
-                setClusterVersion(Outbox.CLUSTER_VERSION);
+                setClusterVersion(ClusterVersion.V3.getNumber());
                 push.finish();
             }
             fixture.store.delete(FORK);
@@ -337,7 +337,7 @@ final class EventFeedTest {
 
     @Test
     void defaultBranchThatAPushChoosesFollowsThatPushAfterFinalization() throws IOException {
-        setClusterVersion(Outbox.CLUSTER_VERSION);
+        setClusterVersion(ClusterVersion.V3.getNumber());
         fixture.store.create(new RepositorySettings(FORK, null, false, false, List.of(), List.of()));
         readNewEvents();
         fixture.push(FORK, "refs/tags/first", tip);

@@ -12,11 +12,9 @@ public sealed interface Condition {
 
     /**
      * Holds unless an operator has recovered the partition since it had {@code version}. A recovery can undo the write that
-     * would have failed any other condition. Needs {@link #CLUSTER_VERSION}.
+     * would have failed any other condition. Needs {@link ClusterVersion#V3}.
      */
-    record SameGeneration(long version) implements Condition {
-        public static final int CLUSTER_VERSION = 3;
-    }
+    record SameGeneration(long version) implements Condition {}
 
     static Condition requireAbsent(ByteString key) {
         return new VersionEquals(key, 0);

@@ -55,6 +55,11 @@ public interface MetadataTable {
         return VersionRange.SUPPORTED.max();
     }
 
+    /** Returns whether {@link #getClusterVersion} allows the caller to write the formats of {@code version}. */
+    default boolean isEnabled(ClusterVersion version) {
+        return version.isEnabledAt(getClusterVersion());
+    }
+
     /**
      * Returns the number of tablets, which never changes. Each has one {@link Outbox}.
      *

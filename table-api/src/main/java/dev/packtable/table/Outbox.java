@@ -9,8 +9,6 @@ import java.util.OptionalInt;
  * respects an outbox is an ordinary partition.
  */
 public final class Outbox {
-    /** The cluster version that introduced {@link Mutation.PutInOutbox}. */
-    public static final int CLUSTER_VERSION = 3;
 
     private static final ByteString PREFIX = ByteString.copyFromUtf8("tablet_outbox/");
 

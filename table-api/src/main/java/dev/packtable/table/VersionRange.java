@@ -6,7 +6,8 @@ package dev.packtable.table;
  */
 public record VersionRange(int min, int max) {
     /** What this build can read and write. */
-    public static final VersionRange SUPPORTED = new VersionRange(2, 3);
+    public static final VersionRange SUPPORTED =
+            new VersionRange(ClusterVersion.V2.getNumber(), ClusterVersion.V4.getNumber());
 
     public boolean contains(int version) {
         return min <= version && version <= max;

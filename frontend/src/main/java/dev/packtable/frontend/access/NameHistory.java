@@ -8,6 +8,7 @@ import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.RepositoryVersion;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
@@ -37,7 +38,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class NameHistory {
     private static final Logger LOG = LoggerFactory.getLogger(NameHistory.class);
-    private static final int MIN_CLUSTER_VERSION = 3;
     private static final int PARTITION_COUNT = 16;
     private static final int MAX_CACHED_COUNT = 10_000;
     private static final Assignment NONE = new Assignment("", Long.MIN_VALUE, null, Long.MIN_VALUE, false);
@@ -97,7 +97,7 @@ public final class NameHistory {
 
     /** Returns the time to store with a new grant, or null if the cluster version is too low for that. */
     public @Nullable Long findIssueMicros() {
-        return table.getClusterVersion() >= MIN_CLUSTER_VERSION ? Long.valueOf(getEpochMicros()) : null;
+        return table.isEnabled(ClusterVersion.V3) ? Long.valueOf(getEpochMicros()) : null;
     }
 
     /** Returns {@code grant} without the repositories that took one of its exact names from another after {@code issueMicros}. */
@@ -178,7 +178,7 @@ public final class NameHistory {
     }
 
     private boolean isRecorded(RepositoryName name) {
-        return table.getClusterVersion() >= MIN_CLUSTER_VERSION && !name.isStaging();
+        return table.isEnabled(ClusterVersion.V3) && !name.isStaging();
     }
 
     /** Checks {@code hasName} after each read of the cell, so that a later release fails the write. */

@@ -10,6 +10,7 @@ import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
@@ -28,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * outlive the repositories that they describe. Each call needs admin permission on {@code *}.
  */
 record TransferRecordEndpoints(MetadataTable table) {
-    private static final int MIN_CLUSTER_VERSION = 3;
     private static final int MAX_VALUE_BYTES = 128 << 10;
 
     record RecordJson(
@@ -69,10 +69,10 @@ record TransferRecordEndpoints(MetadataTable table) {
             throw new InvalidRequestException(
                     "version must not be negative, and value may have at most " + MAX_VALUE_BYTES + " bytes");
         }
-        if (table.getClusterVersion() < MIN_CLUSTER_VERSION) {
+        if (!table.isEnabled(ClusterVersion.V3)) {
             throw new ProblemException(
                     HttpResponseStatus.PRECONDITION_FAILED.code(),
-                    "transfer records need cluster version " + MIN_CLUSTER_VERSION);
+                    "transfer records need cluster version " + ClusterVersion.V3.getNumber());
         }
         WriteResult result = table.write(
                 PARTITION, List.of(new Condition.VersionEquals(key, version)), List.of(new Mutation.Put(key, value)));

@@ -11,6 +11,7 @@ import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
@@ -36,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SshKeyStore {
     private static final int FORMAT_VERSION = 1;
-    private static final int MIN_CLUSTER_VERSION_FOR_ID_PATTERNS = 3;
     /** A key's partition is the first character of its ID, which spreads logins over the Raft groups. In key order. */
     private static final String PARTITION_CHARACTERS =
             "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
@@ -143,15 +143,14 @@ public final class SshKeyStore {
 
     private boolean writeKey(SshKey key, @Nullable Long grantMicros, @Nullable KeyCell replaced) {
         // Release 0.2.0 can neither list nor delete such a key.
-        if (!key.grant().listNamePatterns().equals(key.grant().repositories())
-                && table.getClusterVersion() < MIN_CLUSTER_VERSION_FOR_ID_PATTERNS) {
+        if (!key.grant().listNamePatterns().equals(key.grant().repositories()) && !table.isEnabled(ClusterVersion.V3)) {
             throw new InvalidRequestException("an SSH key can have an id:ID pattern only after finalize-upgrade");
         }
         ByteString cellKey = ByteString.copyFromUtf8(key.id());
         List<Condition> conditions = new ArrayList<>();
         conditions.add(
                 replaced == null ? Condition.requireAbsent(cellKey) : Condition.requireUnchanged(replaced.cell()));
-        if (replaced != null && table.getClusterVersion() >= Condition.SameGeneration.CLUSTER_VERSION) {
+        if (replaced != null && table.isEnabled(ClusterVersion.V3)) {
             conditions.add(new Condition.SameGeneration(replaced.readVersion()));
         }
         return table.write(

@@ -3,9 +3,9 @@ package dev.packtable.store.events;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.proto.EventReaderPosition;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
-import dev.packtable.table.Outbox;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
@@ -47,7 +47,7 @@ final class ReaderPosition {
         EventReaderPosition last = lastRecorded;
         boolean isCurrent = position < last.getPosition() + shard.retainedBytes() / UPDATES_PER_RETENTION
                 && Math.abs(nowMillis - last.getEpochMillis()) < REFRESH_INTERVAL.toMillis();
-        if (isCurrent || shard.table().getClusterVersion() < Outbox.CLUSTER_VERSION) {
+        if (isCurrent || !shard.table().isEnabled(ClusterVersion.V3)) {
             return;
         }
         try {

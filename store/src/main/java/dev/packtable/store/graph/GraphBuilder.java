@@ -11,6 +11,7 @@ import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.GraphPage;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchIntMap;
+import dev.packtable.table.ClusterVersion;
 import it.unimi.dsi.fastutil.ints.Int2ObjectFunction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -22,7 +23,6 @@ import org.roaringbitmap.RoaringBitmap;
 /** Computes the graph data of the commits and tags of one push. Not thread-safe. */
 public final class GraphBuilder {
     private static final int NOT_FOUND = -1;
-    private static final int MIN_CLUSTER_VERSION_FOR_OMITTED_SPANS = 3;
 
     private final GraphNodeList nodes;
     private final ScratchIntMap indexesByNumber;
@@ -37,7 +37,7 @@ public final class GraphBuilder {
     /** Omits the spans that exceed a total of {@code maxSpanBytes} or a chunk, if the cluster version allows that. */
     public GraphBuilder(Pool pool, int maxNodeCount, long maxSpanBytes) {
         runtime = pool.getRuntime();
-        canOmitSpans = pool.getMetadata().getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_OMITTED_SPANS;
+        canOmitSpans = pool.getMetadata().isEnabled(ClusterVersion.V3);
         remainingSpanBytes = canOmitSpans ? maxSpanBytes : Long.MAX_VALUE;
         nodes = new GraphNodeList(pool.getScratch(), maxNodeCount);
         indexesByNumber = new ScratchIntMap(pool.getScratch(), maxNodeCount);

@@ -7,6 +7,7 @@ import dev.packtable.store.pool.QuarantineProbe;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
@@ -33,7 +34,7 @@ final class QuarantineHandle implements PendingPush.Quarantine {
     private QuarantineHandle(RepositoryState state, QuarantineId id) {
         this.state = state;
         this.id = id;
-        hasShortId = state.getPool().getMetadata().getClusterVersion() < QuarantineProbe.CLUSTER_VERSION;
+        hasShortId = !state.getPool().getMetadata().isEnabled(ClusterVersion.V3);
         runtime = state.getPool().getRuntime();
     }
 

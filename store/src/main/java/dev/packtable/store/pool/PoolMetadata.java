@@ -7,11 +7,11 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
-import dev.packtable.table.Outbox;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.VersionedCell;
 import dev.packtable.table.WriteResult;
@@ -37,12 +37,16 @@ public final class PoolMetadata {
 
     /** Returns whether a change commits with its mark for the event feed. Once true, it stays so. */
     public boolean writesEventMarks() {
-        return hasEvents && table.getClusterVersion() >= Outbox.CLUSTER_VERSION;
+        return hasEvents && table.isEnabled(ClusterVersion.V3);
     }
 
     /** See {@link MetadataTable#getClusterVersion}. */
     public int getClusterVersion() {
         return table.getClusterVersion();
+    }
+
+    public boolean isEnabled(ClusterVersion version) {
+        return table.isEnabled(version);
     }
 
     public PoolCells read(PoolId pool, RangeQuery... queries) {

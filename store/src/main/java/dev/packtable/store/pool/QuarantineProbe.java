@@ -5,6 +5,7 @@ import dev.packtable.store.RequestContext;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
@@ -24,7 +25,6 @@ import java.util.function.BooleanSupplier;
  * @param quarantineKey the key of the {@link PoolCell#QUARANTINE} cell in {@code pool}
  */
 public record QuarantineProbe(Pool pool, ByteString quarantineKey) {
-    public static final int CLUSTER_VERSION = 3;
 
     /** The age from which the cells of a quarantine are deleted, since its front end has failed. */
     public static final Duration MAX_CELL_AGE = Duration.ofMinutes(10);
@@ -70,9 +70,9 @@ public record QuarantineProbe(Pool pool, ByteString quarantineKey) {
         }
     }
 
-    /** Waits until the owner confirms or closes the quarantine. Before {@link #CLUSTER_VERSION}, none confirms. */
+    /** Waits until the owner confirms or closes the quarantine. Before {@link ClusterVersion#V3}, none confirms. */
     public Result awaitResult(Duration timeout) {
-        return awaitResult(timeout, pool.getMetadata().getClusterVersion() >= CLUSTER_VERSION);
+        return awaitResult(timeout, pool.getMetadata().isEnabled(ClusterVersion.V3));
     }
 
     /** Confirms the requests so far if {@code isOpen} holds after they were read. Returns whether there were any. */

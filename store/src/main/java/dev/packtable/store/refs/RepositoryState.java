@@ -20,6 +20,7 @@ import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.RevokedSettings;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
@@ -291,7 +292,7 @@ public final class RepositoryState {
     /** Starts a write that applies only if the epoch and this record are unchanged, and no recovery has intervened. */
     public PoolWrite startWrite() {
         PoolWrite write = new PoolWrite(pool).require(Condition.requireUnchanged(cell));
-        return pool.getMetadata().getClusterVersion() >= Condition.SameGeneration.CLUSTER_VERSION
+        return pool.getMetadata().isEnabled(ClusterVersion.V3)
                 ? write.require(new Condition.SameGeneration(pool.getManifest().getVersion()))
                 : write;
     }

@@ -23,6 +23,7 @@ import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.MemoryBudget;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
@@ -54,7 +55,6 @@ record Detacher(
         IdRegistry ids,
         Maintenance maintenance) {
     private static final Logger LOG = LoggerFactory.getLogger(Detacher.class);
-    private static final int MIN_CLUSTER_VERSION_FOR_RETAINED_SOURCES = 3;
 
     static Optional<VersionedCell> readMarker(Pools pools, PoolId pool) {
         return pools.getMetadata()
@@ -165,7 +165,7 @@ record Detacher(
     /** {@code copy} is the state that the write which completed the copy has replaced. */
     private PoolWrite createMove(RepositoryState source, RepositoryState copy, long chunkGeneration) {
         // The sweep would never find the pointer in a pool without chunks.
-        boolean isRetained = pools.getMetadata().getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_RETAINED_SOURCES
+        boolean isRetained = pools.getMetadata().isEnabled(ClusterVersion.V3)
                 && !copy.getPool().getManifest().getSegments().isEmpty();
         RepositoryRecord.Builder pointer = isRetained
                 ? source.getRecord().toBuilder()

@@ -10,6 +10,7 @@ import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * {@link NameRegistry}, that is only a pointer, and is fenced in its pool before it is replaced.
  */
 record IdRegistry(Pools pools, MetadataTable metadata, NameRegistry names) {
-    private static final int MIN_CLUSTER_VERSION = 3;
     private static final int PARTITION_COUNT = 16;
     private static final int BACKFILL_PAGE_SIZE = 500;
 
@@ -60,7 +60,7 @@ record IdRegistry(Pools pools, MetadataTable metadata, NameRegistry names) {
      * its progress to the next. A rename could evade the listing, so it registers its repository itself.
      */
     private void backfillIds() {
-        while (metadata.getClusterVersion() >= MIN_CLUSTER_VERSION) {
+        while (metadata.isEnabled(ClusterVersion.V3)) {
             Optional<VersionedCell> cell = metadata.readCell(BACKFILL_KEY, BACKFILL_KEY);
             if (cell.isPresent() && cell.get().value().isEmpty()) {
                 return;
@@ -88,7 +88,7 @@ record IdRegistry(Pools pools, MetadataTable metadata, NameRegistry names) {
             Optional<NameReservation> previous = cell.map(IdRegistry::parseReservation);
             MemberId holder = getTarget(restoredId, cell);
             checkUnused(restoredId, holder);
-            if (metadata.getClusterVersion() < MIN_CLUSTER_VERSION) {
+            if (!metadata.isEnabled(ClusterVersion.V3)) {
                 return List.of();
             }
             if (previous.isPresent()) {
@@ -106,7 +106,7 @@ record IdRegistry(Pools pools, MetadataTable metadata, NameRegistry names) {
 
     /** Makes the ID of a detached repository skip {@code pointer}. Returns whether it needs that pointer no more. */
     boolean tryRedirect(RepositoryState pointer) {
-        return metadata.getClusterVersion() < MIN_CLUSTER_VERSION
+        return !metadata.isEnabled(ClusterVersion.V3)
                 || findRepository(pointer.getId()).map(RepositoryState::getPublicId).stream()
                         .allMatch(id -> {
                             // If the repository exists after this read, the cell cannot be the reservation of a later

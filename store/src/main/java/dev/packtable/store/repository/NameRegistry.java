@@ -18,6 +18,7 @@ import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
@@ -49,7 +50,6 @@ final class NameRegistry {
     private static final Logger LOG = LoggerFactory.getLogger(NameRegistry.class);
     private static final int PARTITION_COUNT = 16;
     private static final int ATTEMPTS_BEFORE_FENCING = 15;
-    private static final int MIN_CLUSTER_VERSION_FOR_NAME_TIMES = 3;
 
     private final Pools pools;
     private final MetadataTable metadata;
@@ -139,7 +139,7 @@ final class NameRegistry {
 
     /** Adds the current time, rounded up, to a {@code record} whose new name has already been {@linkplain #reserve reserved}. */
     RepositoryRecord addNameTime(RepositoryRecord record) {
-        return metadata.getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_NAME_TIMES
+        return metadata.isEnabled(ClusterVersion.V3)
                 ? record.toBuilder()
                         .setNameEpochMillis(runtime.getEpochMillis() + 1)
                         .build()

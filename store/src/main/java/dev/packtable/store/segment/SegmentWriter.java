@@ -15,6 +15,7 @@ import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.RecordPage;
 import dev.packtable.store.support.ScratchSpace;
+import dev.packtable.table.ClusterVersion;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
@@ -32,7 +33,6 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class SegmentWriter {
 
-    private static final int MIN_CLUSTER_VERSION_FOR_SPLIT_PAGES = 3;
     private static final int MIN_GROUP_CHUNK_BYTES = 32 << 10;
     private static final int MAX_ENTRY_OVERHEAD_BYTES = EntryHeader.MAX_BYTES + 5 * Integer.BYTES;
 
@@ -50,7 +50,7 @@ public final class SegmentWriter {
     private boolean hasTipTreeObjects;
 
     public SegmentWriter(ChunkWriter chunks, ScratchSpace scratch, int expectedObjectCount, int clusterVersion) {
-        canSplitPages = clusterVersion >= MIN_CLUSTER_VERSION_FOR_SPLIT_PAGES;
+        canSplitPages = ClusterVersion.V3.isEnabledAt(clusterVersion);
         this.scratch = scratch;
         this.chunks = chunks;
         locatorRows = scratch.allocateLongs(expectedObjectCount);

@@ -140,7 +140,7 @@ class GraphBuilderTest {
                         .toArray());
         addCommit(4, List.of(3));
 
-        assertThat(graph.getNode(2).getIsSpanOmitted()).isEqualTo(clusterVersion == 3);
+        assertThat(graph.getNode(2).getIsSpanOmitted()).isEqualTo(clusterVersion >= 3);
         assertThat(Graph.getSpan(graph.getNode(4)).getCardinality()).isEqualTo(2 * blobCount + 4);
     }
 

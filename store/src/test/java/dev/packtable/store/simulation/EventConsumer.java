@@ -9,7 +9,7 @@ import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
-import dev.packtable.table.Outbox;
+import dev.packtable.table.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +42,7 @@ final class EventConsumer {
     private String cursor = "";
 
     EventConsumer(int initialClusterVersion) {
-        hasAtomicMarks = initialClusterVersion >= Outbox.CLUSTER_VERSION;
+        hasAtomicMarks = ClusterVersion.V3.isEnabledAt(initialClusterVersion);
     }
 
     void recordTransition(Transition transition, Operation operation) {

@@ -16,6 +16,7 @@ import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
+import dev.packtable.table.ClusterVersion;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 final class PushOperation extends Operation {
     private static final Duration QUARANTINE_RETENTION = Duration.ofSeconds(30);
     private static final int SHORT_QUARANTINE_ID_LENGTH = 32;
-    private static final int DETACHABLE_QUARANTINE_CLUSTER_VERSION = 3;
 
     private final Kind kind;
     private final RepositoryName sourceName;
@@ -247,7 +247,7 @@ final class PushOperation extends Operation {
     /** Reads the pushed objects in a new request, as a pre-receive callback does. */
     private void checkQuarantine(RepositoryStore store, PendingPush.Quarantine quarantine) {
         Repository repository;
-        hasQuarantineOfOldVersion = context.initialClusterVersion() < DETACHABLE_QUARANTINE_CLUSTER_VERSION
+        hasQuarantineOfOldVersion = !ClusterVersion.V3.isEnabledAt(context.initialClusterVersion())
                 && quarantine.getId().length() == SHORT_QUARANTINE_ID_LENGTH;
         try (quarantine) {
             isOpeningQuarantine = true;
@@ -258,8 +258,8 @@ final class PushOperation extends Operation {
             if (opened.isEmpty()) {
                 boolean isDetached = listStates(name).stream()
                         .anyMatch(state -> !state.pool().equals(target.pool()));
-                boolean mustFollowDetach = context.initialClusterVersion() >= DETACHABLE_QUARANTINE_CLUSTER_VERSION
-                        && !mayHaveExpiredQuarantine();
+                boolean mustFollowDetach =
+                        ClusterVersion.V3.isEnabledAt(context.initialClusterVersion()) && !mayHaveExpiredQuarantine();
                 // A front end whose clock is ahead deletes the quarantine as abandoned.
                 checkInvariant(
                         context.faults().hasClockJumped() || wasAbsent(name) || (isDetached && !mustFollowDetach),

@@ -1,6 +1,7 @@
 package dev.packtable.table.memory;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.MetadataTable;
@@ -84,7 +85,7 @@ public class InMemoryMetadataTable implements MetadataTable {
             synchronized (this) {
                 partitions.clear();
                 partitions.putAll(savedPartitions);
-                version += clusterVersion >= Condition.SameGeneration.CLUSTER_VERSION
+                version += ClusterVersion.V3.isEnabledAt(clusterVersion)
                         ? VERSIONS_PER_LOSSY_RECOVERY
                         : VERSIONS_PER_GENERATION;
             }

@@ -12,6 +12,7 @@ import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.CellVerifier;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.RepairReport;
@@ -33,7 +34,6 @@ public final class ContentClient {
     private static final int MAX_ROW_BATCH = 2048;
     private static final int MAX_REPAIR_BATCH = 256;
     private static final int MAX_SCAN_PAGE = 8192;
-    private static final int MIN_CLUSTER_VERSION_FOR_RESERVED_SPACE = 3;
 
     private final ClusterConnection cluster;
     private final String tableName;
@@ -58,8 +58,7 @@ public final class ContentClient {
                 scheduler,
                 cells,
                 () -> WriteCells.newBuilder()
-                        .setUseReservedSpace(
-                                cluster.getMap().getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_RESERVED_SPACE));
+                        .setUseReservedSpace(cluster.getMap().isEnabled(ClusterVersion.V3)));
     }
 
     private CompletableFuture<Done> write(

@@ -7,6 +7,7 @@ import dev.packtable.cluster.proto.NodeReport;
 import dev.packtable.cluster.proto.ReplicaReport;
 import dev.packtable.cluster.proto.Response;
 import dev.packtable.cluster.proto.Status;
+import dev.packtable.table.ClusterVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,8 +30,6 @@ public final class ClusterReports {
                     ? Integer.compare(first.getLastLogTerm(), second.getLastLogTerm())
                     : 0)
             .thenComparingLong(ReplicaReport::getLastLogIndex);
-
-    private static final int MIN_CLUSTER_VERSION_FOR_TWO_ZONE_COMMITS = 3;
 
     private record Key(String nodeId, long tabletId) {}
 
@@ -190,7 +189,7 @@ public final class ClusterReports {
                         Collectors.mapping(NodeRecord::getZone, Collectors.toList())));
         List<String> intactZones = zonesByIntact.getOrDefault(true, List.of());
         List<String> lostZones = zonesByIntact.getOrDefault(false, List.of());
-        return map.getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_TWO_ZONE_COMMITS
+        return map.isEnabled(ClusterVersion.V3)
                 && intactZones.size() == 2
                 && lostZones.size() == 2
                 && lostZones.getFirst().equals(lostZones.getLast())

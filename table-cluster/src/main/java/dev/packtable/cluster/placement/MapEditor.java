@@ -6,6 +6,7 @@ import dev.packtable.cluster.proto.MapRecord;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.NodeState;
 import dev.packtable.cluster.proto.TabletRecord;
+import dev.packtable.table.ClusterVersion;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * it touches. A tablet may take part in one transition per epoch.
  */
 public final class MapEditor {
-    private static final int MIN_CLUSTER_VERSION_FOR_LOSSY_RECOVERY = 3;
 
     private final TabletMap base;
     private final long epoch;
@@ -177,8 +177,8 @@ public final class MapEditor {
         }
         TabletRecord.Builder record = setReplicas(tablet, List.of(survivorId))
                 .setRecoveryEpoch(epoch)
-                .setLossyRecovery(!isLossless && clusterVersion >= MIN_CLUSTER_VERSION_FOR_LOSSY_RECOVERY);
-        if (!tablet.isContent() && clusterVersion >= MIN_CLUSTER_VERSION_FOR_LOSSY_RECOVERY) {
+                .setLossyRecovery(!isLossless && ClusterVersion.V3.isEnabledAt(clusterVersion));
+        if (!tablet.isContent() && ClusterVersion.V3.isEnabledAt(clusterVersion)) {
             record.setSkippedVersionCount(record.getSkippedVersionCount() + MetadataState.getVersionSkip(!isLossless));
         }
         if (!tablet.isContent() && tabletId != TabletMap.PLACEMENT_GROUP_ID) {

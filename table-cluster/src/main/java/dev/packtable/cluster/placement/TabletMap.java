@@ -8,6 +8,7 @@ import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.NodeState;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.TabletRecord;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Outbox;
 import java.util.ArrayList;
@@ -33,9 +34,6 @@ public final class TabletMap {
     public static final int METADATA_GROUP_COUNT = 24;
 
     public static final int REPLICATION_FACTOR = 3;
-
-    private static final int MIN_CLUSTER_VERSION_FOR_ABANDONED_NODES = 3;
-    private static final int MIN_CLUSTER_VERSION_FOR_FENCED_HINTS = 3;
 
     private final MapRecord record;
     private final Map<String, NodeRecord> nodes = new LinkedHashMap<>();
@@ -79,6 +77,11 @@ public final class TabletMap {
         return record.getClusterVersion();
     }
 
+    /** Returns whether the cluster version allows the formats and messages of {@code version}. */
+    public boolean isEnabled(ClusterVersion version) {
+        return version.isEnabledAt(getClusterVersion());
+    }
+
     /** Returns whether {@code other} is a later epoch of the same cluster's map. */
     public boolean isSupersededBy(MapRecord other) {
         return other.getEpoch() > getEpoch() && (getClusterId() == 0 || other.getClusterId() == getClusterId());
@@ -101,7 +104,7 @@ public final class TabletMap {
 
     /** Returns the fence that hinted deletes carry and must have, which is 0 while hints cannot record one. */
     public long getHintDeletionFence() {
-        return getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_FENCED_HINTS ? getDeletionFence() : 0;
+        return isEnabled(ClusterVersion.V3) ? getDeletionFence() : 0;
     }
 
     /** Returns the nodes that have not been removed. */
@@ -122,7 +125,7 @@ public final class TabletMap {
     }
 
     public boolean canRecordAbandonedNodes() {
-        return getClusterVersion() >= MIN_CLUSTER_VERSION_FOR_ABANDONED_NODES;
+        return isEnabled(ClusterVersion.V3);
     }
 
     public Collection<Tablet> getTablets() {
