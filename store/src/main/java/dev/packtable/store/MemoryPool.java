@@ -122,7 +122,7 @@ public final class MemoryPool {
         public void awaitSize(long totalBytes, long headroomBytes, Duration timeout) {
             for (long i = timeout.dividedBy(POLL_INTERVAL); i > 0 && !tryGrowTo(totalBytes, headroomBytes); i--) {
                 close();
-                RequestContext.checkCancelled();
+                RequestCancellation.checkCancelled();
                 sleeper.accept(POLL_INTERVAL);
             }
             growTo(totalBytes, headroomBytes);

@@ -5,9 +5,13 @@ import static dev.packtable.store.StoreFixture.UPSTREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.support.ScratchSpace;
+import dev.packtable.table.MetadataTable;
 import dev.packtable.table.UnavailableException;
+import dev.packtable.table.memory.InMemoryContentTable;
+import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -15,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CyclicBarrier;
 import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
@@ -30,29 +35,29 @@ class RequestContextTest {
         ScratchSpace scratch = new ScratchSpace(directory, StoreFixture.RUNTIME);
         runRequest(() -> {
             assertThat(scratch.allocate(MIB / 2).isDirect()).isFalse();
-            assertThat(RequestContext.tryReserveCache(3 * MIB)).isTrue();
+            assertThat(RequestMemory.tryReserveCache(3 * MIB)).isTrue();
             runRequest(() -> {
-                assertThat(scratch.allocate(RequestContext.SMALL_BYTES).isDirect())
+                assertThat(scratch.allocate(RequestMemory.SMALL_BYTES).isDirect())
                         .isFalse();
-                assertThat(scratch.allocate(RequestContext.SMALL_BYTES + 1).isDirect())
+                assertThat(scratch.allocate(RequestMemory.SMALL_BYTES + 1).isDirect())
                         .isTrue();
-                assertThat(RequestContext.tryReserveCache(MIB)).isFalse();
+                assertThat(RequestMemory.tryReserveCache(MIB)).isFalse();
             });
         });
         runRequest(() -> {
             assertThat(scratch.allocate(MIB / 2).isDirect()).isFalse();
-            assertThat(RequestContext.tryReserveCache(3 * MIB)).isTrue();
+            assertThat(RequestMemory.tryReserveCache(3 * MIB)).isTrue();
         });
     }
 
     @Test
     void buffersThatCanUseTheDiskLeaveHalfOfTheBudgetToOthers() {
         runRequest(() -> {
-            assertThat(RequestContext.tryReserveBuffers(MIB / 2)).isTrue();
+            assertThat(RequestMemory.tryReserveBuffers(MIB / 2)).isTrue();
             runRequest(() -> {
-                assertThat(RequestContext.tryReserveBuffers(MIB / 2)).isFalse();
-                RequestContext.reserveBuffers(MIB / 2);
-                assertThat(RequestContext.tryReserveBuffers(MIB / 2)).isTrue();
+                assertThat(RequestMemory.tryReserveBuffers(MIB / 2)).isFalse();
+                RequestMemory.reserveBuffers(MIB / 2);
+                assertThat(RequestMemory.tryReserveBuffers(MIB / 2)).isTrue();
             });
         });
     }
@@ -60,18 +65,18 @@ class RequestContextTest {
     @Test
     void releasedCpuPermitIsNotRenewed() {
         List<String> calls = new ArrayList<>();
-        var permit = (RequestContext.CpuPermit) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {RequestContext.CpuPermit.class}, (_, method, _) -> {
+        var permit = (RequestCpu.CpuPermit) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {RequestCpu.CpuPermit.class}, (_, method, _) -> {
                     calls.add(method.getName());
                     return null;
                 });
 
-        runRequest(() -> RequestContext.callWithCpuPermit(permit, () -> {
-            RequestContext.callWithoutCpuPermit(() -> {
-                RequestContext.checkCancelled();
+        runRequest(() -> RequestCpu.callWithCpuPermit(permit, () -> {
+            RequestCpu.callWithoutCpuPermit(() -> {
+                RequestCancellation.checkCancelled();
                 return true;
             });
-            RequestContext.checkCancelled();
+            RequestCancellation.checkCancelled();
             return true;
         }));
 
@@ -81,16 +86,16 @@ class RequestContextTest {
     @Test
     void usesShareOnePoolAndAFailedRequestReleasesAll() {
         assertThatThrownBy(() -> runRequest(() -> {
-                    RequestContext.reserveMemory(4 * MIB);
-                    RequestContext.reserveInputMemory(4 * MIB);
-                    RequestContext.reserveBuffers(MIB);
-                    assertThat(RequestContext.tryReserveCache(MIB)).isTrue();
-                    assertThat(RequestContext.tryReserveCache(3 * MIB))
+                    RequestMemory.reserveMemory(4 * MIB);
+                    RequestMemory.reserveInputMemory(4 * MIB);
+                    RequestMemory.reserveBuffers(MIB);
+                    assertThat(RequestMemory.tryReserveCache(MIB)).isTrue();
+                    assertThat(RequestMemory.tryReserveCache(3 * MIB))
                             .as("within its own limit, but not the pool's")
                             .isFalse();
-                    runRequest(() -> assertThatThrownBy(() -> RequestContext.reserveMemory(MIB))
+                    runRequest(() -> assertThatThrownBy(() -> RequestMemory.reserveMemory(MIB))
                             .isInstanceOf(UnavailableException.class));
-                    RequestContext.reserveMemory(1);
+                    RequestMemory.reserveMemory(1);
                 }))
                 .isInstanceOf(RequestTooLargeException.class);
 
@@ -102,9 +107,9 @@ class RequestContextTest {
         Supplier<Boolean> isVirtual = () -> Thread.currentThread().isVirtual();
         CompletableFuture.runAsync(
                         () -> runRequest(() -> {
-                            assertThat(RequestContext.compute(RequestContext.SMALL_BYTES, isVirtual))
+                            assertThat(RequestCpu.compute(RequestMemory.SMALL_BYTES, isVirtual))
                                     .isTrue();
-                            assertThat(RequestContext.compute(RequestContext.SMALL_BYTES + 1, isVirtual))
+                            assertThat(RequestCpu.compute(RequestMemory.SMALL_BYTES + 1, isVirtual))
                                     .isFalse();
                         }),
                         Thread::startVirtualThread)
@@ -121,6 +126,33 @@ class RequestContextTest {
                     .hasMessage("the request was cancelled");
         });
         assertThat(fixture.store.open(UPSTREAM).findRef(MAIN)).isEmpty();
+    }
+
+    @Test
+    void overlappingTableCallsCountAsOneRoundTrip() {
+        CyclicBarrier barrier = new CyclicBarrier(3);
+        ByteString overlapping = ByteString.copyFromUtf8("overlapping");
+        var table = (MetadataTable) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {MetadataTable.class}, (_, method, arguments) -> {
+                    if (arguments != null && arguments[0].equals(overlapping)) {
+                        barrier.await();
+                    }
+                    return method.invoke(new InMemoryMetadataTable(), arguments);
+                });
+        MetadataTable counted = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), table)
+                .withRoundTripCounting()
+                .metadata();
+        RequestContext context = createContext(/* isCancelled= */ false);
+        Runnable read = () -> counted.readCell(overlapping, overlapping);
+
+        context.runRequest(() -> {
+            counted.getClusterVersion();
+            counted.readCell(ByteString.copyFromUtf8("first"), overlapping);
+            Parallel.runAll(StoreFixture.RUNTIME, read, read, read);
+            counted.readCell(ByteString.copyFromUtf8("last"), overlapping);
+        });
+
+        assertThat(context.getStorageRoundTripCount()).isEqualTo(3);
     }
 
     private void runRequest(Runnable request) {

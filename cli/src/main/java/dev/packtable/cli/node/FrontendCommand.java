@@ -59,7 +59,7 @@ public final class FrontendCommand implements Callable<Integer> {
 
         PrometheusMeterRegistry registry = NodeProcess.createRegistry();
         TableClient client = TableClient.connect(settings.toClientConfig(), registry);
-        Tables tables = ClusterTables.getTables(client);
+        Tables tables = ClusterTables.getTables(client).withRoundTripCounting();
         StoreRuntime runtime = new SystemRuntime(registry, settings.computeMemoryLayout());
         CacheSizes cacheSizes = settings.computeCacheSizes();
         StoreCaches caches = StoreCaches.create(runtime, cacheSizes.heapBytes(), cacheSizes.offHeapBytes());

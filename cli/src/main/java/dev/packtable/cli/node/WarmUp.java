@@ -42,7 +42,8 @@ final class WarmUp {
         long startNanos = System.nanoTime();
         String secret = UUID.randomUUID().toString();
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        Tables tables = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), new InMemoryMetadataTable());
+        Tables tables = new Tables(new InMemoryContentTable(), new InMemoryContentTable(), new InMemoryMetadataTable())
+                .withRoundTripCounting();
         StoreRuntime runtime = new SystemRuntime(registry);
         FrontendConfig config = new FrontendConfig(
                 new InetSocketAddress(InetAddress.ofLiteral(WarmUpClient.HOST), 0),

@@ -6,7 +6,7 @@ import dev.packtable.frontend.request.RefUpdateJson;
 import dev.packtable.store.PendingPush;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RepositoryName;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCpu;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import java.io.IOException;
@@ -92,7 +92,7 @@ record PreReceiveCallback(URI url, ForgeClient forge) {
 
     private Map<String, String> requestReasons(Request request) throws IOException {
         // The callback's own reads can need the CPU permit.
-        Map<String, String> reasons = RequestContext.callWithoutCpuPermit(
+        Map<String, String> reasons = RequestCpu.callWithoutCpuPermit(
                         () -> forge.postJson(url, SUBJECT, request, Response.class))
                 .rejections();
         if (reasons == null) {

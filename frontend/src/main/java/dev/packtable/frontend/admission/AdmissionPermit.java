@@ -4,7 +4,7 @@ import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.IoTask;
 import dev.packtable.store.MemoryPool;
 import dev.packtable.store.MemoryUse;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestMemory;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,7 +20,7 @@ public final class AdmissionPermit implements AutoCloseable {
     private final ActiveRequest request;
     private final String fairnessKey;
     private final MemoryPool.Reservation responseMemory;
-    private final LongSupplier queryBytesReader = RequestContext.getQueryBytesReader();
+    private final LongSupplier queryBytesReader = RequestMemory.getQueryBytesReader();
     private volatile DoubleSupplier sentFraction = () -> 1;
     private FairQueue.@Nullable Claim<AdmissionPermit> currentClaim;
     private @Nullable Runnable slotReleaser;
@@ -40,7 +40,7 @@ public final class AdmissionPermit implements AutoCloseable {
     public void acquireSlot(Workload workload) {
         releaseSlot();
         if (workload == Workload.DOWNLOAD) {
-            RequestContext.transferMemory(MemoryUse.DOWNLOADS);
+            RequestMemory.transferMemory(MemoryUse.DOWNLOADS);
         }
         FairQueue<AdmissionPermit> queue = controller.getQueue(workload);
         FairQueue.Claim<AdmissionPermit> claim = queue.claimSlot(controller.resolveKey(fairnessKey), this);
@@ -105,7 +105,7 @@ public final class AdmissionPermit implements AutoCloseable {
         releaseSlot();
         responseMemory.close();
         sentFraction = () -> 1;
-        RequestContext.releaseInputMemory();
+        RequestMemory.releaseInputMemory();
     }
 
     /** Reserves the heap of a pack of {@code workload}, if that needs no wait. */

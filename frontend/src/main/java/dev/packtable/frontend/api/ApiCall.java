@@ -10,7 +10,7 @@ import dev.packtable.frontend.request.Json;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestMemory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.Consumer;
@@ -65,12 +65,12 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
         InputStream input = new ProxyInputStream(exchange.getRequestBody()) {
             @Override
             protected void afterRead(int byteCount) {
-                RequestContext.reserveInputMemory(2L * Math.max(0, byteCount));
+                RequestMemory.reserveInputMemory(2L * Math.max(0, byteCount));
             }
         };
         byte[] document = Json.readDocument(input, MAX_LARGE_BODY_BYTES);
         permit.acquireSlot(Workload.PUSH);
-        RequestContext.reserveInputMemory(2L * document.length);
+        RequestMemory.reserveInputMemory(2L * document.length);
         return parseBody(document, type);
     }
 

@@ -5,7 +5,7 @@ import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.browse.RepositoryBrowser;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCpu;
 
 /** The repository of a request, and the {@code source} in which its {@code revision} is resolved: by default the same. */
 record BrowserPair(RepositoryBrowser target, RepositoryBrowser source, RepositoryBrowser combined) {
@@ -26,7 +26,7 @@ record BrowserPair(RepositoryBrowser target, RepositoryBrowser source, Repositor
         }
         // This waits for the front end of the push, which may have failed.
         call.permit().releaseSlot();
-        Repository repository = RequestContext.callWithoutCpuPermit(() -> {
+        Repository repository = RequestCpu.callWithoutCpuPermit(() -> {
             Repository opened = access.openBrowsable(call.grant(), name);
             call.acquireSlot(Workload.CALLBACK);
             return opened;

@@ -16,7 +16,7 @@ import dev.packtable.store.PackResponse;
 import dev.packtable.store.PoolReader;
 import dev.packtable.store.Ref;
 import dev.packtable.store.RepositoryStore;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestMemory;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.PushbackInputStream;
@@ -95,7 +95,7 @@ final class PoolEndpoints {
                 throw new InvalidRequestException(
                         "line " + (wants.size() + haves.size() + 1) + " must be an object ID, with ^ before a have");
             }
-            RequestContext.reserveInputMemory(MEMORY_BYTES_PER_ID);
+            RequestMemory.reserveInputMemory(MEMORY_BYTES_PER_ID);
             (firstByte == '^' ? haves : wants).add(ObjectId.fromString(id));
         }
         // Planning alone can take seconds, so it does not take a slot from polls and small fetches.

@@ -20,7 +20,7 @@ import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestMemory;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -134,10 +134,10 @@ final class RefEndpoints {
     void readRefLog(ApiCall call) throws IOException {
         Repository repository = access.openAuthorized(call.grant(), call.getRepositoryName(), Permission.READ);
         String cursor = call.exchange().getQueryParameter("cursor", RefLogCursors.formatCursor(repository, 0));
-        long sequence = RefLogCursors.parseSequence(repository, cursor, RequestContext::reserveMemory);
+        long sequence = RefLogCursors.parseSequence(repository, cursor, RequestMemory::reserveMemory);
         VisibleRefs refs = new VisibleRefs(repository, call.grant());
         List<LogEntryJson> entries =
-                repository.readRefLog(sequence, call.getPageSize(), RequestContext::reserveMemory).stream()
+                repository.readRefLog(sequence, call.getPageSize(), RequestMemory::reserveMemory).stream()
                         .map(entry -> LogEntryJson.from(entry, repository, refs))
                         .toList();
         call.sendJson(new LogJson(

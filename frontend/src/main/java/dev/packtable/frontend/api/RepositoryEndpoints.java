@@ -11,7 +11,7 @@ import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryStore;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -112,7 +112,7 @@ final class RepositoryEndpoints {
     }
 
     private void recordCreator(Repository repository, Grant grant) {
-        RequestContext.recordCommit();
+        RequestCancellation.recordCommit();
         names.confirmRelease(repository.getSettings().name());
         names.recordCreator(repository, grant);
     }

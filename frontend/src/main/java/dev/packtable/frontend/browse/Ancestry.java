@@ -1,7 +1,7 @@
 package dev.packtable.frontend.browse;
 
 import dev.packtable.store.History;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestMemory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -30,7 +30,7 @@ record Ancestry(RepositoryBrowser browser, Set<ObjectId> pendingIds, Set<ObjectI
             if (!browser.getRepository().findReachable(List.of(id)).isEmpty()) {
                 ancestry.publishedTips.add(id);
             } else if (ancestry.pendingIds.add(id)) {
-                RequestContext.reserveMemory(BYTES_PER_COMMIT);
+                RequestMemory.reserveMemory(BYTES_PER_COMMIT);
                 for (RevCommit parent : RevCommit.parse(browser.getReader().readContent(browser.getObject(id)))
                         .getParents()) {
                     queue.add(parent.copy());
@@ -70,7 +70,7 @@ record Ancestry(RepositoryBrowser browser, Set<ObjectId> pendingIds, Set<ObjectI
                 .flatMap(tip -> history.streamCommits(tip, excludedId, ""))
                 .forEach(id -> {
                     if (ids.add(id)) {
-                        RequestContext.reserveMemory(BYTES_PER_COMMIT);
+                        RequestMemory.reserveMemory(BYTES_PER_COMMIT);
                     }
                 });
         return ids.size();

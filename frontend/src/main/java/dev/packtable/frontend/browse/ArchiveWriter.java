@@ -3,7 +3,7 @@ package dev.packtable.frontend.browse;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestMemory;
 import dev.packtable.store.TreeEntry;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -108,7 +108,7 @@ final class ArchiveWriter {
     private void writeZip(OutputStream output) throws IOException {
         ZipArchiveOutputStream zip = new ZipArchiveOutputStream(output);
         walkEntries((path, mode, content) -> {
-            RequestContext.reserveMemory(ZIP_ENTRY_BYTES + path.length());
+            RequestMemory.reserveMemory(ZIP_ENTRY_BYTES + path.length());
             ZipArchiveEntry entry = new ZipArchiveEntry(RawParseUtils.decode(path.getBytes(ISO_8859_1)));
             entry.setUnixMode(mode);
             entry.setTime(time);

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.GitObject;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.TreeEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -76,7 +76,7 @@ final class AttributeStack {
         for (AttributeFile file : files) {
             String relativePath = path.substring(file.prefix().length());
             for (Rule rule : file.rules().reversed()) {
-                RequestContext.checkCancelled();
+                RequestCancellation.checkCancelled();
                 if (rule.pattern().matches(relativePath, isDirectory)) {
                     addMissing(attributes, rule.attributes());
                 }

@@ -4,7 +4,7 @@ import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.History;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestMemory;
 import dev.packtable.store.TreeEntry;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -65,7 +65,7 @@ public final class Blame {
 
     public List<Range> computeRanges(RevCommit commit, String path) throws IOException {
         int lineCount = readText(browser.resolveBlob(commit, path)).size();
-        RequestContext.reserveMemory((long) LINE_OVERHEAD_BYTES * lineCount);
+        RequestMemory.reserveMemory((long) LINE_OVERHEAD_BYTES * lineCount);
         suspectLines = IntStream.range(0, lineCount).toArray();
         BitSet allLines = new BitSet();
         allLines.set(0, lineCount);

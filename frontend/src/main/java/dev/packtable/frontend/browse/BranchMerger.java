@@ -6,7 +6,7 @@ import dev.packtable.frontend.browse.TreeMerger.Result;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.History;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestMemory;
 import dev.packtable.store.TreeEntry;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -225,7 +225,7 @@ public final class BranchMerger {
             changes = commit.getParentCount() > 1
                     ? List.of()
                     : TreeMerger.listChanges(browser.getReader(), readParentRoot(commit), getRoot(commit));
-            RequestContext.reserveMemory(
+            RequestMemory.reserveMemory(
                     changes.stream().mapToLong(PathChange::getSizeBytes).sum());
             changesByCommit.put(commitId, changes);
         }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.packtable.frontend.access.VisibleRefs;
 import dev.packtable.frontend.request.Latin1Strings;
 import dev.packtable.store.Ref;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestMemory;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
@@ -54,7 +54,7 @@ final class CommitFormat {
                 return Matcher.quoteReplacement(placeholder.group());
             }
             String value = expansions.computeIfAbsent(placeholder.group(1), this::expandPlaceholder);
-            RequestContext.reserveMemory(4L * value.length());
+            RequestMemory.reserveMemory(4L * value.length());
             return Matcher.quoteReplacement(value);
         });
     }

@@ -3,7 +3,7 @@ package dev.packtable.frontend.browse;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.packtable.store.GitObject;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -138,7 +138,7 @@ final class LineDiffer {
             throw new CostLimitException();
         }
         if (comparisonCount % COMPARISONS_PER_CANCELLATION_CHECK < count) {
-            RequestContext.checkCancelled();
+            RequestCancellation.checkCancelled();
         }
     }
 

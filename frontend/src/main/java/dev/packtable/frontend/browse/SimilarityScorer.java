@@ -1,7 +1,7 @@
 package dev.packtable.frontend.browse;
 
 import dev.packtable.store.GitObject;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.TreeEntry;
 import java.io.IOException;
 import java.util.HashMap;
@@ -45,7 +45,7 @@ final class SimilarityScorer {
         if (maxBytes == 0 || maxBytes > 2 * Math.min(oldBlob.getSize(), newBlob.getSize())) {
             return 0;
         }
-        RequestContext.checkCancelled();
+        RequestCancellation.checkCancelled();
         SimilaritySignature oldSignature = getSignature(deletion.oldPath(), oldBlob);
         SimilaritySignature newSignature = getSignature(addition.newPath(), newBlob);
         comparedBytes += oldSignature.getSizeBytes() + newSignature.getSizeBytes();

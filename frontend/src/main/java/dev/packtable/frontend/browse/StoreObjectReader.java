@@ -5,7 +5,8 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.GitObject;
 import dev.packtable.store.Repository;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
+import dev.packtable.store.RequestMemory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -64,7 +65,7 @@ final class StoreObjectReader extends ObjectReader {
         knownObjectLimit = Math.max(knownObjectLimit, batch.size() + MIN_KNOWN_OBJECT_LIMIT);
         int objectCount = knownObjects.size() + batch.size();
         if (objectCount > reservedObjectCount) {
-            RequestContext.reserveMemory(KNOWN_OBJECT_BYTES * (objectCount - reservedObjectCount));
+            RequestMemory.reserveMemory(KNOWN_OBJECT_BYTES * (objectCount - reservedObjectCount));
             reservedObjectCount = objectCount;
         }
         knownObjects.putAll(findObjects(batch));
@@ -77,7 +78,7 @@ final class StoreObjectReader extends ObjectReader {
 
     /** Passes plain IDs, because the store's caches would keep a JGit subclass and all that it refers to. */
     Map<ObjectId, GitObject> findObjects(List<ObjectId> ids) {
-        RequestContext.checkCancelled();
+        RequestCancellation.checkCancelled();
         Map<ObjectId, GitObject> found = new HashMap<>();
         for (Repository repository : repositories) {
             found.putAll(repository.findObjects(ids.stream()
@@ -104,7 +105,7 @@ final class StoreObjectReader extends ObjectReader {
     /** Reserves memory for one step of the request. Later steps use it again, so only the largest one counts. */
     void reserveWorkingMemory(long byteCount) {
         if (byteCount > workingBytes) {
-            RequestContext.reserveMemory(byteCount - workingBytes);
+            RequestMemory.reserveMemory(byteCount - workingBytes);
             workingBytes = byteCount;
         }
     }
@@ -112,13 +113,13 @@ final class StoreObjectReader extends ObjectReader {
     /** Releases what earlier steps have reserved, before the request waits. */
     void releaseWorkingMemory() {
         knownObjects.clear();
-        RequestContext.releaseMemory(workingBytes);
+        RequestMemory.releaseMemory(workingBytes);
         workingBytes = 0;
     }
 
     /** Makes a new object readable within this request. Nothing is stored. */
     ObjectId createObject(int type, byte[] content) {
-        RequestContext.reserveMemory(content.length + OBJECT_OVERHEAD_BYTES);
+        RequestMemory.reserveMemory(content.length + OBJECT_OVERHEAD_BYTES);
         ObjectId id = new ObjectInserter.Formatter().idFor(type, content);
         createdObjects.put(id, new CreatedObject(type, ByteString.copyFrom(content)));
         return id;
@@ -126,7 +127,7 @@ final class StoreObjectReader extends ObjectReader {
 
     /** Returns a pack of the created objects. A push drops those that its refs do not reach. */
     InputStream createPack() throws IOException {
-        RequestContext.reserveMemory(
+        RequestMemory.reserveMemory(
                 createdObjects.values().stream().mapToLong(GitObject::getSize).sum());
         PackConfig config = new PackConfig();
         config.setDeltaCompress(false);
@@ -150,7 +151,7 @@ final class StoreObjectReader extends ObjectReader {
         }
         if (object.getType() != OBJ_BLOB) {
             // JGit keeps the bytes until the request ends, and their decoded text takes twice as much.
-            RequestContext.reserveMemory(3 * object.getSize());
+            RequestMemory.reserveMemory(3 * object.getSize());
         }
         return new Loader(object);
     }

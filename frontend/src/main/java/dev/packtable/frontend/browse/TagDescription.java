@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.packtable.store.Ref;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestMemory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -105,7 +105,7 @@ record TagDescription(RepositoryBrowser browser, String placeholder) {
             if ((included.isEmpty() || included.stream().anyMatch(matchesName))
                     && excluded.stream().noneMatch(matchesName)
                     && (includesLightweight || tag.peeledId() != null)) {
-                RequestContext.reserveMemory(TAG_OVERHEAD_BYTES + name.length());
+                RequestMemory.reserveMemory(TAG_OVERHEAD_BYTES + name.length());
                 tags.computeIfAbsent(requireNonNullElse(tag.peeledId(), tag.id()), _ -> new ArrayList<>(1))
                         .add(tag);
             }

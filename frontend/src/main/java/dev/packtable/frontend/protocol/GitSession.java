@@ -10,7 +10,7 @@ import dev.packtable.frontend.request.Heartbeats;
 import dev.packtable.frontend.request.IoTask;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.store.Repository;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestMemory;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -127,7 +127,7 @@ public final class GitSession implements AutoCloseable {
     }
 
     PacketReader createReader() {
-        return new PacketReader(streams.input(), RequestContext::reserveInputMemory);
+        return new PacketReader(streams.input(), RequestMemory::reserveInputMemory);
     }
 
     /** Runs {@code sender} and flushes about once a second, if the client can receive progress. */

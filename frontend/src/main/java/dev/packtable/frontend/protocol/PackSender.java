@@ -7,7 +7,7 @@ import dev.packtable.store.FetchRequest;
 import dev.packtable.store.ObjectFilter;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.Repository;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCpu;
 import dev.packtable.store.ShallowUpdate;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -134,7 +134,7 @@ final class PackSender {
 
     private PackResponse planPack() {
         return isLarge
-                ? RequestContext.callOnPlatformThread(() -> repository.planPack(request))
+                ? RequestCpu.callOnPlatformThread(() -> repository.planPack(request))
                 : repository.planPack(request);
     }
 

@@ -11,7 +11,8 @@ import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryNotFoundException;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
+import dev.packtable.store.RequestMemory;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,7 +46,7 @@ final class ReceivePack {
 
     void serve() throws IOException {
         try {
-            arguments.parse(session.createReader(), RequestContext::reserveInputMemory);
+            arguments.parse(session.createReader(), RequestMemory::reserveInputMemory);
         } finally {
             // A client that asked for a side band expects even a syntax error on it.
             writer.startSideBand(arguments.getCapabilities());
@@ -73,7 +74,7 @@ final class ReceivePack {
         try {
             return push();
         } catch (InvalidRequestException | RepositoryNotFoundException | UnavailableException e) {
-            if (!isReportRequested() || RequestContext.hasCommitted()) {
+            if (!isReportRequested() || RequestCancellation.hasCommitted()) {
                 throw e;
             }
             String reason = session.getRequest().recordFailure(e).detail();

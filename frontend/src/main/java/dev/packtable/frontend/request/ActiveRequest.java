@@ -1,6 +1,6 @@
 package dev.packtable.frontend.request;
 
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCpu;
 import dev.packtable.table.DataLossException;
 import java.io.IOException;
 import java.time.Duration;
@@ -86,7 +86,7 @@ public final class ActiveRequest {
 
     /** Runs {@code io}, and counts its duration as a stall. */
     public <T> T waitForClient(ClientIo<T> io) throws IOException {
-        return RequestContext.callWithoutCpuPermit(() -> measureStall(io));
+        return RequestCpu.callWithoutCpuPermit(() -> measureStall(io));
     }
 
     private <T> T measureStall(ClientIo<T> io) throws IOException {

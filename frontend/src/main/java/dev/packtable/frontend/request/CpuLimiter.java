@@ -1,6 +1,6 @@
 package dev.packtable.frontend.request;
 
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCpu;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -56,7 +56,7 @@ public final class CpuLimiter {
 
     /** Runs {@code task} of the caller's request on a platform thread, with a permit. */
     public void runTask(IoTask task) throws IOException {
-        RequestContext.callWithCpuPermit(createPermit(), () -> {
+        RequestCpu.callWithCpuPermit(createPermit(), () -> {
             task.run();
             return true;
         });
@@ -75,7 +75,7 @@ public final class CpuLimiter {
         return waiters.size() > 4 * limit;
     }
 
-    RequestContext.CpuPermit createPermit() {
+    RequestCpu.CpuPermit createPermit() {
         return new Permit();
     }
 
@@ -133,7 +133,7 @@ public final class CpuLimiter {
         intervalDelayNanos = 0;
     }
 
-    private final class Permit implements RequestContext.CpuPermit {
+    private final class Permit implements RequestCpu.CpuPermit {
         private volatile Thread thread = Thread.currentThread();
         private volatile boolean isGranted;
         private volatile long grantNanos;

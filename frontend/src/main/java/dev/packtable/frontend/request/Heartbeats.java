@@ -1,6 +1,6 @@
 package dev.packtable.frontend.request;
 
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCpu;
 import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,7 +50,7 @@ public final class Heartbeats {
         public void runExclusively(IoTask task) throws IOException {
             if (!responsePermit.tryAcquire()) {
                 // The sender can be waiting for a slow client.
-                RequestContext.callWithoutCpuPermit(() -> {
+                RequestCpu.callWithoutCpuPermit(() -> {
                     responsePermit.acquireUninterruptibly();
                     return true;
                 });

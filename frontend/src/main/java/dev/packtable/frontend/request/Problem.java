@@ -3,7 +3,7 @@ package dev.packtable.frontend.request;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.NameTakenException;
 import dev.packtable.store.RepositoryNotFoundException;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.RequestTooLargeException;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.UnavailableException;
@@ -37,7 +37,7 @@ public record Problem(int status, String detail) {
     /** A request that has changed something is never reported as refused. */
     static Problem fromFailure(Throwable failure, String requestId) {
         Problem problem = classifyFailure(failure, requestId);
-        return problem.isRefusal() && RequestContext.hasCommitted()
+        return problem.isRefusal() && RequestCancellation.hasCommitted()
                 ? new Problem(
                         UNKNOWN_OUTCOME,
                         "outcome unknown: the request failed after a change had taken effect: " + failure.getMessage())

@@ -1,6 +1,6 @@
 package dev.packtable.frontend.request;
 
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCpu;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -58,7 +58,7 @@ public abstract class ResponseStream extends OutputStream {
     public final void flush() throws IOException {
         if (buffer != null) {
             send(takeBuffer());
-            RequestContext.yieldCpu();
+            RequestCpu.yieldCpu();
         }
     }
 

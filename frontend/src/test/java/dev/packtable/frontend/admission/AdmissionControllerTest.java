@@ -8,7 +8,7 @@ import dev.packtable.frontend.request.ClientConnection;
 import dev.packtable.frontend.request.RequestTracker;
 import dev.packtable.store.MemoryLayout;
 import dev.packtable.store.MemoryPool;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestMemory;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -47,7 +47,7 @@ final class AdmissionControllerTest {
         Thread.startVirtualThread(() -> tracker.trackRequest(request, "archive", () -> {
             try (AdmissionPermit permit = admission.createPermit(request, "acme/app")) {
                 permit.acquireSlot(Workload.DOWNLOAD);
-                RequestContext.reserveMemory(queryBytes);
+                RequestMemory.reserveMemory(queryBytes);
                 request.waitForClient(testEnd::join);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

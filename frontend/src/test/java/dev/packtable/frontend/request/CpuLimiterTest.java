@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.packtable.store.MemoryLayout;
 import dev.packtable.store.MemoryPool;
 import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCpu;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,7 @@ final class CpuLimiterTest {
     @Test
     void limitFollowsRunQueueDelay() {
         limiter = createLimiter(16);
-        RequestContext.CpuPermit permit = limiter.createPermit();
+        RequestCpu.CpuPermit permit = limiter.createPermit();
         permit.acquire();
 
         runIntervals(permit, CpuLimiter.ADJUSTMENT_INTERVAL_NANOS);
@@ -35,7 +36,7 @@ final class CpuLimiterTest {
     @Test
     void halfOfManyThreadsRunAtTheLowestLimit() throws InterruptedException {
         limiter = createLimiter(16);
-        RequestContext.CpuPermit first = limiter.createPermit();
+        RequestCpu.CpuPermit first = limiter.createPermit();
         first.acquire();
         runIntervals(first, CpuLimiter.ADJUSTMENT_INTERVAL_NANOS);
         limiter.createPermit().acquire();
@@ -88,7 +89,7 @@ final class CpuLimiterTest {
 
     /** Returns a thread that is waiting for a permit, and ends once it has had one. */
     private Thread startWaiter() {
-        RequestContext.CpuPermit permit = limiter.createPermit();
+        RequestCpu.CpuPermit permit = limiter.createPermit();
         Thread thread = Thread.ofPlatform().daemon().start(() -> {
             permit.acquire();
             permit.release();
@@ -99,7 +100,7 @@ final class CpuLimiterTest {
         return thread;
     }
 
-    private void runIntervals(RequestContext.CpuPermit permit, long delayNanosPerInterval) {
+    private void runIntervals(RequestCpu.CpuPermit permit, long delayNanosPerInterval) {
         for (int i = 0; i < 20; i++) {
             nowNanos.addAndGet(CpuLimiter.ADJUSTMENT_INTERVAL_NANOS);
             delayNanos.addAndGet(delayNanosPerInterval);

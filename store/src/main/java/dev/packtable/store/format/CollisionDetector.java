@@ -1,7 +1,9 @@
 package dev.packtable.store.format;
 
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
+import dev.packtable.store.RequestCpu;
+import dev.packtable.store.RequestMemory;
 import dev.packtable.store.support.ScratchSpace;
 import java.nio.ByteBuffer;
 import org.eclipse.jgit.lib.StoredConfig;
@@ -24,15 +26,15 @@ public final class CollisionDetector {
     private CollisionDetector() {}
 
     public static void checkObject(int type, ByteBuffer content) {
-        RequestContext.compute(content.remaining(), () -> computeDigest(type, content));
+        RequestCpu.compute(content.remaining(), () -> computeDigest(type, content));
     }
 
     private static byte[] computeDigest(int type, ByteBuffer content) {
         SHA1 digest = SHA1.newInstance().setDetectCollision(true);
         digest.update(ObjectHasher.encodeHeader(type, content));
-        for (int offset = content.position(); offset < content.limit(); offset += RequestContext.SMALL_BYTES) {
-            RequestContext.checkCancelled();
-            int length = Math.min(RequestContext.SMALL_BYTES, content.limit() - offset);
+        for (int offset = content.position(); offset < content.limit(); offset += RequestMemory.SMALL_BYTES) {
+            RequestCancellation.checkCancelled();
+            int length = Math.min(RequestMemory.SMALL_BYTES, content.limit() - offset);
             digest.update(ScratchSpace.toArray(content.slice(offset, length)));
         }
         try {

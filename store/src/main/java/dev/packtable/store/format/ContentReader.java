@@ -1,6 +1,6 @@
 package dev.packtable.store.format;
 
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestMemory;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.ScratchSpace;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -118,7 +118,7 @@ public final class ContentReader {
     }
 
     private boolean hasCacheMemory() {
-        return cachedBytes <= scratch.getWorkerCacheBytes() && RequestContext.tryReserveCache(cachedBytes);
+        return cachedBytes <= scratch.getWorkerCacheBytes() && RequestMemory.tryReserveCache(cachedBytes);
     }
 
     private void cacheContent(int key, ByteBuffer content) {

@@ -1,7 +1,7 @@
 package dev.packtable.store.format;
 
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCpu;
 import dev.packtable.store.support.ScratchSpace;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,7 @@ public final class Deltas {
 
     public static ByteBuffer apply(ByteBuffer base, ByteBuffer delta, ScratchSpace scratch) {
         int resultSize = getResultSize(delta);
-        return RequestContext.compute(resultSize, () -> {
+        return RequestCpu.compute(resultSize, () -> {
             ByteBuffer result = scratch.allocate(resultSize);
             forEachInstruction(
                     base.remaining(),

@@ -2,7 +2,7 @@ package dev.packtable.store.format;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCpu;
 import dev.packtable.store.support.Codecs;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -13,8 +13,7 @@ import org.eclipse.jgit.lib.ObjectId;
 @FunctionalInterface
 public interface ObjectHasher {
     /** Uses the processor's SHA-1 instructions, and does not detect collision attacks. */
-    ObjectHasher SHA_1 =
-            (type, content) -> RequestContext.compute(content.remaining(), () -> computeSha1(type, content));
+    ObjectHasher SHA_1 = (type, content) -> RequestCpu.compute(content.remaining(), () -> computeSha1(type, content));
 
     ObjectId computeId(int type, ByteBuffer content);
 

@@ -1,6 +1,6 @@
 package dev.packtable.store.format;
 
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCpu;
 import dev.packtable.store.support.ScratchSpace;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -24,7 +24,7 @@ public record Payload(ByteBuffer deflated, int inflatedSize) {
     }
 
     public static Payload deflate(ByteBuffer content, int level, ScratchSpace scratch) {
-        return RequestContext.compute(content.remaining(), () -> runDeflater(content, level, scratch));
+        return RequestCpu.compute(content.remaining(), () -> runDeflater(content, level, scratch));
     }
 
     private static Payload runDeflater(ByteBuffer content, int level, ScratchSpace scratch) {
@@ -57,7 +57,7 @@ public record Payload(ByteBuffer deflated, int inflatedSize) {
 
     /** Inflates a stream that was validated when it was pushed. */
     public ByteBuffer inflate(ScratchSpace scratch) {
-        return RequestContext.compute(Math.max(inflatedSize, deflated.remaining()), () -> runInflater(scratch));
+        return RequestCpu.compute(Math.max(inflatedSize, deflated.remaining()), () -> runInflater(scratch));
     }
 
     private ByteBuffer runInflater(ScratchSpace scratch) {

@@ -1,6 +1,6 @@
 package dev.packtable.store.format;
 
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCpu;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.Search;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -47,7 +47,7 @@ final class PieceTable {
         if (sources.size() == 1 && sources.getFirst().capacity() == offsets.topInt()) {
             return sources.getFirst();
         }
-        return RequestContext.compute(offsets.topInt(), () -> {
+        return RequestCpu.compute(offsets.topInt(), () -> {
             ByteBuffer content = scratch.allocate(offsets.topInt());
             for (int i = 0; i < sources.size(); i++) {
                 content.put(offsets.getInt(i), sources.get(i), sourceIndexes.getInt(i), getLength(i));

@@ -1,6 +1,6 @@
 package dev.packtable.store.format;
 
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.support.ScratchSpace;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -78,7 +78,7 @@ final class SparseDeltaBase implements DeltaBase {
             Matcher matcher = new Matcher(result);
             byte[] buffer = new byte[INSERT_BUFFER_BYTES];
             for (int offset = 0; offset < result.limit(); ) {
-                RequestContext.checkCancelled();
+                RequestCancellation.checkCancelled();
                 Match match = matcher.findNext(offset, maxBytes - encoder.getSize());
                 while (offset < match.resultOffset()) {
                     int length = Math.min(buffer.length, match.resultOffset() - offset);

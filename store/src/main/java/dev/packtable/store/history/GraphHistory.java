@@ -1,7 +1,8 @@
 package dev.packtable.store.history;
 
 import dev.packtable.store.History;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
+import dev.packtable.store.RequestMemory;
 import dev.packtable.store.TreeEntry;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.graph.Graph;
@@ -102,7 +103,7 @@ public final class GraphHistory implements History {
         IntList passedCommits = new IntArrayList();
         PathCursor cursor = PathCursor.open(reader, reader.getCommit(tip), path);
         while (!known.containsKey(cursor.getCommit().getNumber())) {
-            RequestContext.reserveMemory(MEMO_ENTRY_BYTES);
+            RequestMemory.reserveMemory(MEMO_ENTRY_BYTES);
             passedCommits.add(cursor.getCommit().getNumber());
             PathCursor parent = findUnchangedParent(cursor);
             if (parent == null) {
@@ -167,7 +168,7 @@ public final class GraphHistory implements History {
             RoaringBitmap included = new RoaringBitmap();
             List<GraphNode> boundary = new ArrayList<>();
             new Graph(current).walkCommits(RoaringBitmap.bitmapOf(tipNumber), commit -> {
-                RequestContext.checkCancelled();
+                RequestCancellation.checkCancelled();
                 if (excluded.contains(commit.getNumber())) {
                     boundary.add(commit);
                     return false;

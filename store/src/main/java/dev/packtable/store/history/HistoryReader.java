@@ -3,7 +3,8 @@ package dev.packtable.store.history;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
+import dev.packtable.store.RequestMemory;
 import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
@@ -38,7 +39,7 @@ final class HistoryReader {
     }
 
     GraphNode getCommit(int number) {
-        RequestContext.checkCancelled();
+        RequestCancellation.checkCancelled();
         return pool.callRelocating(current -> new Graph(current).getNode(number));
     }
 
@@ -98,7 +99,7 @@ final class HistoryReader {
     void addReachable(RoaringBitmap closure, GraphNode commit) {
         long oldBytes = closure.getLongSizeInBytes();
         pool.runRelocating(current -> new Graph(current).addReachable(closure, commit));
-        RequestContext.reserveMemory(Math.max(0, closure.getLongSizeInBytes() - oldBytes));
+        RequestMemory.reserveMemory(Math.max(0, closure.getLongSizeInBytes() - oldBytes));
     }
 
     /**

@@ -5,7 +5,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.Limits;
 import dev.packtable.store.format.TreeCursor;
@@ -69,7 +69,7 @@ final class AdoptedObjectChecker {
     }
 
     private void checkStoredObjects(List<Integer> numbers, ContentReader reader) {
-        RequestContext.checkCancelled();
+        RequestCancellation.checkCancelled();
         objects.prefetch(numbers);
         for (int number : numbers) {
             ObjectInfo info = objects.readInfo(number);
@@ -102,7 +102,7 @@ final class AdoptedObjectChecker {
         graph.forEachNode(commitsAndTags, node -> {
             ObjectInfo root = objects.readInfo(node.getRoot());
             if (root.type() == OBJ_TREE) {
-                RequestContext.checkCancelled();
+                RequestCancellation.checkCancelled();
                 var _ = differ.findIntroduced(
                         history.getReferences().getHandle(root.id(), OBJ_TREE),
                         IntArrayList.toList(node.getParentsList().stream()

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.PushTooLargeException;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCpu;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.EntryHeader;
@@ -71,7 +71,7 @@ final class PackScanner {
         long entryOffset = input.getOffset();
         EntryHeader header = EntryHeader.parse(input::readByte);
         int headerLength = (int) (input.getOffset() - entryOffset);
-        ZlibStream payload = RequestContext.compute(header.inflatedSize(), () -> readPayload(input, header));
+        ZlibStream payload = RequestCpu.compute(header.inflatedSize(), () -> readPayload(input, header));
         int payloadLength = Limits.checkObjectSize(payload.deflatedSize(), MAX_PAYLOAD_BYTES);
         int objectSize = header.isDelta() ? Deltas.getResultSize(payload.inflatedPrefix()) : header.inflatedSize();
         expandedBytes += objectSize;

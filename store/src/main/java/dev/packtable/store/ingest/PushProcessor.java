@@ -2,7 +2,7 @@ package dev.packtable.store.ingest;
 
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCpu;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.layout.SpooledPack;
@@ -95,7 +95,7 @@ public final class PushProcessor {
             }
         };
         return runtime.exceeds(Threshold.INLINE_PUSH_OBJECT_COUNT, header.objectCount())
-                ? RequestContext.callOnPlatformThread(task)
+                ? RequestCpu.callOnPlatformThread(task)
                 : task.call();
     }
 

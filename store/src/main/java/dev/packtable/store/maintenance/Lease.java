@@ -1,7 +1,7 @@
 package dev.packtable.store.maintenance;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.LeaseRecords;
 import dev.packtable.store.pool.Pool;
@@ -108,7 +108,7 @@ final class Lease implements AutoCloseable {
                 return lease.get();
             }
             Tasks.sleep(runtime, POLL_INTERVAL);
-            RequestContext.checkCancelled();
+            RequestCancellation.checkCancelled();
         }
         throw new UnavailableException("other maintenance of pool " + pool + " did not end within "
                 + ACQUISITION_TIMEOUT.toMinutes() + " minutes");

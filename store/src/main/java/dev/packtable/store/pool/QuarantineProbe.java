@@ -1,7 +1,7 @@
 package dev.packtable.store.pool;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.support.Codecs;
@@ -66,7 +66,7 @@ public record QuarantineProbe(Pool pool, ByteString quarantineKey) {
                 requestVersion = tryPut(cells, REQUEST_SUFFIX, ByteString.EMPTY);
             }
             Tasks.sleep(runtime, computePollInterval(elapsedNanos));
-            RequestContext.checkCancelled();
+            RequestCancellation.checkCancelled();
         }
     }
 

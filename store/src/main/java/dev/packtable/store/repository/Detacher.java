@@ -1,7 +1,7 @@
 package dev.packtable.store.repository;
 
 import dev.packtable.store.ProgressListener;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.ingest.PushProcessor;
 import dev.packtable.store.maintenance.Maintenance;
@@ -148,7 +148,7 @@ record Detacher(
                         RefLog.read(source).copyTo(copy.getPool()).toByteString())
                 .tryCommit();
         if (isCopied && pause.tryCommit(createMove(source, copy, chunkGeneration), source)) {
-            RequestContext.recordCommit();
+            RequestCancellation.recordCommit();
             return true;
         }
         // The next round pushes into the copy, which must not refuse that because of the source's settings.

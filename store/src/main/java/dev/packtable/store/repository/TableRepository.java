@@ -13,7 +13,7 @@ import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.RepositoryVersion;
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.ShallowUpdate;
 import dev.packtable.store.events.EventFeed;
 import dev.packtable.store.history.GraphHistory;
@@ -256,7 +256,7 @@ record TableRepository(
     private List<RefResult> finishPush(PushOutcome outcome, EventFeed.Notifier notifier) {
         RepositoryState priorState = outcome.priorState();
         if (priorState != null) {
-            RequestContext.recordCommit();
+            RequestCancellation.recordCommit();
             maintenance.onPush(priorState, outcome.hasDroppedHistory());
             notifier.onChange(priorState);
         }

@@ -1,6 +1,6 @@
 package dev.packtable.store.runtime;
 
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestCancellation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -83,7 +83,7 @@ public final class Parallel {
             IntConsumer body = bodyFactory.get();
             int start;
             while (failure.get() == null && (start = nextIndex.getAndAdd(batchSize)) < count) {
-                RequestContext.checkCancelled();
+                RequestCancellation.checkCancelled();
                 for (int i = start; i < Math.min(count, start + batchSize); i++) {
                     body.accept(i);
                 }

@@ -1,6 +1,6 @@
 package dev.packtable.store.support;
 
-import dev.packtable.store.RequestContext;
+import dev.packtable.store.RequestMemory;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.table.UnavailableException;
@@ -52,7 +52,7 @@ public final class ScratchSpace {
     }
 
     public ByteBuffer allocate(int size) {
-        return size <= MAX_HEAP_BUFFER_BYTES && RequestContext.tryReserveBuffers(size)
+        return size <= MAX_HEAP_BUFFER_BYTES && RequestMemory.tryReserveBuffers(size)
                 ? ByteBuffer.allocate(size)
                 : mapFile(size);
     }
@@ -164,7 +164,7 @@ public final class ScratchSpace {
         if (buffer.hasArray() && buffer.array().length == buffer.remaining()) {
             return buffer.array();
         }
-        RequestContext.reserveBuffers(buffer.remaining());
+        RequestMemory.reserveBuffers(buffer.remaining());
         byte[] bytes = new byte[buffer.remaining()];
         buffer.get(buffer.position(), bytes);
         return bytes;

@@ -1,0 +1,36 @@
+package dev.packtable.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Forwards calls to {@code table}, and counts them in the {@link RequestContext} of the calling thread. */
+record RoundTripHandler(Object table) implements InvocationHandler {
+    static <T> T wrapTable(Class<T> type, T table) {
+        return type.cast(
+                Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, new RoundTripHandler(table)));
+    }
+
+    @Override
+    public @Nullable Object invoke(Object proxy, Method method, @Nullable Object @Nullable [] arguments)
+            throws Throwable {
+        // The methods without parameters return state that the table client holds.
+        AtomicInteger count =
+                arguments != null && RequestTask.isBound() ? RequestTask.getCurrent().context.roundTripCount : null;
+        int countAtStart = count == null ? 0 : count.get();
+        try {
+            return method.invoke(table, arguments);
+        } catch (InvocationTargetException e) {
+            throw requireNonNull(e.getCause());
+        } finally {
+            if (count != null) {
+                count.accumulateAndGet(countAtStart + 1, Math::max);
+            }
+        }
+    }
+}
