@@ -255,7 +255,6 @@
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
-              <test.fork.number>$${surefire.forkNumber}</test.fork.number>
             </systemPropertyVariables>
           </configuration>
         </plugin>

@@ -3,6 +3,7 @@ package dev.packtable.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.bench.BenchCommand;
+import dev.packtable.table.PortBlock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.util.QuotedString;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -18,12 +20,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** A short run of {@code packtable-bench chaos}. docs/guarantees.md has the command for the full one. */
 @Tag("exclusive")
 class ChaosTest {
-    /** Below the ranges of {@link TestCluster}, whose shared cluster can still be stopping. */
-    private static final int BASE_PORT = 11_000;
+    @AutoClose
+    private final PortBlock ports = PortBlock.reserveAny();
 
     @Test
     void promisesHoldUnderFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path home) throws IOException {
-
         ProcessBuilder chaos = Packtable.createProcess();
         List<String> command = chaos.command();
         command.removeLast();
@@ -33,7 +34,7 @@ class ChaosTest {
                 "--packtable=" + writeLauncher(home),
                 "--output-dir=" + home,
                 "--faults=PARTITION,PAUSE_NODE,LOSE_ONLY_REACHABLE_NODE",
-                "--base-port=" + BASE_PORT,
+                "--base-port=" + ports.getBasePort(),
                 "--storage-nodes=3",
                 "--frontends=2",
                 "--min-pushes=10",

@@ -12,6 +12,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.packtable.cli.client.Endpoint;
 import dev.packtable.cli.support.Json;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.table.PortBlock;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -39,7 +40,8 @@ import org.junit.jupiter.api.io.TempDir;
  * deploy/}. Only host names, ports and directories are replaced, and a pre-receive callback is added.
  */
 class DeploymentTest {
-    private static final int BASE_PORT = TestCluster.reserveBasePort();
+    private static final PortBlock PORTS = PortBlock.reserveAny();
+    private static final int BASE_PORT = PORTS.getBasePort();
     private static final int HTTPS_PORT = BASE_PORT + 10;
     private static final int SSH_PORT = BASE_PORT + 11;
     private static final List<Process> NODES = new ArrayList<>();
@@ -96,6 +98,7 @@ class DeploymentTest {
             node.destroyForcibly().waitFor();
         }
         callbackServer.stop(0);
+        PORTS.close();
     }
 
     @Test

@@ -86,7 +86,7 @@ class MemorySearchTest {
         shape = RepositoryShape.generate(random, CONTENT_BYTES);
         try (TestCluster cluster = TestCluster.createEmpty()) {
             cluster.start(
-                    "--base-port=" + TestCluster.reserveBasePort(),
+                    "--base-port=" + cluster.getBasePort(),
                     "--frontends=1",
                     "--frontend-heap=" + HEAP_BYTES + "B",
                     "--jvm-option=-XX:TieredStopAtLevel=1");

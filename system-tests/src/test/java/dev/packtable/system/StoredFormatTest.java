@@ -9,6 +9,7 @@ import dev.packtable.cli.launcher.LaunchOptions;
 import dev.packtable.cli.launcher.LocalCluster;
 import dev.packtable.cli.transfer.Provenance;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.table.PortBlock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,7 +26,7 @@ class StoredFormatTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
     void readsAndExtendsStoredCluster(int formatVersion, @TempDir Path directory) throws Exception {
-        try (TestCluster cluster = TestCluster.createEmpty()) {
+        try (TestCluster cluster = TestCluster.createEmpty(PortBlock.reserveAt(BASE_PORT))) {
             LocalCluster.prepare(
                     cluster.getDirectory(),
                     CommandLine.populateCommand(new LaunchOptions(), "--frontends=1", "--base-port=" + BASE_PORT));

@@ -10,6 +10,7 @@ import dev.packtable.cli.launcher.LocalNode;
 import dev.packtable.cli.support.HttpClients;
 import dev.packtable.cli.support.Json;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.table.PortBlock;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -17,7 +18,6 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.eclipse.jgit.util.FileUtils;
@@ -27,18 +27,15 @@ import org.jspecify.annotations.Nullable;
 final class TestCluster implements AutoCloseable {
     static final int FRONTEND_HEAP_MIB = 256;
 
-    /** Each test JVM has its own range below the ephemeral ports. The random offset separates concurrent test runs. */
-    private static final AtomicInteger NEXT_BASE_PORT = new AtomicInteger(
-            9_000 + 3_000 * Integer.getInteger("test.fork.number", 1) + 200 * new Random().nextInt(10));
-
-    private static final int PORTS_PER_CLUSTER = 32;
     private static final AtomicInteger REPOSITORY_COUNT = new AtomicInteger();
     private static @Nullable TestCluster sharedCluster;
 
+    private final PortBlock ports;
     private final Path directory;
     private final Thread shutdownHook = new Thread(this::destroy);
 
-    private TestCluster() throws IOException {
+    private TestCluster(PortBlock ports) throws IOException {
+        this.ports = ports;
         directory = Files.createTempDirectory("packtable-cluster-");
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
@@ -54,7 +51,7 @@ final class TestCluster implements AutoCloseable {
     static TestCluster create(String... options) throws IOException {
         TestCluster cluster = createEmpty();
         Stream<String> defaults = Stream.of(
-                "--base-port=" + reserveBasePort(),
+                "--base-port=" + cluster.getBasePort(),
                 "--frontend-heap=" + FRONTEND_HEAP_MIB + "MiB",
                 "--jvm-option=-XX:TieredStopAtLevel=1");
         cluster.start(Stream.concat(defaults, Stream.of(options)).toArray());
@@ -63,7 +60,12 @@ final class TestCluster implements AutoCloseable {
 
     /** Returns a cluster whose directory the caller fills before {@link #start}. */
     static TestCluster createEmpty() throws IOException {
-        return new TestCluster();
+        return createEmpty(PortBlock.reserveAny());
+    }
+
+    /** The cluster closes {@code ports}. */
+    static TestCluster createEmpty(PortBlock ports) throws IOException {
+        return new TestCluster(ports);
     }
 
     void start(Object... options) {
@@ -115,8 +117,8 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    static int reserveBasePort() {
-        return NEXT_BASE_PORT.getAndAdd(PORTS_PER_CLUSTER);
+    int getBasePort() {
+        return ports.getBasePort();
     }
 
     static RepositoryName generateName() {
@@ -131,7 +133,7 @@ final class TestCluster implements AutoCloseable {
 
     /** Kills the nodes, and keeps only their logs, under {@code target/node-logs}. */
     private void destroy() {
-        try {
+        try (ports) {
             if (Files.exists(directory.resolve("cluster.json"))) {
                 Path logDirectory =
                         Files.createDirectories(Path.of("target", "node-logs").resolve(directory.getFileName()));

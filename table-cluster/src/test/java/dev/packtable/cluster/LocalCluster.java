@@ -1,10 +1,9 @@
 package dev.packtable.cluster;
 
+import dev.packtable.table.PortBlock;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,8 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 
@@ -22,11 +19,8 @@ import org.awaitility.Awaitility;
 final class LocalCluster implements AutoCloseable {
     static final NetworkConfig PLAIN_NETWORK = new NetworkConfig(List.of("secret of the test cluster"), null, Map.of());
 
-    /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped node. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(11_000, 12_800));
-
     final MeterRegistry meters = new SimpleMeterRegistry();
+    private final PortBlock ports = PortBlock.reserveAny();
     private final Path directory;
     private final NetworkConfig network;
     private final long memoryBudgetBytes;
@@ -57,15 +51,9 @@ final class LocalCluster implements AutoCloseable {
 
     Member getMember(int index) {
         return members.computeIfAbsent(
-                index, _ -> new Member("node-" + index, "zone-" + index % 3, new Address("127.0.0.1", findFreePort())));
-    }
-
-    private static int findFreePort() {
-        try (ServerSocket socket = new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        } catch (IOException _) {
-            return findFreePort();
-        }
+                index,
+                _ -> new Member(
+                        "node-" + index, "zone-" + index % 3, new Address("127.0.0.1", ports.getPort(members.size()))));
     }
 
     Path getDataDirectory(int index) {
@@ -132,5 +120,6 @@ final class LocalCluster implements AutoCloseable {
     public void close() {
         clients.forEach(TableClient::close);
         nodes.values().forEach(StorageNode::close);
+        ports.close();
     }
 }
