@@ -186,8 +186,9 @@ final class WireProtocolTest extends FrontendTestBase {
         assertThat(runGit("-C clone symbolic-ref HEAD")).doesNotContain("embargo");
     }
 
-    @Test
-    void goGitGetsObjectsThatItsUndeclaredShallowCloneLacks() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void goGitGetsObjectsThatItsUndeclaredShallowCloneLacks(int protocolVersion) throws Exception {
         commitFile("unchanged", "content\n");
         String haveId = commitFile("README", "second\n");
         pushAll();
@@ -195,16 +196,29 @@ final class WireProtocolTest extends FrontendTestBase {
         String revertId = commitFile("README", "first\n");
         pushAll();
 
-        String response = frontend.callService(
-                        "upload-pack",
-                        0,
-                        encodeLines("want " + revertId + " agent=go-git/4.x", "0000", "have " + haveId, "done"))
-                .getText();
-        String pack = response.substring(response.indexOf("PACK"));
+        String want = "want " + revertId;
+        String have = "have " + haveId;
+        String request = protocolVersion == 0
+                ? encodeLines(want + " side-band-64k agent=go-git/4.x", "0000", have, "done")
+                : encodeLines("command=fetch", "agent=go-git/6.x", "0001", want, have, "done", "0000");
+        String pack = extractPack(
+                frontend.callService("upload-pack", protocolVersion, request).getText());
         Files.writeString(directory.resolve("pack"), pack, ISO_8859_1);
         assertThat(runScript("cd ../clone; git unpack-objects -q < ../pack; git cat-file blob " + revertId + ":README"))
                 .isEqualTo("first");
         assertThat(pack).as("a pack of 3 objects").startsWith("PACK\0\0\0\2\0\0\0\3");
+    }
+
+    /** Joins the payloads of side band 1. */
+    private static String extractPack(String response) {
+        StringBuilder pack = new StringBuilder();
+        for (int start = 0, end; start < response.length(); start = end) {
+            end = start + Math.max(4, Integer.parseInt(response, start, start + 4, 16));
+            if (end > start + 4 && response.charAt(start + 4) == 1) {
+                pack.append(response, start + 5, end);
+            }
+        }
+        return pack.toString();
     }
 
     private String listRefs(String... arguments) throws Exception {

@@ -20,6 +20,7 @@ import org.eclipse.jgit.lib.ObjectId;
 /** Collects the arguments of a fetch, which both protocol versions spell alike. Not thread-safe. */
 final class FetchArguments {
     private static final int MAX_DEEPEN_NOT_COUNT = 1_000;
+    private static final String AGENT_PREFIX = "agent=";
 
     private final Supplier<Grant> grantSupplier;
     private final Set<String> flags = new HashSet<>();
@@ -28,6 +29,7 @@ final class FetchArguments {
     private final List<String> excludedRefNames = new ArrayList<>();
     private ObjectFilter filter = ObjectFilter.NONE;
     private int depth;
+    private String agent = "";
     private OptionalLong sinceEpochSeconds = OptionalLong.empty();
 
     FetchArguments(Supplier<Grant> grantSupplier) {
@@ -48,6 +50,13 @@ final class FetchArguments {
             case "thin-pack", "ofs-delta", "include-tag", "no-progress", "deepen-relative", "wait-for-done", "done" ->
                 flags.add(line);
             default -> throw ProtocolLines.createSyntaxError("unexpected line", line);
+        }
+    }
+
+    /** Takes a capability with a value: from the first want in protocol v0, and from before the arguments in v2. */
+    void parseCapability(String capability) {
+        if (capability.startsWith(AGENT_PREFIX)) {
+            agent = capability.substring(AGENT_PREFIX.length());
         }
     }
 
@@ -79,15 +88,14 @@ final class FetchArguments {
                 flags.contains("ofs-delta"),
                 flags.contains("include-tag"),
                 // go-git names its shallow commits only in a fetch that has a depth.
-                !isDeepening()
-                        && !isClientShallow()
-                        && flags.stream().anyMatch(flag -> flag.startsWith("agent=go-git/")));
+                !isDeepening() && !isClientShallow() && agent.startsWith("go-git/"));
     }
 
     private void parseWant(String argument) {
         wants.add(ProtocolLines.parseObjectId(ProtocolLines.getKeyword(argument)));
         if (wants.size() == 1) {
             flags.addAll(ProtocolLines.parseCapabilities(ProtocolLines.getArgument(argument)));
+            flags.forEach(this::parseCapability);
         }
     }
 

@@ -52,6 +52,8 @@ final class UploadPackV2 {
             ProtocolLines.checkObjectFormat(line);
             if (line.startsWith(COMMAND_PREFIX)) {
                 command = line.substring(COMMAND_PREFIX.length());
+            } else {
+                arguments.parseCapability(line);
             }
         }
         switch (command) {
