@@ -368,6 +368,8 @@ final class CommitApiTest extends FrontendTestBase {
             printf '\\0' > a | printf 1 >> a | chmod +x a; commit; printf 1 >> a
             printf '\\0' > a | chmod +x a | printf 1 >> a; commit; chmod +x a
             echo 'l -diff' > .gitattributes; ln -s x l | ln -sf 'y z' l | ln -sf yz l
+            printf x > l | ln -sf x l | printf y > l; commit; ln -sf y l
+            printf 'a\\nb\\nc\\n\\n/*\\n * old\\n */\\nd\\n' > a | sed -i '4a /*\\n * new\\n */\\n' a | sed -i s/b/B/ a; commit; sed -i '4a /*\\n * new\\n */\\n' a
             """)
     void rebaseIdentifiesPatchesAsGitDoes(String setUp, String topicChange, String mainChanges) throws Exception {
         assertRebaseHasTreeOfGit(runScript(FUNCTIONS + setUp + "; commit; git checkout -qb topic; " + topicChange

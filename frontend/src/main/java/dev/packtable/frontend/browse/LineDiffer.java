@@ -36,6 +36,16 @@ final class LineDiffer {
     private static final int DISTINCT_LINE_OVERHEAD_BYTES = 100;
     private static final int BINARY_PROBE_BYTES = 8_000;
 
+    /** The options that git uses for each purpose. */
+    private enum Purpose {
+        /** {@code git diff} and {@code git blame}: the Myers algorithm, with the indent heuristic. */
+        DISPLAY,
+        /** The patch IDs of {@code git rebase}: the Myers algorithm, without the indent heuristic. */
+        PATCH_ID,
+        /** {@code git merge}: the histogram algorithm, without the indent heuristic. */
+        MERGE
+    }
+
     private final StoreObjectReader reader;
     private final CountingComparator lineComparator = new CountingComparator();
     private long comparisonCount;
@@ -65,9 +75,13 @@ final class LineDiffer {
         return new RawText(reader.readContent(blob));
     }
 
-    /** Compares as {@code git diff} and {@code git blame} do: with the Myers algorithm and the indent heuristic. */
+    /** Compares as {@code git diff} and {@code git blame} do. */
     EditList compareTexts(RawText oldText, RawText newText) {
-        return computeEdits(oldText, newText, /* isForMerge= */ false);
+        return computeEdits(oldText, newText, Purpose.DISPLAY);
+    }
+
+    EditList compareForPatchId(RawText oldText, RawText newText) {
+        return computeEdits(oldText, newText, Purpose.PATCH_ID);
     }
 
     /** Returns nothing if the changes conflict, or if comparing the texts exceeds the bound. */
@@ -86,7 +100,7 @@ final class LineDiffer {
         return new DiffAlgorithm() {
             @Override
             public <S extends Sequence> EditList diff(SequenceComparator<? super S> comparator, S oldText, S newText) {
-                return computeEdits((RawText) oldText, (RawText) newText, /* isForMerge= */ true);
+                return computeEdits((RawText) oldText, (RawText) newText, Purpose.MERGE);
             }
 
             @Override
@@ -97,7 +111,7 @@ final class LineDiffer {
         };
     }
 
-    private EditList computeEdits(RawText oldText, RawText newText, boolean isForMerge) {
+    private EditList computeEdits(RawText oldText, RawText newText, Purpose purpose) {
         comparisonLimit = Math.min(MAX_REQUEST_COMPARISON_COUNT, comparisonCount + MAX_FILE_COMPARISON_COUNT);
         Map<String, Integer> lineIds = new HashMap<>();
         ToIntFunction<String> getLineId = line -> lineIds.computeIfAbsent(line, _ -> {
@@ -107,7 +121,7 @@ final class LineDiffer {
         reader.reserveWorkingMemory((long) LINE_OVERHEAD_BYTES * (oldText.size() + newText.size()));
         DiffSide oldSide = new DiffSide(oldText, getLineId);
         DiffSide newSide = new DiffSide(newText, getLineId);
-        if (isForMerge) {
+        if (purpose == Purpose.MERGE) {
             // Where all common lines are frequent, git falls back to the Myers algorithm.
             new HistogramSearch(oldSide, newSide, lineIds.size(), this::recordComparisons)
                     .findEdits()
@@ -126,8 +140,9 @@ final class LineDiffer {
                 IntStream.range(region.getBeginA(), region.getEndA()).forEach(oldSide::markChanged);
                 IntStream.range(region.getBeginB(), region.getEndB()).forEach(newSide::markChanged);
             }
-            oldSide.alignRuns(newSide, /* usesIndentation= */ true, _ -> {});
-            newSide.alignRuns(oldSide, /* usesIndentation= */ true, _ -> {});
+            boolean usesIndentation = purpose == Purpose.DISPLAY;
+            oldSide.alignRuns(newSide, usesIndentation, _ -> {});
+            newSide.alignRuns(oldSide, usesIndentation, _ -> {});
         }
         return oldSide.listEdits(newSide);
     }

@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.eclipse.jgit.diff.DiffEntry;
@@ -42,6 +43,7 @@ final class PatchFormatter {
         this.differ = differ;
     }
 
+    /** As {@code git diff}, which shows a change of the type as a deletion and an addition. */
     FilePatch formatPatch(PathChange change) {
         if (!change.isAddition() && !change.isDeletion() && !change.oldEntry().hasSameType(change.newEntry())) {
             FilePatch deletion = formatPatch(new PathChange(change.oldPath(), change.oldEntry(), TreeEntry.ABSENT));
@@ -53,6 +55,15 @@ final class PatchFormatter {
                     addition.addedLineCount(),
                     deletion.deletedLineCount());
         }
+        return formatSinglePatch(change, differ::compareTexts);
+    }
+
+    /** Returns the patch that git hashes for a patch ID. It compares the contents even if the type changes. */
+    FilePatch formatForPatchId(PathChange change) {
+        return formatSinglePatch(change, differ::compareForPatchId);
+    }
+
+    private FilePatch formatSinglePatch(PathChange change, BiFunction<RawText, RawText, EditList> compareTexts) {
         String header = formatHeader(change);
         if (change.oldEntry().id().equals(change.newEntry().id())) {
             return new FilePatch(change, header, false, 0, 0);
@@ -65,7 +76,7 @@ final class PatchFormatter {
             return new FilePatch(
                     change, header + "Binary files " + oldLabel + " and " + newLabel + " differ\n", true, 0, 0);
         }
-        EditList edits = differ.compareTexts(oldText, newText);
+        EditList edits = compareTexts.apply(oldText, newText);
         String body = edits.isEmpty()
                 ? ""
                 : formatLabel("--- ", oldLabel) + formatLabel("+++ ", newLabel) + formatHunks(edits, oldText, newText);

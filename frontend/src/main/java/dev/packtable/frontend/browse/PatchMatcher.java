@@ -58,7 +58,7 @@ final class PatchMatcher {
         boolean isBinary = entries.stream().anyMatch(TreeEntry::isRegularFile)
                 && blobs.stream().anyMatch(blob -> attributes.isBinary(change.newPath(), blob));
         boolean isLargeText = !isBinary && blobs.stream().anyMatch(blob -> blob.getSize() > TreeMerger.MAX_TEXT_BYTES);
-        FilePatch patch = new PatchFormatter(reader, differ, _ -> isBinary || isLargeText).formatPatch(change);
+        FilePatch patch = new PatchFormatter(reader, differ, _ -> isBinary || isLargeText).formatForPatchId(change);
         String content = patch.isBinary()
                 ? UNCHANGED_MODE.matcher(patch.text()).replaceAll("$1")
                 : IGNORED_TEXT.matcher(patch.text()).replaceAll("");
