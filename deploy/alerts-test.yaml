@@ -65,6 +65,12 @@ tests:
       - {expr: 'count(ALERTS{alertname="PacktableTabletsDegraded",alertstate="firing"})', eval_time: 1h, exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'packtable_cluster_zone_dependent_tablets', values: 0x2 4x200}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 2m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacktableZoneToleranceLost",alertstate="firing"})', eval_time: 1h, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'packtable_cluster_placement_leader', values: 1x2 0x200}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 2m, exp_samples: []}

@@ -81,6 +81,14 @@ groups:
           summary: "Some tablets have had fewer than 3 healthy replicas for 30 minutes."
           runbook: A storage node is down
 
+      - alert: PacktableZoneToleranceLost
+        expr: max(packtable_cluster_zone_dependent_tablets) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of one zone would stop some tablets."
+          runbook: One zone holds a quorum
+
       - alert: PacktableQuorumLost
         expr: max(packtable_cluster_tablets_without_quorum) > 0 or max(packtable_cluster_placement_leader) == 0
         for: 1m

@@ -6,6 +6,7 @@ import dev.packtable.cluster.placement.ClusterReports;
 import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.placement.ContentKeys;
 import dev.packtable.cluster.placement.Tablet;
+import dev.packtable.cluster.placement.ZoneTolerance;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.NodeReport;
 import dev.packtable.cluster.proto.ReplicaReport;
@@ -47,7 +48,10 @@ public record ClusterStatus(
             int catchingUpCount,
             @Nullable Build build) {}
 
-    /** {@code movingTo} is the replicas after the current move, or empty. Only Raft groups have a {@code leader}. */
+    /**
+     * {@code movingTo} is the replicas after the current move, or empty. Only Raft groups have a {@code leader}. The loss of
+     * {@code criticalZone} would stop the tablet.
+     */
     public record TabletStatus(
             long id,
             String table,
@@ -56,7 +60,8 @@ public record ClusterStatus(
             List<String> movingTo,
             @Nullable String leader,
             int healthyReplicaCount,
-            long storedBytes) {}
+            long storedBytes,
+            @Nullable String criticalZone) {}
 
     static ClusterStatus fromSnapshot(AdminClient.ClusterSnapshot snapshot) {
         return new ClusterStatus(
@@ -71,7 +76,7 @@ public record ClusterStatus(
                                 client.getName(), client.getZone(), Build.fromSoftware(client.getSoftware())))
                         .toList(),
                 snapshot.map().getTablets().stream()
-                        .map(tablet -> describeTablet(tablet, snapshot.reports()))
+                        .map(tablet -> describeTablet(tablet, snapshot))
                         .toList());
     }
 
@@ -108,7 +113,8 @@ public record ClusterStatus(
                 .sum();
     }
 
-    private static TabletStatus describeTablet(Tablet tablet, ClusterReports reports) {
+    private static TabletStatus describeTablet(Tablet tablet, AdminClient.ClusterSnapshot snapshot) {
+        ClusterReports reports = snapshot.reports();
         return new TabletStatus(
                 tablet.getId(),
                 tablet.getTableName(),
@@ -117,7 +123,8 @@ public record ClusterStatus(
                 List.copyOf(tablet.getRecord().getNextReplicasList()),
                 reports.findLeaderId(tablet).orElse(null),
                 reports.countCaughtUp(tablet),
-                reports.getStoredBytes(tablet));
+                reports.getStoredBytes(tablet),
+                new ZoneTolerance(snapshot.map()).findCriticalZone(tablet).orElse(null));
     }
 
     /** Returns an empty string for the start or end of a table. */

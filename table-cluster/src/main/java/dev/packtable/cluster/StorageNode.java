@@ -96,6 +96,7 @@ public final class StorageNode implements AutoCloseable {
         registerHealthGauge("packtable.cluster.unreachable.nodes", ClusterHealth::unreachableNodeCount);
         registerHealthGauge("packtable.cluster.degraded.tablets", ClusterHealth::degradedTabletCount);
         registerHealthGauge("packtable.cluster.tablets.without.quorum", ClusterHealth::tabletsWithoutQuorumCount);
+        registerHealthGauge("packtable.cluster.zone.dependent.tablets", ClusterHealth::zoneDependentTabletCount);
     }
 
     /** The gauge is 0 on every node but the leader of the placement group. */

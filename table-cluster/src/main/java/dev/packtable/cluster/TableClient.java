@@ -83,15 +83,10 @@ public final class TableClient implements AutoCloseable {
     /**
      * Moves all tablets off a node, which may be dead, and returns when none is left.
      *
-     * @throws IllegalArgumentException if there is no such node, or too few others
+     * @throws IllegalArgumentException if there is no such node, or too few other nodes or zones
      */
-    public void removeNode(String nodeId) {
-        await(scheduler -> admin.removeNode(scheduler, nodeId));
-    }
-
-    /** Like {@link #removeNode}, but does not wait for a dead node that may have the last good copy of a cell. */
-    public void abandonNode(String nodeId) {
-        await(scheduler -> admin.removeNode(scheduler, nodeId, /* acceptsDataLoss= */ true));
+    public void removeNode(String nodeId, Set<RemovalRisk> acceptedRisks) {
+        await(scheduler -> admin.removeNode(scheduler, nodeId, acceptedRisks));
     }
 
     /**

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.AfterAll;
@@ -108,7 +109,7 @@ class ClusterContractTest {
     @Test
     void refusesOperatorActionsThatDoNotApply() {
         assertThat(client.listTabletsWithoutQuorum()).isEmpty();
-        assertThatThrownBy(() -> client.removeNode("node-9"))
+        assertThatThrownBy(() -> client.removeNode("node-9", Set.of()))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessage("there is no node 'node-9'");
         assertThatThrownBy(() -> client.recoverTablets(List.of(1L), _ -> {}))

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -116,7 +117,7 @@ class TlsClusterTest {
                     .filteredOn(ClusterStatus.NodeStatus::reachable)
                     .extracting(node -> node.member().id())
                     .containsExactly("node-1", "node-2", "node-3");
-            client.removeNode("node-0");
+            client.removeNode("node-0", Set.of());
             assertThat(client.getStatus().tablets())
                     .allSatisfy(tablet -> assertThat(tablet.replicas()).containsOnly("node-1", "node-2", "node-3"));
 

@@ -4,9 +4,12 @@ import dev.packtable.cli.launcher.LocalCluster;
 import dev.packtable.cli.launcher.LocalNode;
 import dev.packtable.cli.launcher.Role;
 import dev.packtable.cli.support.CommandException;
+import dev.packtable.cluster.RemovalRisk;
 import dev.packtable.cluster.TableClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -68,19 +71,26 @@ public final class ClusterCommand {
             @Option(
                             names = "--accept-data-loss",
                             description = "Do not wait for a dead node that may hold the last good copy of some data.")
-                    boolean acceptsDataLoss)
+                    boolean acceptsDataLoss,
+            @Option(
+                            names = "--accept-fewer-zones",
+                            description = "Remove the last node of a zone, although another zone then holds a quorum.")
+                    boolean acceptsFewerZones)
             throws IOException, InterruptedException {
         LocalCluster localCluster = cluster.findLocalCluster().orElse(null);
         if (localCluster != null
                 && localCluster.readManifest().getNodeOrThrow(nodeId).role() != Role.STORAGE) {
             throw new CommandException(nodeId + " is not a storage node");
         }
+        Set<RemovalRisk> acceptedRisks = EnumSet.noneOf(RemovalRisk.class);
+        if (acceptsDataLoss) {
+            acceptedRisks.add(RemovalRisk.DATA_LOSS);
+        }
+        if (acceptsFewerZones) {
+            acceptedRisks.add(RemovalRisk.FEWER_ZONES);
+        }
         try (TableClient client = cluster.connectClient()) {
-            if (acceptsDataLoss) {
-                client.abandonNode(nodeId);
-            } else {
-                client.removeNode(nodeId);
-            }
+            client.removeNode(nodeId, acceptedRisks);
         }
         if (localCluster != null) {
             localCluster.unregisterNode(nodeId);

@@ -87,6 +87,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
         System.out.printf(
                 "Epoch %d: %d tablets, %d of them degraded or moving.%n",
                 status.epoch(), status.tablets().size(), backlog.rows().size());
+        StatusTables.listZoneProblems(status).forEach(problem -> System.out.println("Warning: " + problem + "."));
         if (!backlog.rows().isEmpty()) {
             TextTable.print(backlog.columns(), backlog.rows());
         }

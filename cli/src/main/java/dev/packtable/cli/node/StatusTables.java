@@ -7,7 +7,9 @@ import dev.packtable.cluster.ClusterStatus.TabletStatus;
 import dev.packtable.frontend.StatusTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Renders a cluster's status as text, for the status page and for {@code cluster status}. */
@@ -50,7 +52,21 @@ public final class StatusTables {
         if (!unreadyIds.isEmpty()) {
             problems.add("storage nodes that are down or not ready: " + String.join(", ", unreadyIds));
         }
+        problems.addAll(listZoneProblems(status));
         return problems;
+    }
+
+    /** Returns one line for each zone whose loss would stop tablets. */
+    public static List<String> listZoneProblems(ClusterStatus status) {
+        Map<String, Integer> tabletCountsByZone = new TreeMap<>();
+        for (TabletStatus tablet : status.tablets()) {
+            if (tablet.criticalZone() != null) {
+                tabletCountsByZone.merge(tablet.criticalZone(), 1, Integer::sum);
+            }
+        }
+        return tabletCountsByZone.entrySet().stream()
+                .map(entry -> "tablets that the loss of zone " + entry.getKey() + " would stop: " + entry.getValue())
+                .toList();
     }
 
     public static StatusTable describeNodes(ClusterStatus status) {
@@ -115,7 +131,16 @@ public final class StatusTables {
     private static StatusTable describeTablets(String title, Stream<TabletStatus> tablets) {
         return new StatusTable(
                 title,
-                List.of("Tablet", "Table", "Start row", "Replicas", "Healthy", "Leader", "Moving to", "Stored"),
+                List.of(
+                        "Tablet",
+                        "Table",
+                        "Start row",
+                        "Replicas",
+                        "Healthy",
+                        "Leader",
+                        "Moving to",
+                        "Stored",
+                        "Critical zone"),
                 tablets.map(StatusTables::describeTablet).toList());
     }
 
@@ -128,6 +153,7 @@ public final class StatusTables {
                 String.valueOf(tablet.healthyReplicaCount()),
                 Objects.toString(tablet.leader(), ""),
                 String.join(",", tablet.movingTo()),
-                new ByteSize(tablet.storedBytes()).toString());
+                new ByteSize(tablet.storedBytes()).toString(),
+                Objects.toString(tablet.criticalZone(), ""));
     }
 }

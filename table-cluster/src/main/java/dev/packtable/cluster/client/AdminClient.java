@@ -2,9 +2,11 @@ package dev.packtable.cluster.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.packtable.cluster.RemovalRisk;
 import dev.packtable.cluster.placement.ClusterReports;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.placement.ZoneTolerance;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.NodeState;
 import dev.packtable.cluster.proto.RecoverTablet;
@@ -18,6 +20,7 @@ import dev.packtable.cluster.runtime.Batches;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.cluster.runtime.Scheduler;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -79,24 +82,30 @@ public final class AdminClient {
      * supplies a first map. An accepted removal goes on if the caller stops waiting.
      */
     public CompletableFuture<Done> removeNode(Scheduler scheduler, String nodeId) {
-        return removeNode(scheduler, nodeId, /* acceptsDataLoss= */ false);
+        return removeNode(scheduler, nodeId, Set.of());
     }
 
-    /** With {@code acceptsDataLoss}, a move does not wait for a dead node that may have the last good copy of a cell. */
-    public CompletableFuture<Done> removeNode(Scheduler scheduler, String nodeId, boolean acceptsDataLoss) {
+    public CompletableFuture<Done> removeNode(Scheduler scheduler, String nodeId, Set<RemovalRisk> acceptedRisks) {
         return cluster.awaitMap(cluster.startDeadline(scheduler))
-                .thenCompose(_ -> requestRemoval(scheduler, nodeId, acceptsDataLoss))
+                .thenCompose(_ -> requestRemoval(scheduler, nodeId, acceptedRisks))
                 .thenCompose(isRemoved -> isRemoved
                         ? Done.asFuture()
-                        : scheduler
-                                .sleep(POLL_PERIOD)
-                                .thenCompose(_ -> removeNode(scheduler, nodeId, acceptsDataLoss)));
+                        : scheduler.sleep(POLL_PERIOD).thenCompose(_ -> removeNode(scheduler, nodeId, acceptedRisks)));
     }
 
     /** Returns whether the removal has completed. The request is idempotent. */
-    private CompletableFuture<Boolean> requestRemoval(Scheduler scheduler, String nodeId, boolean acceptsDataLoss) {
+    private CompletableFuture<Boolean> requestRemoval(
+            Scheduler scheduler, String nodeId, Set<RemovalRisk> acceptedRisks) {
+        boolean acceptsDataLoss = acceptedRisks.contains(RemovalRisk.DATA_LOSS);
         boolean recordsConsent = acceptsDataLoss && cluster.getMap().canRecordAbandonedNodes();
+        boolean acceptsFewerZones = acceptedRisks.contains(RemovalRisk.FEWER_ZONES);
         Request.Builder request = Request.newBuilder();
+        if (cluster.getMap().isEnabled(ClusterVersion.V4)) {
+            request.setAcceptsFewerZones(acceptsFewerZones);
+        } else if (!acceptsFewerZones) {
+            // The request cannot carry the consent yet, so the placement group does not check the zones.
+            new ZoneTolerance(cluster.getMap()).checkRemoval(nodeId);
+        }
         return updateMap(scheduler, recordsConsent ? request.setAbandonNode(nodeId) : request.setRemoveNode(nodeId))
                 .thenApply(map -> {
                     if (acceptsDataLoss && !recordsConsent) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.packtable.cluster.content.ContentService;
 import dev.packtable.cluster.metadata.MetadataMessages;
 import dev.packtable.cluster.placement.MapEditor;
+import dev.packtable.cluster.placement.ZoneTolerance;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Response;
 import dev.packtable.cluster.proto.Status;
@@ -15,12 +16,14 @@ import dev.packtable.cluster.rpc.TrafficClass;
 import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.cluster.runtime.UnknownFields;
 import dev.packtable.cluster.storage.StorageException;
+import dev.packtable.table.ClusterVersion;
 import io.micrometer.core.instrument.Counter;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -139,12 +142,22 @@ public final class RequestDispatcher implements RequestHandler {
                         Response.newBuilder().setPong(node.answerPing(request.getPing(), request.getClusterId()))));
             case REGISTER_NODE -> updateMap(editor -> editor.registerNode(request.getRegisterNode()));
             case RAISE_CLUSTER_VERSION -> raiseClusterVersion(request.getRaiseClusterVersion());
-            case ABANDON_NODE -> updateMap(editor -> editor.abandonNode(request.getAbandonNode()));
-            case REMOVE_NODE -> updateMap(editor -> editor.drainNode(request.getRemoveNode()));
+            case ABANDON_NODE -> removeNode(request, request.getAbandonNode(), MapEditor::abandonNode);
+            case REMOVE_NODE -> removeNode(request, request.getRemoveNode(), MapEditor::drainNode);
             case RECOVER_TABLET ->
                 new TabletRecovery(node, request).recoverTablet().thenApply(_ -> createMapReply());
             default -> throw new IllegalArgumentException("request " + request.getBodyCase() + " is not supported");
         };
+    }
+
+    /** Checks the zones against the map that it changes, so that concurrent removals cannot empty a zone together. */
+    private CompletableFuture<Reply> removeNode(Request request, String nodeId, BiConsumer<MapEditor, String> removal) {
+        return updateMap(editor -> {
+            removal.accept(editor, nodeId);
+            if (editor.getBase().isEnabled(ClusterVersion.V4) && !request.getAcceptsFewerZones()) {
+                new ZoneTolerance(editor.getBase()).checkRemoval(nodeId);
+            }
+        });
     }
 
     private CompletableFuture<Reply> raiseClusterVersion(int version) {

@@ -216,6 +216,8 @@ public final class MapEditor {
                 .setEpoch(epoch)
                 .setClusterId(clusterId)
                 .setClusterVersion(clusterVersion)
+                .setHasHadEnoughZones(
+                        ClusterVersion.V4.isEnabledAt(clusterVersion) && new ZoneTolerance(base).hasHadEnoughZones())
                 .addAllNodes(nodes.values())
                 .addAllTablets(tablets.values())
                 .build();

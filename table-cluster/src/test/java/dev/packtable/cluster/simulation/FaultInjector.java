@@ -1,9 +1,11 @@
 package dev.packtable.cluster.simulation;
 
+import dev.packtable.cluster.RemovalRisk;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Draws faults within the fault model: any number of nodes may stop or be cut off, but one at a time loses data. */
@@ -127,7 +129,7 @@ final class FaultInjector {
             cluster.addNode();
         } else {
             // It is refused if too few nodes would be left, and may time out. Neither matters here.
-            var _ = cluster.client.admin.removeNode(cluster.client.process, node.id);
+            var _ = cluster.client.admin.removeNode(cluster.client.process, node.id, Set.of(RemovalRisk.FEWER_ZONES));
         }
     }
 

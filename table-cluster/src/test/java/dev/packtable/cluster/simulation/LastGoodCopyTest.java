@@ -3,12 +3,14 @@ package dev.packtable.cluster.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.packtable.cluster.RemovalRisk;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.table.Cell;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -124,7 +126,8 @@ class LastGoodCopyTest {
     @Test
     void removalWaitsForTheGoodCopyUnlessItsLossIsAccepted() {
         addReplacement();
-        CompletableFuture<Done> removal = client.admin.removeNode(client.process, holder.id);
+        CompletableFuture<Done> removal =
+                client.admin.removeNode(client.process, holder.id, Set.of(RemovalRisk.FEWER_ZONES));
         cluster.simulation.runFor(SimulatedNode.DEAD_NODE_TIMEOUT.multipliedBy(3));
         assertThat(removal).isNotDone();
         corrupt.emptyDisk();
@@ -138,7 +141,10 @@ class LastGoodCopyTest {
 
     private void assertRemovalLosesOnlyDamagedCell(boolean acceptsDataLoss) {
         addReplacement();
-        client.await(client.admin.removeNode(client.process, holder.id, acceptsDataLoss));
+        client.await(client.admin.removeNode(
+                client.process,
+                holder.id,
+                acceptsDataLoss ? Set.of(RemovalRisk.values()) : Set.of(RemovalRisk.FEWER_ZONES)));
 
         cluster.assertFullyReplicated(cells.subList(1, cells.size()));
         assertThatThrownBy(() -> client.assertCellsReadable(cells)).isInstanceOf(DataLossException.class);

@@ -1,10 +1,12 @@
 package dev.packtable.cluster.simulation;
 
+import dev.packtable.cluster.RemovalRisk;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.LogEntryRecord;
 import dev.packtable.table.Cell;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Draws faults that last until a later step ends them, so that they overlap each other and the moves that they cause. Only
@@ -105,7 +107,8 @@ final class OverlappingFaults {
 
     private void emptyBadDiskOrRemoveNode() {
         if (simulation.random.nextInt(4) == 0) {
-            var _ = cluster.client.admin.removeNode(cluster.client.process, simulation.pickRandom(cluster.nodes).id);
+            var _ = cluster.client.admin.removeNode(
+                    cluster.client.process, simulation.pickRandom(cluster.nodes).id, Set.of(RemovalRisk.FEWER_ZONES));
         } else {
             nodeWithBadDisk.emptyDisk();
             nodeWithBadDisk.start();

@@ -6,6 +6,7 @@ import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.packtable.cluster.RemovalRisk;
 import dev.packtable.cluster.client.AdminClient;
 import dev.packtable.cluster.proto.RaftEnvelope;
 import dev.packtable.cluster.proto.Request;
@@ -15,6 +16,7 @@ import io.microraft.MembershipChangeMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
@@ -36,7 +38,7 @@ class PartialMembershipChangeTest {
     PartialMembershipChangeTest() {
         client.putValue("before");
         assertThat(cluster.runUntilConverged(3).getTablet(GROUP_ID).getHosts()).doesNotContain(destination.id);
-        var _ = client.admin.removeNode(client.process, source.id);
+        var _ = client.admin.removeNode(client.process, source.id, Set.of(RemovalRisk.FEWER_ZONES));
     }
 
     /** Returns the node that has sent the next change of {@code mode}. Such changes reach only {@code recipientIds}. */
