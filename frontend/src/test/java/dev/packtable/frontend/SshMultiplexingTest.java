@@ -22,12 +22,15 @@ import org.junit.jupiter.api.Test;
 
 /** Several commands share one connection of OpenSSH's {@code ControlMaster}. */
 final class SshMultiplexingTest extends FrontendTestBase {
+    private static final int MAX_CONNECTION_COUNT = 8;
+
     private final List<Process> clients = new ArrayList<>();
 
     @BeforeEach
     void startFrontend() throws Exception {
         HostKeys.generate(directory.resolve("host_key"));
         frontend.ssh = new FrontendConfig.Ssh(TestFrontend.ANY_PORT, directory.resolve("host_key"));
+        frontend.maxConnections = 16 * MAX_CONNECTION_COUNT;
         frontend.drainTimeout = Duration.ofMinutes(10);
         frontend.clientTimeout = Duration.ofMinutes(10);
         frontend.admission = new AdmissionLimits(16, /* largeSlots= */ 1, 4, /* slowClientSlots= */ 0, 256, 1 << 20);
@@ -60,6 +63,23 @@ final class SshMultiplexingTest extends FrontendTestBase {
         }
         assertListsRefs(startUploadPack());
         assertThat(master.isAlive()).isTrue();
+    }
+
+    @Test
+    void loginsOverTheConnectionLimitLeaveNoEntry() throws Exception {
+        List<Process> commands = new ArrayList<>();
+        while (commands.size() < MAX_CONNECTION_COUNT) {
+            commands.add(startUploadPack());
+        }
+        for (int i = 0; i < MAX_CONNECTION_COUNT; i++) {
+            Process refused = startSsh("git@127.0.0.1 git-upload-pack acme/app.git");
+            assertThat(refused.getInputStream().read()).isEqualTo(-1);
+        }
+
+        for (Process command : commands) {
+            assertListsRefs(command);
+        }
+        assertListsRefs(startUploadPack());
     }
 
     @Test

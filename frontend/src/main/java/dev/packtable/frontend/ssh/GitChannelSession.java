@@ -15,6 +15,7 @@ import org.apache.sshd.server.channel.ChannelSession;
 /** A channel that can be refused or interrupted without any effect on the other channels of its connection. */
 final class GitChannelSession extends ChannelSession {
     private static final int MAX_CHANNELS_PER_CONNECTION = 11;
+    private static final AttributeKey<AbstractConnectionService> CONNECTION_SERVICE = new AttributeKey<>();
 
     private final BooleanSupplier isAccepting;
 
@@ -22,16 +23,17 @@ final class GitChannelSession extends ChannelSession {
         this.isAccepting = isAccepting;
     }
 
-    /** {@code session} must be authenticated. */
+    /** Works in any state of {@code session}. MINA reports a login before it starts the service that has the channels. */
     static int countChannels(Session session) {
-        return ((AbstractConnectionService) session.getService(ConnectionService.class))
-                .getChannels()
-                .size();
+        AbstractConnectionService service = session.getAttribute(CONNECTION_SERVICE);
+        return service == null ? 0 : service.getChannels().size();
     }
 
     /** After a refusal, OpenSSH opens another connection, unless the channel was its connection's first. */
     @Override
     protected OpenFuture doInit(Buffer buffer) {
+        getSession().setAttribute(CONNECTION_SERVICE, (AbstractConnectionService)
+                getSession().getService(ConnectionService.class));
         if (countChannels(getSession()) > MAX_CHANNELS_PER_CONNECTION) {
             return refuseChannel("a connection may have at most " + MAX_CHANNELS_PER_CONNECTION + " channels");
         }

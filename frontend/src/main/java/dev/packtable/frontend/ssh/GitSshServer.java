@@ -14,6 +14,7 @@ import java.security.PublicKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
 import org.apache.sshd.common.AttributeRepository.AttributeKey;
@@ -155,13 +156,12 @@ public final class GitSshServer implements AutoCloseable {
             public void sessionEvent(Session session, Event event) {
                 if (event == Event.Authenticated) {
                     anonymous.remove(session);
-                    authenticated
-                            .add(
-                                    session.getAttribute(KEY_ID),
-                                    session,
-                                    other -> GitChannelSession.countChannels(other) == 0)
-                            .ifPresent(evicted -> evicted.close(true));
+                    Optional<Session> evicted = authenticated.add(
+                            session.getAttribute(KEY_ID),
+                            session,
+                            other -> GitChannelSession.countChannels(other) == 0);
                     session.addCloseFutureListener(_ -> authenticated.remove(session));
+                    evicted.ifPresent(other -> other.close(true));
                 }
             }
 
