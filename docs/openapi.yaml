@@ -850,6 +850,11 @@ components:
         subject: {type: string}
         permission: {enum: [read, write, admin]}
         repositories: {type: array, items: {type: string, examples: [acme/app, "acme/*", "*"]}}
+        refs:
+          type: [array, "null"]
+          maxItems: 1000
+          items: {type: string, examples: [refs/heads/main, "refs/heads/user-17/*"]}
+          description: The only refs that the holder can change. Null removes the limit. Needs cluster version 4.
     SshKey:
       $ref: "#/components/schemas/Grant"
       properties:

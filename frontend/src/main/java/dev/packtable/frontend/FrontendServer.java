@@ -26,6 +26,7 @@ import dev.packtable.frontend.ssh.SshServices;
 import dev.packtable.store.MemoryPool;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -53,7 +54,7 @@ public final class FrontendServer implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("frontend-timer").daemon().factory());
 
-    private FrontendServer(FrontendConfig config, FrontendServices services) throws IOException {
+    FrontendServer(FrontendConfig config, FrontendServices services, InstantSource clock) throws IOException {
         this.config = config;
         FrontendLimits limits = config.limits();
         ServerCertificate certificate = config.tls() == null
@@ -66,7 +67,7 @@ public final class FrontendServer implements AutoCloseable {
         Heartbeats heartbeats = new Heartbeats();
         AdmissionController admission = new AdmissionController(limits.admission(), memory, services.registry());
         TokenSigner signer = new TokenSigner(config.tokenSigningKey());
-        NameHistory names = new NameHistory(services.metadata());
+        NameHistory names = new NameHistory(services.metadata(), clock);
         Authenticator authenticator =
                 new Authenticator(config.adminToken(), signer, names, new TransferFence(services.metadata()));
         RepositoryAccess access = new RepositoryAccess(services.store());
@@ -75,7 +76,7 @@ public final class FrontendServer implements AutoCloseable {
         LfsServer lfs = new LfsServer(config.forge().lfsUrl(), access, forge);
         GitProtocol protocol =
                 new GitProtocol(access, pushAuthorizer, admission, heartbeats, limits.advertisementCacheBytes());
-        SshKeyStore sshKeys = new SshKeyStore(services.metadata(), names);
+        SshKeyStore sshKeys = new SshKeyStore(services.metadata(), names, services.store());
         RequestStatistics statistics = new RequestStatistics(services.registry());
 
         routes.addAll(new SmartHttpRoutes(authenticator, protocol).listRoutes());
@@ -90,7 +91,9 @@ public final class FrontendServer implements AutoCloseable {
                         createSshOptions(config.ssh(), limits),
                         sshKeys,
                         new SshServices(
-                                protocol, lfs, new SshAuthorizer(config.forge().sshAuthorizationUrl(), forge)),
+                                protocol,
+                                lfs,
+                                new SshAuthorizer(config.forge().sshAuthorizationUrl(), forge, services.store())),
                         tracker);
         try {
             httpServer = new HttpServer(createHttpOptions(config, certificate), new Router(routes, tracker));
@@ -109,7 +112,7 @@ public final class FrontendServer implements AutoCloseable {
 
     /** Returns once the front end is listening. */
     public static FrontendServer start(FrontendConfig config, FrontendServices services) throws IOException {
-        return new FrontendServer(config, services);
+        return new FrontendServer(config, services, InstantSource.system());
     }
 
     public int getHttpPort() {

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,17 +111,7 @@ final class DelegationTest extends FrontendTestBase {
 
     @Test
     void forgeDecidesWhatSshKeyMayDo() throws Exception {
-        runProcess("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", "key");
-        frontend.callApi(
-                        "POST",
-                        "/ssh-keys",
-                        "{'subject':'user-1','permission':'admin','repositories':['*'],'public_key':'%s'}"
-                                .formatted(Files.readString(directory.resolve("key.pub"))
-                                        .strip()))
-                .assertStatus(201);
-        String ssh = "ssh -F none -i key -o StrictHostKeyChecking=no -o UserKnownHostsFile=known_hosts -p "
-                + frontend.server.getSshPort().orElseThrow();
-        environment.put("GIT_SSH_COMMAND", ssh);
+        String ssh = registerSshKey("");
 
         responseBody = "{'permission':null}";
         assertThat(runFailingGit("ls-remote git@127.0.0.1:acme/app")).contains("not found");
@@ -139,6 +130,70 @@ final class DelegationTest extends FrontendTestBase {
         JsonNode endpoint = new ObjectMapper().readTree(runSuccessfully(authenticate + "download"));
         assertThat(endpoint.get("href").asText()).isEqualTo(frontend.lfsUrl + "/acme/app.git/info/lfs");
         assertLfsToken(endpoint.at("/header/Authorization").asText(), "read");
+    }
+
+    @Test
+    void refsOfKeyAndOfForgeBothLimitAPush() throws Exception {
+        String ssh = registerSshKey("'refs':['refs/heads/key/*','refs/heads/b'],");
+        runGit("init -q -b main work");
+        commitFile("file", "content");
+        String push = "-C work push git@127.0.0.1:acme/app ";
+
+        responseBody = "{'permission':'admin'}";
+        runFailingGit(push + "main main:key/1");
+        responseBody = "{'permission':'write','refs':['refs/heads/key/a/*','refs/heads/c']}";
+        runFailingGit(push + "main:key/2 main:key/a/3 main:b main:c");
+
+        assertThat(read("refs").getJson().findValuesAsText("name"))
+                .containsExactly("refs/heads/key/1", "refs/heads/key/a/3");
+        String authorization = new ObjectMapper()
+                .readTree(runSuccessfully(ssh + " git@127.0.0.1 git-lfs-authenticate acme/app.git upload"))
+                .at("/header/Authorization")
+                .asText();
+        assertThat(SignedJWT.parse(authorization.substring("Bearer ".length()))
+                        .getJWTClaimsSet()
+                        .getStringListClaim("refs"))
+                .containsExactly("refs/heads/key/a/*");
+        responseBody = "{'permission':'write','refs':['main']}";
+        assertThat(runFailingGit(push + "main")).contains("retry later");
+    }
+
+    @Test
+    void answerOfForgeDoesNotOpenNextRepositoryOfTheName() throws Exception {
+        registerSshKey("");
+        responseBody = "{'permission':'read'}";
+        responseEnd = new CompletableFuture<>();
+        FutureTask<String> listing = new FutureTask<>(() -> runFailingGit("ls-remote git@127.0.0.1:acme/app"));
+        Thread.startVirtualThread(listing);
+        waitUntil(() -> !requests.isEmpty());
+
+        frontend.callApi("DELETE", APP, "").assertStatus(204);
+        frontend.callApi("POST", "/repositories", "{'name':'acme/app'}").assertStatus(201);
+        responseBody = "{'permission':null}";
+        responseEnd.complete(null);
+
+        assertThat(listing.get()).contains("not found");
+    }
+
+    /** Returns the SSH command, which git also uses. {@code extraFields} is empty or ends in a comma. */
+    private String registerSshKey(String extraFields) throws Exception {
+        runProcess("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", "key");
+        frontend.callApi(
+                        "POST",
+                        "/ssh-keys",
+                        "{%s'subject':'user-1','permission':'admin','repositories':['*'],'public_key':'%s'}"
+                                .formatted(
+                                        extraFields,
+                                        Files.readString(directory.resolve("key.pub"))
+                                                .strip()))
+                .assertStatus(201);
+        String ssh = "ssh -F none -i %s -o StrictHostKeyChecking=no -o UserKnownHostsFile=%s -p %d"
+                .formatted(
+                        directory.resolve("key"),
+                        directory.resolve("known_hosts"),
+                        frontend.server.getSshPort().orElseThrow());
+        environment.put("GIT_SSH_COMMAND", ssh);
+        return ssh;
     }
 
     @Test

@@ -1,15 +1,9 @@
 package dev.packtable.frontend;
 
 import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
-import static dev.packtable.frontend.TestFrontend.createToken;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
-import com.nimbusds.jose.crypto.MACSigner;
-import com.nimbusds.jwt.JWTClaimsSet;
-import com.nimbusds.jwt.SignedJWT;
 import dev.packtable.frontend.access.NameHistory;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.store.Repository;
@@ -17,13 +11,12 @@ import dev.packtable.store.RepositoryName;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.KnownIssue;
 import dev.packtable.table.Mutation;
-import dev.packtable.table.RangeQuery;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,11 +25,15 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token for an exact name does not pass to the next repository of that name. */
 final class NameReuseTest extends FrontendTestBase {
-    private final String oldToken = createToken(Permission.ADMIN, "acme/app");
+    private static final Duration CLOCK_MARGIN = Duration.ofMinutes(5);
+    private static final String HINT = "grant id:ID";
+
+    private String oldToken;
 
     @BeforeEach
     void startFrontend() throws Exception {
         frontend.start(directory);
+        oldToken = createToken(Permission.ADMIN, "acme/app");
         assertReadStatus(oldToken, 200);
     }
 
@@ -45,6 +42,7 @@ final class NameReuseTest extends FrontendTestBase {
     void oldTokenDoesNotOpenNextRepository(String method) throws Exception {
         String wildcardToken = createToken(Permission.READ, "acme/*");
         frontend.callApi(method, APP, "{'name':'acme/renamed'}");
+        advanceClock();
         String newToken = createToken(Permission.WRITE, "acme/app");
         createRepository(ADMIN_TOKEN).assertStatus(201);
 
@@ -56,7 +54,7 @@ final class NameReuseTest extends FrontendTestBase {
                         .get("repositories"))
                 .isEmpty();
         assertThat(runFailingGit("ls-remote " + frontend.getGitUrl(oldToken, "acme/app")))
-                .contains("not found");
+                .contains("not found", HINT);
         assertReadStatus(newToken, 200);
         assertReadStatus(wildcardToken, 200);
     }
@@ -87,6 +85,8 @@ final class NameReuseTest extends FrontendTestBase {
         List<String> tokens = new CopyOnWriteArrayList<>();
         frontend.storeMetadataInterceptor.beforeCall = methodName -> {
             if (methodName.equals("write") && tokens.isEmpty()) {
+                // The deletion is slow, so only a time from after its commit can refuse this token.
+                advanceClock();
                 tokens.add(createToken(Permission.READ, "acme/app"));
                 if (isConfirmationLost) {
                     frontend.interceptor.injectFailure("write", new UnavailableException("no quorum"));
@@ -97,6 +97,7 @@ final class NameReuseTest extends FrontendTestBase {
         frontend.interceptor.replacements.clear();
         createRepository(ADMIN_TOKEN).assertStatus(201);
 
+        advanceClock();
         assertReadStatus(createToken(Permission.READ, "acme/app"), 200);
         assertReadStatus(tokens.getFirst(), 404);
     }
@@ -106,18 +107,22 @@ final class NameReuseTest extends FrontendTestBase {
         Repository deleted = frontend.store.open(new RepositoryName("acme/app"));
         frontend.callApi("DELETE", APP, "").assertStatus(204);
         createRepository(ADMIN_TOKEN).assertStatus(201);
+        advanceClock();
         String newToken = createToken(Permission.READ, "acme/app");
 
-        new NameHistory(frontend.metadata).recordRelease(deleted, frontend.store);
+        new NameHistory(frontend.metadata, this::getTime).recordRelease(deleted, frontend.store);
 
         assertReadStatus(newToken, 200);
     }
 
     @Test
     void repositoryKeepsItsTokensAfterAnotherHadItsName() throws Exception {
+        advanceClock();
         frontend.callApi("PATCH", APP, "{'name':'acme/first'}").assertStatus(200);
         createRepository(ADMIN_TOKEN).assertStatus(201);
+        advanceClock();
         String secondToken = createToken(Permission.READ, "acme/app");
+        advanceClock();
 
         for (int round = 0; round < 2; round++) {
             replaceRepository("acme/second", "acme/first");
@@ -145,8 +150,7 @@ final class NameReuseTest extends FrontendTestBase {
                 frontend.callApi("PATCH", "/repositories/acme/other", "{'name':'acme/app'}")
                         .assertStatus(200);
         }
-        long nameMillis = frontend.store.open(new RepositoryName("acme/app")).getNameEpochMillis();
-        waitUntil(() -> System.currentTimeMillis() > nameMillis);
+        advanceClock();
         String newToken = createToken(Permission.READ, "acme/app");
 
         loseHistory();
@@ -167,6 +171,7 @@ final class NameReuseTest extends FrontendTestBase {
         assertReadStatus(oldToken, 404);
 
         frontend.callApi("DELETE", APP, "").assertStatus(204);
+        advanceClock();
         String newToken = createToken(Permission.READ, "acme/app");
         createRepository(ADMIN_TOKEN).assertStatus(201);
         assertReadStatus(newToken, 200);
@@ -183,20 +188,114 @@ final class NameReuseTest extends FrontendTestBase {
         assertReadStatus(otherToken, 404);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30, 290, 400, 3_600})
+    void tokenOfSignerWhoseClockIsAheadDoesNotOpenNextRepository(int leadSeconds) throws Exception {
+        String token = createToken(Permission.WRITE, "acme/app", getTime().plusSeconds(leadSeconds));
+        recreateRepository();
+
+        assertThat(frontend.callApi(token, "GET", APP, "").assertStatus(404).getText())
+                .contains(HINT);
+    }
+
+    @Test
+    void tokenStaysRefusedOnceItsIssueTimeHasPassed() throws Exception {
+        String unusedToken = createToken(Permission.READ, "acme/app", getTime().plusSeconds(290));
+        recreateRepository();
+        advanceClock();
+        assertReadStatus(unusedToken, 404);
+
+        String usedToken = createToken(Permission.READ, "acme/app", getTime().plusSeconds(3_600));
+        assertReadStatus(usedToken, 404);
+        recreateRepository();
+        frontend.clockOffset = Duration.ofHours(2);
+        assertReadStatus(usedToken, 404);
+        assertReadStatus(createToken(Permission.READ, "acme/app"), 200);
+    }
+
+    @Test
+    void tokenOfSignerWhoseClockIsBehindDoesNotOpenFormerRepository() throws Exception {
+        frontend.callApi("PATCH", APP, "{'name':'acme/first'}").assertStatus(200);
+        createRepository(ADMIN_TOKEN).assertStatus(201);
+        String secondToken = createToken(Permission.READ, "acme/app", getTime().minusSeconds(30));
+        String untimedToken = createUntimedToken(Permission.READ);
+        replaceRepository("acme/second", "acme/first");
+
+        assertReadStatus(secondToken, 404);
+        assertReadStatus(untimedToken, 404);
+    }
+
+    @Test
+    void oldTokenWithoutIssueTimeDoesNotOpenNextRepository() throws Exception {
+        String token = createUntimedToken(Permission.WRITE);
+        renameAndRenameBack();
+        assertReadStatus(token, 200);
+
+        recreateRepository();
+        advanceClock();
+
+        assertReadStatus(token, 404);
+    }
+
+    @Test
+    void tokenWithoutIssueTimeOpensRepositoryThatItCreates() throws Exception {
+        String token = createUntimedToken(Permission.ADMIN);
+        frontend.callApi(token, "DELETE", APP, "").assertStatus(204);
+        createRepository(token).assertStatus(201);
+
+        assertReadStatus(token, 200);
+        assertReadStatus(createUntimedToken(Permission.WRITE), 404);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-3_600, 0, 3_600})
+    void newNameNeedsNoClock(int leadSeconds) throws Exception {
+        frontend.callApi("POST", "/repositories", "{'name':'acme/new'}").assertStatus(201);
+        String token = createToken(Permission.READ, "acme/new", getTime().plusSeconds(leadSeconds));
+
+        frontend.callApi(token, "GET", "/repositories/acme/new", "").assertStatus(200);
+    }
+
+    @Test
+    void refusalLooksLikeAMissingRepositoryAndIdOpensItAtOnce() throws Exception {
+        frontend.callApi("DELETE", APP, "").assertStatus(204);
+        String missingText = frontend.callApi(oldToken, "GET", APP, "").getText();
+        String id = createRepository(ADMIN_TOKEN).getJson().get("id").asText();
+
+        assertThat(frontend.callApi(oldToken, "GET", APP, "").getText()).isEqualTo(missingText);
+        assertReadStatus(createToken(Permission.READ, "id:" + id), 200);
+        frontend.callApi("PATCH", APP, "{'public':true}").assertStatus(200);
+        assertThat(frontend.callApi(oldToken, "DELETE", APP, "")
+                        .assertStatus(403)
+                        .getText())
+                .contains(HINT);
+    }
+
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
-    void oldTokenWithoutIssueTimeDoesNotOpenNextRepository() throws Exception {
-        SignedJWT original = SignedJWT.parse(oldToken);
-        SignedJWT token = new SignedJWT(
-                original.getHeader(),
-                new JWTClaimsSet.Builder(original.getJWTClaimsSet())
-                        .issueTime(null)
-                        .build());
-        token.sign(new MACSigner(TestFrontend.SIGNING_KEY));
-        frontend.callApi("DELETE", APP, "");
-        createRepository(ADMIN_TOKEN);
+    void oldTokenDoesNotOpenNextRepositoryAfterClusterRestore() throws Exception {
+        recreateRepository();
+        String id = frontend.callApi("GET", APP, "").getJson().get("id").asText();
+        try (TestFrontend restored = new TestFrontend()) {
+            restored.start(directory);
+            restored.store.delete(new RepositoryName("acme/app"), _ -> {});
+            restored.callApi("POST", "/repositories", "{'name':'acme/app','id':'" + id + "'}")
+                    .assertStatus(201);
 
-        var response = frontend.callApi(token.serialize(), "GET", APP, "");
+            var response = restored.callApi(oldToken, "GET", APP, "");
+
+            KnownIssue.assertFixed("but was: 200", () -> response.assertStatus(404));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = KnownIssue.class)
+    void unusedTokenOfClockBeyondTheMarginDoesNotOpenNextRepository() throws Exception {
+        String token = createToken(Permission.READ, "acme/app", getTime().plusSeconds(3_600));
+        recreateRepository();
+        frontend.clockOffset = Duration.ofHours(1);
+
+        var response = frontend.callApi(token, "GET", APP, "");
 
         KnownIssue.assertFixed("but was: 200", () -> response.assertStatus(404));
     }
@@ -204,9 +303,10 @@ final class NameReuseTest extends FrontendTestBase {
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
     void newTokenOpensNextRepositoryAfterDeletionWithFutureClock() throws Exception {
-        frontend.callApi("DELETE", APP, "").assertStatus(204);
-        advanceReleaseTime(Duration.ofHours(1));
-        createRepository(ADMIN_TOKEN).assertStatus(201);
+        frontend.clockOffset = Duration.ofHours(1);
+        recreateRepository();
+        frontend.clockOffset = Duration.ZERO;
+        advanceClock();
         assertReadStatus(oldToken, 404);
 
         var response = frontend.callApi(createToken(Permission.READ, "acme/app"), "GET", APP, "");
@@ -214,20 +314,31 @@ final class NameReuseTest extends FrontendTestBase {
         KnownIssue.assertFixed("but was: 404", () -> response.assertStatus(200));
     }
 
-    /** Stores the release of {@code acme/app} as a front end whose clock is ahead by {@code offset} would have. */
-    private void advanceReleaseTime(Duration offset) throws Exception {
-        ByteString partition = ByteString.copyFromUtf8("name_history/" + Math.floorMod("acme/app".hashCode(), 16));
-        ByteString key = ByteString.copyFromUtf8("acme/app");
-        ByteString stored = frontend.metadata
-                .read(partition, List.of(RangeQuery.ofKey(key)))
-                .findFirst(0)
-                .orElseThrow()
-                .value();
-        ObjectNode assignment = (ObjectNode) new ObjectMapper().readTree(stored.toStringUtf8());
-        assignment.put(
-                "end_micros", assignment.required("end_micros").asLong() + TimeUnit.MICROSECONDS.convert(offset));
-        frontend.metadata.write(
-                partition, List.of(), List.of(new Mutation.Put(key, ByteString.copyFromUtf8(assignment.toString()))));
+    private Instant getTime() {
+        return Instant.now().plus(frontend.clockOffset);
+    }
+
+    /** Makes the order of what precedes and what follows certain. */
+    private void advanceClock() {
+        frontend.clockOffset = frontend.clockOffset.plus(CLOCK_MARGIN).plusSeconds(1);
+    }
+
+    private String createToken(Permission permission, String pattern) {
+        return createToken(permission, pattern, getTime());
+    }
+
+    private static String createToken(Permission permission, String pattern, Instant issueTime) {
+        return TestFrontend.signClaims("'permission':'%s','repositories':['%s'],'iat':%d.%09d"
+                .formatted(permission, pattern, issueTime.getEpochSecond(), issueTime.getNano()));
+    }
+
+    private static String createUntimedToken(Permission permission) {
+        return TestFrontend.signClaims("'permission':'" + permission + "','repositories':['acme/app']");
+    }
+
+    private void recreateRepository() throws Exception {
+        frontend.callApi("DELETE", APP, "").assertStatus(204);
+        createRepository(ADMIN_TOKEN).assertStatus(201);
     }
 
     private void loseHistory() {

@@ -194,8 +194,7 @@ final class RefApiTest extends FrontendTestBase {
     }
 
     private JsonNode readLog(String cursor) throws Exception {
-        return frontend.callApi(
-                        createToken(Permission.WRITE, "acme/app"), "GET", APP + "/-/ref-log?cursor=" + cursor, "")
+        return frontend.callApi(createToken(Permission.WRITE, "acme/*"), "GET", APP + "/-/ref-log?cursor=" + cursor, "")
                 .assertStatus(200)
                 .getJson();
     }

@@ -3,6 +3,7 @@ package dev.packtable.frontend;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
@@ -17,6 +18,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,6 +29,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.eclipse.jgit.transport.PacketLineIn;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,6 +77,74 @@ final class SshTransportTest extends TransportTestBase {
         assertThat(runFailingGit("ls-remote " + getUrl("acme/app"))).contains("not found");
         frontend.callApi("PATCH", path, "{'repositories':['acme/app']}").assertStatus(200);
         runGit("ls-remote " + getUrl("acme/app"));
+    }
+
+    @Test
+    void keyOfFrontendWhoseClockIsAheadDoesNotOpenNextRepository() throws Exception {
+        frontend.clockOffset = Duration.ofSeconds(30);
+        frontend.callApi("PATCH", "/ssh-keys/" + keyId, "{'repositories':['acme/app']}")
+                .assertStatus(200);
+        frontend.clockOffset = Duration.ZERO;
+
+        frontend.callApi("DELETE", APP, "").assertStatus(204);
+        frontend.callApi("POST", "/repositories", "{'name':'acme/app'}").assertStatus(201);
+
+        assertThat(runFailingGit("ls-remote " + getUrl("acme/app"))).contains("grant id:ID");
+    }
+
+    @Test
+    void keyChangesOnlyItsRefs() throws Exception {
+        String path = "/ssh-keys/" + keyId;
+        String push = "-C work push " + getUrl("acme/app");
+        runGit("init -q -b main work");
+        commitFile("file", "content");
+        frontend.callApi("PATCH", path, "{'refs':['refs/heads/own/*']}").assertStatus(200);
+
+        JsonNode key = frontend.callApi("PATCH", path, "{'permission':'admin','repositories':['*']}")
+                .getJson();
+
+        assertThat(key.get("refs")).hasToString("[\"refs/heads/own/*\"]");
+        assertThat(runFailingGit(push + " main main:own/a")).contains("main -> main (the grant's refs do not include");
+        assertThat(read("refs").getJson().findValuesAsText("name")).containsExactly("refs/heads/own/a");
+        for (String refs : List.of("'refs/heads/a'", "[1]", "[null]", "['main']")) {
+            frontend.callApi("PATCH", path, "{'refs':" + refs + "}").assertStatus(400);
+        }
+        assertThat(frontend.callApi("PATCH", path, "{'refs':null}").getJson().has("refs"))
+                .isFalse();
+        runGit(push + " main");
+    }
+
+    @Test
+    void keyWithRefsNeedsClusterVersion4AndHasAFormatOfItsOwn() throws Exception {
+        var metadata = (InMemoryMetadataTable) frontend.metadata;
+        String body = "{'refs':['refs/heads/own']}";
+
+        metadata.setClusterVersion(3);
+        frontend.callApi("PATCH", "/ssh-keys/" + keyId, body).assertStatus(400);
+        frontend.callApi("PATCH", "/ssh-keys/" + keyId, "{}").assertStatus(200);
+        assertThat(readKeyRecord()).startsWith("\1").doesNotContain("refs");
+        metadata.setClusterVersion(4);
+        frontend.callApi("PATCH", "/ssh-keys/" + keyId, body).assertStatus(200);
+        assertThat(readKeyRecord()).startsWith("\2");
+    }
+
+    @Test
+    void keyThatLosesItsRefDuringUploadPushesNothing() throws Exception {
+        runGit("init -q -b main work");
+        commitFile("file", "content");
+        AtomicBoolean isChanged = new AtomicBoolean();
+        // The store's first write precedes the commit.
+        frontend.storeMetadataInterceptor.beforeCall = methodName -> {
+            if (methodName.equals("write") && !isChanged.getAndSet(true)) {
+                assertThatCode(() -> frontend.callApi("PATCH", "/ssh-keys/" + keyId, "{'refs':['refs/heads/own']}")
+                                .assertStatus(200))
+                        .doesNotThrowAnyException();
+            }
+        };
+
+        assertThat(runFailingGit("-C work push " + getUrl("acme/app") + " main"))
+                .contains("needs write permission on the ref refs/heads/main");
+        assertThat(read("refs").getJson().get("refs")).isEmpty();
     }
 
     @Test
@@ -369,6 +440,14 @@ final class SshTransportTest extends TransportTestBase {
         String commandLine = environment.get("GIT_SSH_COMMAND") + " -o SetEnv=GIT_PROTOCOL=version=2 -p "
                 + frontend.server.getSshPort().orElseThrow() + " git@127.0.0.1 git-" + service + " acme/app.git";
         return new ProcessBuilder(commandLine.split(" ")).start();
+    }
+
+    private String readKeyRecord() {
+        return frontend.metadata
+                .readCell(ByteString.copyFromUtf8("ssh-key/" + keyId.charAt(0)), ByteString.copyFromUtf8(keyId))
+                .orElseThrow()
+                .value()
+                .toStringUtf8();
     }
 
     private void writeKeyRecord(String record) {

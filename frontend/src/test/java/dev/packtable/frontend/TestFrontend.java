@@ -6,6 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
+import com.nimbusds.jose.crypto.MACSigner;
 import dev.packtable.frontend.access.ForgeUrls;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
@@ -37,6 +43,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -86,6 +93,9 @@ final class TestFrontend implements AutoCloseable {
     int maxConnections = 1_000;
     long advertisementCacheBytes = 1 << 20;
     AdmissionLimits admission = new AdmissionLimits(16, 4, 4, 2, 256, 1 << 20);
+    /** How far the clock of the names' history is ahead. */
+    volatile Duration clockOffset = Duration.ZERO;
+
     volatile boolean isReady = true;
     volatile Supplier<List<StatusTable>> clusterStatus = List::of;
     TableRepositoryStore store;
@@ -106,7 +116,7 @@ final class TestFrontend implements AutoCloseable {
         store.create(RepositorySettings.createDefault(new RepositoryName("acme/app")));
         FrontendLimits limits =
                 new FrontendLimits(1, maxConnections, clientTimeout, advertisementCacheBytes, admission);
-        server = FrontendServer.start(
+        server = new FrontendServer(
                 new FrontendConfig(
                         ANY_PORT,
                         ADMIN_TOKEN,
@@ -124,12 +134,25 @@ final class TestFrontend implements AutoCloseable {
                         interceptor.wrap(MetadataTable.class, tables.metadata()),
                         registry,
                         () -> isReady,
-                        () -> clusterStatus.get()));
+                        () -> clusterStatus.get()),
+                () -> Instant.now().plus(clockOffset));
     }
 
     static String createToken(Permission permission, String... repositories) {
         return new TokenSigner(SIGNING_KEY)
                 .createToken(new Grant("user-1", permission, List.of(repositories)), Duration.ofHours(1));
+    }
+
+    /** Signs a token as a forge would. {@code claims} are JSON fields beside {@code aud}, {@code sub} and {@code exp}. */
+    static String signClaims(String claims) {
+        String json = "{'aud':'packtable','sub':'user-1','exp':" + (1L << 33) + "," + claims + "}";
+        JWSObject token = new JWSObject(new JWSHeader(JWSAlgorithm.HS256), new Payload(json.replace('\'', '"')));
+        try {
+            token.sign(new MACSigner(SIGNING_KEY));
+        } catch (JOSEException e) {
+            throw new IllegalStateException(e);
+        }
+        return token.serialize();
     }
 
     /** Encodes pkt-lines. {@code 0000} and {@code 0001} stand for themselves. */

@@ -72,4 +72,28 @@ class CommandTest {
         source.run("push", frontend.getGitUrl(repository, writeToken), "main");
         source.assertMirroredBy(frontend.getGitUrl(repository, readToken));
     }
+
+    @Test
+    void createsTokensWithRefsAndASecondGrant() throws Exception {
+        RepositoryName repository = frontend.createRepository();
+        RepositoryName other = frontend.createRepository();
+        String token = cluster.run(
+                "token",
+                "create",
+                "--subject=ci",
+                "--permission=write",
+                "--ref=refs/heads/ci/*",
+                "--repository",
+                repository,
+                "--read-repository",
+                other);
+
+        source.run("push", frontend.getGitUrl(repository, token), "main:ci/1");
+        source.execute("push", frontend.getGitUrl(repository, token), "main").expectFailure();
+        source.run("ls-remote", frontend.getGitUrl(other, token));
+        source.execute("push", frontend.getGitUrl(other, token), "main:ci/1").expectFailure();
+        assertThat(cluster.execute("token", "create", "--subject=ci", "--repository=*", "--ref=main")
+                        .expectFailure())
+                .contains("ref pattern 'main'");
+    }
 }

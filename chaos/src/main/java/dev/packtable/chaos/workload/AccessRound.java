@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  */
 final class AccessRound {
     private static final String HIDDEN = RefChange.HIDDEN_BRANCH;
-    private static final String PROTECTED = "refs/heads/protected";
+    static final String PROTECTED = "refs/heads/protected";
     private static final Map<String, Object> RESTRICTIONS = Map.of(
             "public", false, "hidden_ref_prefixes", List.of(HIDDEN), "protected_ref_prefixes", List.of(PROTECTED));
 
@@ -60,6 +60,7 @@ final class AccessRound {
                     .listRefs(name, Listing.LS_REFS);
             addGrantChecks();
             addRefRestrictionChecks();
+            addRefLimitChecks();
             addCallbackChecks();
             requests.add(other -> other.withToken(tokens.writer()).sendPush(name, createPush(MAIN, root.id)));
             requests.add(this::forkAndDetach);
@@ -123,6 +124,21 @@ final class AccessRound {
             addCheck(tokens.writer(), denial, client -> client.sendPush(name, createPush(refName, root.id)));
             addCheck(tokens.writer(), denial, client -> client.sendPush(name, Push.ofDeletion(refName, root.id)));
         }
+    }
+
+    private void addRefLimitChecks() {
+        Expectation denial = Expectation.expectDenial(GRANTS_ENFORCED, "refs do not include|permission on the ref");
+        Expectation forbidden = Expectation.expectDenial(GRANTS_ENFORCED, "HTTP 403");
+        addCreationChecks(tokens.limited(), denial, PROTECTED + "-limited");
+        addCheck(tokens.limited(), denial, client -> client.sendPush(name, createPush(HIDDEN, root.id)));
+        addCheck(tokens.limited(), denial, client -> client.sendPush(name, Push.ofDeletion(HIDDEN, root.id)));
+        addCheck(tokens.limited(), forbidden, client -> client.updateSettings(name, Map.of("default_branch", "other")));
+        addCheck(tokens.limited(), forbidden, client -> client.deleteRepository(name));
+        addCheck(
+                tokens.limited(),
+                Expectation.expectRefs(GRANTS_ENFORCED, Set.of(MAIN, PROTECTED)),
+                client -> client.listRefs(name, Listing.RECEIVE_PACK));
+        requests.add(client -> client.withToken(tokens.limited()).sendPush(name, createPush(PROTECTED, root.id)));
     }
 
     /** Uses one kind of rejection per round, because {@code NO_ANSWER} takes 10 s. */

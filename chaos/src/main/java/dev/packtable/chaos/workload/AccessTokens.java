@@ -10,9 +10,10 @@ import java.time.Duration;
  * Scoped tokens for the repositories of an {@link AccessRound}.
  *
  * @param outsider has {@code admin} permission, but only on names that start with {@link #OUTSIDER_PREFIX}
+ * @param limited has {@code admin} permission on every repository, but only on {@link AccessRound#PROTECTED}
  * @param expired had {@code admin} permission on every repository
  */
-record AccessTokens(String reader, String writer, String outsider, String expired) {
+record AccessTokens(String reader, String writer, String outsider, String limited, String expired) {
     static final String SCOPE_PREFIX = "access/";
     static final String OUTSIDER_PREFIX = "outsider/";
 
@@ -23,6 +24,8 @@ record AccessTokens(String reader, String writer, String outsider, String expire
                 createToken(command, "read", SCOPE_PREFIX, "24h"),
                 createToken(command, "write", SCOPE_PREFIX, "24h"),
                 createToken(command, "admin", OUTSIDER_PREFIX, "24h"),
+                command.run("--permission=admin", "--repository=*", "--lifetime=24h", "--ref", AccessRound.PROTECTED)
+                        .strip(),
                 createToken(command, "admin", "", "1s"));
         Timing.sleep(Duration.ofSeconds(1));
         return tokens;

@@ -8,45 +8,62 @@ import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a caller may do.
+ * What a caller may do: whatever one of its scopes allows.
  *
  * @param subject who the caller is, in the forge's own terms
- * @param repositories the scope, as patterns: {@code owner/name}, {@code owner/*} (at every depth), {@code *}, or
- *     {@code id:ID} for one repository under any name
  * @param quarantineId names the pending push whose objects the pre-receive callback may read
- * @param excludesPublic whether even a public repository is unreadable outside the scope
+ * @param excludesPublic whether even a public repository is unreadable outside the scopes
  * @param nameBinding is null if an exact name matches whichever repository has it
  */
 public record Grant(
         String subject,
-        Permission permission,
-        List<String> repositories,
+        List<Scope> scopes,
         @Nullable String quarantineId,
         boolean excludesPublic,
-        NameHistory.@Nullable Binding nameBinding) {
+        @Nullable NameBinding nameBinding) {
     /** The HTTP request header with the argument of {@link #restrictToRepository}. */
     public static final String REPOSITORY_ID_HEADER = "Packtable-Repository-Id";
 
     private static final int MAX_SUBJECT_LENGTH = 255;
-    private static final int MAX_PATTERN_COUNT = 1_000;
-    private static final String ID_PREFIX = "id:";
+    private static final int MAX_SCOPE_COUNT = 100;
+    private static final String NAME_REUSE_HINT = "; if another repository has had this name, grant id:ID instead";
 
     public static final Grant ANONYMOUS = new Grant("anonymous", Permission.READ, List.of());
     static final Grant CLUSTER_ADMIN = new Grant("admin", Permission.ADMIN, List.of("*"));
+
+    /** Decides which of the repositories that have had an exact name it matches. */
+    @FunctionalInterface
+    public interface NameBinding {
+        boolean accepts(Repository repository);
+
+        /** Makes {@link #accepts} true for {@code repository}, if the binding outlives the request. */
+        default void addRepository(Repository repository) {}
+    }
 
     public Grant {
         if (subject.isEmpty() || subject.length() > MAX_SUBJECT_LENGTH) {
             throw new InvalidRequestException("subject must have 1 to " + MAX_SUBJECT_LENGTH + " characters");
         }
-        if (repositories.size() > MAX_PATTERN_COUNT) {
-            throw new InvalidRequestException("repositories must have at most " + MAX_PATTERN_COUNT + " patterns");
+        if (scopes.size() > MAX_SCOPE_COUNT) {
+            throw new InvalidRequestException("grants must have at most " + MAX_SCOPE_COUNT + " elements");
         }
-        repositories = List.copyOf(repositories);
-        repositories.forEach(Grant::checkPattern);
+        scopes = List.copyOf(scopes);
+        Scope.checkPatternCount(
+                scopes.stream().mapToInt(scope -> scope.repositories().size()).sum());
+        RefPatterns.checkCount(scopes.stream()
+                .map(Scope::refs)
+                .filter(RefPatterns::isLimited)
+                .mapToInt(refs -> refs.getPatterns().size())
+                .sum());
+    }
+
+    public Grant(String subject, List<Scope> scopes) {
+        this(subject, scopes, null, /* excludesPublic= */ false, null);
     }
 
     public Grant(String subject, Permission permission, List<String> repositories) {
@@ -54,43 +71,68 @@ public record Grant(
     }
 
     public Grant(String subject, Permission permission, List<String> repositories, @Nullable String quarantineId) {
-        this(subject, permission, repositories, quarantineId, /* excludesPublic= */ false, null);
+        this(
+                subject,
+                List.of(new Scope(permission, repositories, RefPatterns.UNLIMITED)),
+                quarantineId,
+                /* excludesPublic= */ false,
+                null);
     }
 
     /** Returns whether a name pattern gives {@code required} on {@code name} itself. Check an existing repository with the overload. */
     public boolean allows(Permission required, RepositoryName name) {
-        return permission.compareTo(required) >= 0
-                && repositories.stream().anyMatch(pattern -> matchesPattern(pattern, name.value()));
+        return scopes.stream()
+                .anyMatch(scope ->
+                        scope.hasPermission(required) && (scope.matchesWildcard(name) || scope.matchesExactName(name)));
     }
 
+    /** {@link Permission#WRITE} may cover only some refs, which {@link PushAuthorizer} enforces. */
     public boolean allows(Permission required, Repository repository) {
-        RepositoryName name = repository.getSettings().name();
-        return (permission.compareTo(required) >= 0 && repositories.contains(ID_PREFIX + repository.getId()))
-                || (allows(required, name)
-                        && findNameBinding(name)
-                                .map(binding -> binding.accepts(repository))
-                                .orElse(true));
-    }
-
-    /** Returns the binding unless a wildcard pattern matches {@code name}. */
-    Optional<NameHistory.Binding> findNameBinding(RepositoryName name) {
-        return Optional.ofNullable(nameBinding)
-                .filter(_ -> repositories.stream()
-                        .noneMatch(pattern -> pattern.endsWith("*") && matchesPattern(pattern, name.value())));
-    }
-
-    boolean hasExactName() {
-        return listNamePatterns().stream().anyMatch(pattern -> !pattern.endsWith("*"));
-    }
-
-    Grant bindNames(NameHistory.Binding binding) {
-        return hasExactName()
-                ? new Grant(subject, permission, repositories, quarantineId, excludesPublic, binding)
-                : this;
+        return hasScope(repository, scope -> scope.hasPermission(required));
     }
 
     public boolean canRead(Repository repository) {
         return (repository.getSettings().isPublic() && !excludesPublic) || allows(Permission.READ, repository);
+    }
+
+    /** Returns whether the caller is an admin of {@code repository} or of some of its refs. */
+    boolean isRefAdmin(Repository repository) {
+        return hasScope(repository, scope -> scope.hasRefPermission(Permission.ADMIN));
+    }
+
+    /** Returns the refs of {@code repository} on which the caller has {@code required}. */
+    RefPatterns getRefPatterns(Permission required, Repository repository) {
+        return RefPatterns.union(scopes.stream()
+                .filter(scope -> scope.hasRefPermission(required) && matches(scope, repository))
+                .map(Scope::refs)
+                .toList());
+    }
+
+    private boolean hasScope(Repository repository, Predicate<Scope> filter) {
+        return scopes.stream().anyMatch(scope -> filter.test(scope) && matches(scope, repository));
+    }
+
+    private boolean matches(Scope scope, Repository repository) {
+        RepositoryName name = repository.getSettings().name();
+        return scope.matchesId(repository)
+                || scope.matchesWildcard(name)
+                || (scope.matchesExactName(name) && (nameBinding == null || nameBinding.accepts(repository)));
+    }
+
+    /** Lets an exact name of this grant match {@code repository}, even if another repository has had that name. */
+    public void bindRepository(Repository repository) {
+        if (isBound(repository.getSettings().name()) && nameBinding != null) {
+            nameBinding.addRepository(repository);
+        }
+    }
+
+    private boolean isBound(RepositoryName name) {
+        return nameBinding != null
+                && scopes.stream().anyMatch(scope -> scope.matchesExactName(name) && !scope.matchesWildcard(name));
+    }
+
+    Grant bindNames(NameBinding binding) {
+        return listExactNames().isEmpty() ? this : new Grant(subject, scopes, quarantineId, excludesPublic, binding);
     }
 
     /** Returns this grant for only the repository with {@code repositoryId}, or unchanged if that is null. */
@@ -102,14 +144,23 @@ public record Grant(
             throw new InvalidRequestException(REPOSITORY_ID_HEADER + " must be 32 lower-case hexadecimal digits");
         }
         requireClusterAdmin();
-        return new Grant(
-                subject, permission, List.of(ID_PREFIX + repositoryId), quarantineId, /* excludesPublic= */ true, null);
+        Scope scope = new Scope(Permission.ADMIN, List.of(Scope.ID_PREFIX + repositoryId), RefPatterns.UNLIMITED);
+        return new Grant(subject, List.of(scope), quarantineId, /* excludesPublic= */ true, null);
     }
 
     public List<String> listNamePatterns() {
-        return repositories.stream()
-                .filter(pattern -> !pattern.startsWith(ID_PREFIX))
-                .toList();
+        return streamNamePatterns().toList();
+    }
+
+    public List<String> listExactNames() {
+        return streamNamePatterns().filter(pattern -> !pattern.endsWith("*")).toList();
+    }
+
+    private Stream<String> streamNamePatterns() {
+        return scopes.stream()
+                .flatMap(scope -> scope.repositories().stream())
+                .filter(pattern -> !pattern.startsWith(Scope.ID_PREFIX))
+                .distinct();
     }
 
     /**
@@ -117,8 +168,7 @@ public record Grant(
      * repository that it acts on to {@link #requirePermission(Permission, Repository)}.
      */
     public void precheckPermission(Permission required, RepositoryName name) {
-        if (permission.compareTo(required) < 0
-                || repositories.stream().noneMatch(pattern -> pattern.startsWith(ID_PREFIX))) {
+        if (scopes.stream().noneMatch(scope -> scope.hasPermission(required) && scope.hasIdPattern())) {
             requirePermission(required, name);
         }
     }
@@ -130,24 +180,32 @@ public record Grant(
             throw new RepositoryNotFoundException(name);
         }
         if (!allows(required, repository)) {
-            throw createDenial(required, name);
+            throw createDenial(required, name, allows(required, name) ? NAME_REUSE_HINT : "");
         }
     }
 
     /** Throws unless a name pattern allows {@code required}. The error does not depend on whether the repository exists. */
     public void requirePermission(Permission required, RepositoryName name) {
         if (!allows(required, name)) {
-            throw createDenial(required, name);
+            throw createDenial(required, name, "");
         }
     }
 
+    /** Returns the error for a repository that is missing or unreadable. It depends only on the grant and {@code name}. */
+    public RuntimeException explainNotFound(RepositoryName name) {
+        RepositoryNotFoundException error = new RepositoryNotFoundException(name);
+        return isBound(name) ? new ProblemException(Problem.NOT_FOUND, error.getMessage() + NAME_REUSE_HINT) : error;
+    }
+
     public boolean isClusterAdmin() {
-        return permission == Permission.ADMIN && repositories.contains("*");
+        return scopes.stream()
+                .anyMatch(scope -> scope.hasPermission(Permission.ADMIN)
+                        && scope.repositories().contains("*"));
     }
 
     public void requireClusterAdmin() {
         if (!isClusterAdmin()) {
-            throw createDenial("admin permission on *");
+            throw createDenial("admin permission on *" + describeRefLimit(Permission.ADMIN));
         }
     }
 
@@ -157,28 +215,19 @@ public record Grant(
         }
     }
 
-    private ProblemException createDenial(Permission required, RepositoryName name) {
-        return createDenial(required.name().toLowerCase(Locale.ROOT) + " permission on " + name);
+    private ProblemException createDenial(Permission required, RepositoryName name, String hint) {
+        return createDenial(required.name().toLowerCase(Locale.ROOT) + " permission on " + name
+                + describeRefLimit(required) + hint);
+    }
+
+    private String describeRefLimit(Permission required) {
+        return scopes.stream().anyMatch(scope -> scope.hasRefPermission(required) && !scope.hasPermission(required))
+                ? ", from a grant without refs"
+                : "";
     }
 
     private ProblemException createDenial(String requirement) {
         requireAuthenticated();
         return new ProblemException(Problem.FORBIDDEN, "this request needs " + requirement);
-    }
-
-    private static boolean matchesPattern(String pattern, String name) {
-        return pattern.endsWith("*") ? name.regionMatches(0, pattern, 0, pattern.length() - 1) : name.equals(pattern);
-    }
-
-    private static void checkPattern(String pattern) {
-        if (pattern.startsWith(ID_PREFIX) && Repository.isValidId(pattern.substring(ID_PREFIX.length()))) {
-            return;
-        }
-        try {
-            var _ = new RepositoryName(pattern.equals("*") ? "owner/name" : pattern.replaceFirst("/\\*\\z", "/x"));
-        } catch (InvalidRequestException e) {
-            throw new InvalidRequestException(
-                    "repository pattern '" + pattern + "' is not OWNER/NAME, OWNER/*, * or id:ID", e);
-        }
     }
 }

@@ -34,9 +34,12 @@ public record LfsServer(@Nullable URI url, RepositoryAccess access, ForgeClient 
         Repository repository = permission == Permission.READ
                 ? access.openReadable(grant, name)
                 : access.openAuthorized(grant, name, permission);
+        RefPatterns refs =
+                permission == Permission.READ ? RefPatterns.UNLIMITED : grant.getRefPatterns(permission, repository);
         String token = forge.getSigner()
                 .createLfsToken(
-                        new Grant(grant.subject(), permission, List.of(name.value())),
+                        grant.subject(),
+                        new Scope(permission, List.of(name.value()), refs),
                         repository.getId(),
                         TOKEN_LIFETIME);
         return new Endpoint(

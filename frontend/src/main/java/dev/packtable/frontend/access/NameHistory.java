@@ -7,7 +7,6 @@ import dev.packtable.frontend.request.Json;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryStore;
-import dev.packtable.store.RepositoryVersion;
 import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
@@ -21,10 +20,12 @@ import dev.packtable.table.VersionedCell;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -35,11 +36,24 @@ import org.slf4j.LoggerFactory;
 /**
  * Records when each name was last given up, so that an older token for that name does not open the next repository that
  * takes it. A name has a cell in the metadata table from its first rename or deletion on. Thread-safe.
+ *
+ * <p>The issue time and the release come from different clocks, so a token whose order to the release is in doubt is refused.
+ * A name that no other repository has had needs no time.
  */
 public final class NameHistory {
     private static final Logger LOG = LoggerFactory.getLogger(NameHistory.class);
     private static final int PARTITION_COUNT = 16;
     private static final int MAX_CACHED_COUNT = 10_000;
+
+    /** Two times from different clocks are ordered only if they are at least this far apart. */
+    private static final long CLOCK_MARGIN_MICROS = TimeUnit.MINUTES.toMicros(5);
+
+    /** An issue time that is further in the future shows a wrong clock. */
+    private static final long MAX_ISSUE_LEAD_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    /** Bounds how long one token with a wrong issue time keeps the names that are released later from new tokens. */
+    private static final long MAX_RELEASE_LEAD_MICROS = TimeUnit.DAYS.toMicros(1);
+
     private static final Assignment NONE = new Assignment("", Long.MIN_VALUE, null, Long.MIN_VALUE, false);
 
     /** No name has a space. */
@@ -50,48 +64,61 @@ public final class NameHistory {
     /**
      * Which tokens for a name open one repository.
      *
-     * @param startMicros the earliest issue time, at which the previous repository gave the name up
-     * @param creator the token that gave the repository this name, if it is older than that
+     * @param startMicros when the previous repository gave the name up, or at most 0 if there was none
+     * @param creator the token that gave the repository this name, as release 0.3.0 records it
      * @param endMicros when the repository last gave the name up, or {@code startMicros} if it never has
      * @param isEndPending whether {@code endMicros} precedes the commit of that rename or deletion
      */
     record Assignment(
             String repositoryId, long startMicros, @Nullable Issuance creator, long endMicros, boolean isEndPending) {
-        Assignment withCurrentEnd(boolean isPending) {
-            return new Assignment(repositoryId, startMicros, creator, Math.max(endMicros, getEpochMicros()), isPending);
-        }
-
-        boolean accepts(Issuance token) {
-            return token.epochMicros() >= startMicros || token.equals(creator);
+        Assignment withEnd(long nowMicros, boolean isPending) {
+            return new Assignment(repositoryId, startMicros, creator, Math.max(endMicros, nowMicros), isPending);
         }
     }
 
     /**
-     * A period in which a repository had a name, kept for the case that it takes the name back from another repository.
+     * A period in which a repository had a name, kept for the case that it takes the name back from another repository. An
+     * empty period admits only its {@code creator}.
      *
      * @param endMicros precedes the commit of the rename or deletion, so no token for a later repository is that old
      */
-    record Tenure(long startMicros, @Nullable Issuance creator, long endMicros) {
-        boolean accepts(Issuance token) {
-            return (token.epochMicros() >= startMicros && token.epochMicros() <= endMicros) || token.equals(creator);
+    record NamePeriod(long startMicros, @Nullable Issuance creator, long endMicros) {
+        static NamePeriod admitting(Issuance token) {
+            return new NamePeriod(Long.MAX_VALUE, token, 0);
         }
     }
 
     /** {@code recoveryMicros} follows every release whose record a tablet recovery may have lost */
     private record HistoryRead(Optional<VersionedCell> cell, long recoveryMicros) {}
 
-    /** To whom and when a token was issued. */
-    public record Issuance(String subject, long epochMicros) {}
+    /** Identifies a token or SSH key, and tells when it was issued. */
+    public record Issuance(String subject, long epochMicros) {
+        static Issuance withoutTime(String fingerprint) {
+            return new Issuance(fingerprint, Long.MIN_VALUE);
+        }
+
+        boolean hasTime() {
+            return epochMicros != Long.MIN_VALUE;
+        }
+    }
+
+    /** One continuous use of a name by a repository. */
+    private record NameUse(String refLogId, RepositoryName name, long nameEpochMillis) {}
 
     private final MetadataTable table;
 
-    /** A rename changes the version, so the start for one version is immutable. */
-    private final Cache<RepositoryVersion, Long> startMicrosByVersion = Caffeine.newBuilder()
+    private final InstantSource clock;
+
+    /** A token that this instance has seen precedes its later releases, whatever the clocks say. */
+    private final LongAccumulator maxIssueMicros = new LongAccumulator(Math::max, Long.MIN_VALUE);
+
+    private final Cache<NameUse, Long> startMicrosByUse = Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_COUNT)
             .executor(Runnable::run)
             .build();
 
-    public NameHistory(MetadataTable table) {
+    public NameHistory(MetadataTable table, InstantSource clock) {
+        this.clock = clock;
         this.table = table;
     }
 
@@ -100,13 +127,17 @@ public final class NameHistory {
         return table.isEnabled(ClusterVersion.V3) ? Long.valueOf(getEpochMicros()) : null;
     }
 
-    /** Returns {@code grant} without the repositories that took one of its exact names from another after {@code issueMicros}. */
-    public Grant bindNames(Grant grant, long issueMicros) {
-        return grant.bindNames(new Binding(this, new Issuance(grant.subject(), issueMicros)));
+    /** Returns {@code grant} without the repositories that may have taken one of its exact names from another after {@code token}. */
+    public Grant bindNames(Grant grant, Issuance token) {
+        return grant.bindNames(new Binding(this, token));
     }
 
-    private static long getEpochMicros() {
-        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    private long getEpochMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant());
+    }
+
+    private long getReleaseMicros() {
+        return Math.max(getEpochMicros(), maxIssueMicros.get());
     }
 
     /**
@@ -122,11 +153,13 @@ public final class NameHistory {
                 repository,
                 () -> store.open(repository.getSettings().name()).getId().equals(repository.getId()),
                 current -> List.of(
-                        createPut(repository.getSettings().name(), current.withCurrentEnd(/* isPending= */ true)),
+                        createPut(
+                                repository.getSettings().name(),
+                                current.withEnd(getReleaseMicros(), /* isPending= */ true)),
                         new Mutation.Put(
-                                getTenurePrefix(repository)
+                                getNamePeriodPrefix(repository)
                                         .concat(ByteString.copyFromUtf8(Long.toString(current.startMicros()))),
-                                encodeJson(new Tenure(current.startMicros(), current.creator(), nowMicros)))));
+                                encodeJson(new NamePeriod(current.startMicros(), current.creator(), nowMicros)))));
     }
 
     /** Follows each commit that gives up or takes {@code name}, so that a token from during its release counts as older. */
@@ -140,41 +173,53 @@ public final class NameHistory {
         }
     }
 
-    /** Lets the token of {@code grant}, whatever its age, open the {@code repository} to which it has just given its name. */
-    public void recordCreator(Repository repository, Grant grant) {
-        Issuance token = grant.findNameBinding(repository.getSettings().name())
-                .map(Binding::token)
-                .orElse(null);
-        if (token != null && !accepts(repository, token)) {
-            updateAssignment(
-                    repository,
-                    () -> true,
-                    current -> List.of(createPut(
-                            repository.getSettings().name(),
-                            new Assignment(
-                                    current.repositoryId(),
-                                    current.startMicros(),
-                                    token,
-                                    current.endMicros(),
-                                    current.isEndPending()))));
+    /** Lets {@code token}, whatever its age, open {@code repository} by its current name. */
+    private void admitToken(Repository repository, Issuance token) {
+        if (!accepts(repository, token)) {
+            ByteString key = getNamePeriodPrefix(repository)
+                    .concat(ByteString.copyFromUtf8(token.epochMicros() + " " + token.subject()));
+            var _ = tryWrite(
+                    repository.getSettings().name(),
+                    List.of(),
+                    List.of(new Mutation.Put(key, encodeJson(NamePeriod.admitting(token)))));
         }
     }
 
     private boolean accepts(Repository repository, Issuance token) {
-        Long startMicros = startMicrosByVersion.getIfPresent(repository.getVersion());
-        if (startMicros != null && token.epochMicros() >= startMicros) {
+        if (token.epochMicros() <= getEpochMicros() + MAX_RELEASE_LEAD_MICROS) {
+            maxIssueMicros.accumulate(token.epochMicros());
+        }
+        RepositoryName name = repository.getSettings().name();
+        NameUse use = new NameUse(repository.getRefLogId(), name, repository.getNameEpochMillis());
+        Long startMicros = startMicrosByUse.getIfPresent(use);
+        if (startMicros != null && isIssuedAfter(token, startMicros)) {
             return true;
         }
-        Assignment assignment =
-                decodeAssignment(readConfirmedCell(repository.getSettings().name(), repository.getId()), repository);
-        startMicrosByVersion.put(repository.getVersion(), assignment.startMicros());
-        return assignment.accepts(token) || readTenures(repository).anyMatch(tenure -> tenure.accepts(token));
+        Assignment assignment = decodeAssignment(readConfirmedCell(name, repository.getId()), repository);
+        startMicrosByUse.put(use, assignment.startMicros());
+        return isIssuedAfter(token, assignment.startMicros())
+                || token.equals(assignment.creator())
+                || readNamePeriods(repository)
+                        .anyMatch(period -> token.equals(period.creator()) || isIssuedDuring(token, period));
     }
 
-    private Stream<Tenure> readTenures(Repository repository) {
-        RangeQuery query = RangeQuery.ofRange(KeyRange.ofPrefix(getTenurePrefix(repository)));
+    private boolean isIssuedAfter(Issuance token, long releaseMicros) {
+        return releaseMicros <= 0
+                || (token.epochMicros() >= releaseMicros
+                        && token.epochMicros() - releaseMicros >= CLOCK_MARGIN_MICROS
+                        && token.epochMicros() <= getEpochMicros() + MAX_ISSUE_LEAD_MICROS);
+    }
+
+    private boolean isIssuedDuring(Issuance token, NamePeriod period) {
+        return token.hasTime()
+                && isIssuedAfter(token, period.startMicros())
+                && token.epochMicros() <= period.endMicros() - CLOCK_MARGIN_MICROS;
+    }
+
+    private Stream<NamePeriod> readNamePeriods(Repository repository) {
+        RangeQuery query = RangeQuery.ofRange(KeyRange.ofPrefix(getNamePeriodPrefix(repository)));
         return table.read(getPartition(repository.getSettings().name()), List.of(query)).cells().getFirst().stream()
-                .map(cell -> parseJson(cell, Tenure.class));
+                .map(cell -> parseJson(cell, NamePeriod.class));
     }
 
     private boolean isRecorded(RepositoryName name) {
@@ -208,7 +253,7 @@ public final class NameHistory {
             var _ = tryWrite(
                     name,
                     List.of(Condition.requireUnchanged(read.cell().orElseThrow())),
-                    List.of(createPut(name, stored.withCurrentEnd(/* isPending= */ false))));
+                    List.of(createPut(name, stored.withEnd(getReleaseMicros(), /* isPending= */ false))));
         }
     }
 
@@ -278,7 +323,7 @@ public final class NameHistory {
         return ByteString.copyFromUtf8(name.value());
     }
 
-    private static ByteString getTenurePrefix(Repository repository) {
+    private static ByteString getNamePeriodPrefix(Repository repository) {
         return ByteString.copyFromUtf8(repository.getSettings().name().value() + " " + repository.getId() + " ");
     }
 
@@ -288,9 +333,15 @@ public final class NameHistory {
     }
 
     /** Limits the exact names of one token's grant to the repositories that {@code history} allows. */
-    public record Binding(NameHistory history, Issuance token) {
-        boolean accepts(Repository repository) {
+    private record Binding(NameHistory history, Issuance token) implements Grant.NameBinding {
+        @Override
+        public boolean accepts(Repository repository) {
             return history.accepts(repository, token);
+        }
+
+        @Override
+        public void addRepository(Repository repository) {
+            history.admitToken(repository, token);
         }
     }
 }

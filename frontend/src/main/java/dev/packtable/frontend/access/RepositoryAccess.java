@@ -24,7 +24,7 @@ public final class RepositoryAccess {
             // Answered below, exactly like a private repository.
         }
         grant.requireAuthenticated();
-        throw new RepositoryNotFoundException(name);
+        throw grant.explainNotFound(name);
     }
 
     /** Opens a repository on which {@code grant} has {@code permission}. Being public does not count as one. */

@@ -22,7 +22,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Date;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -34,12 +33,11 @@ public final class TokenSigner {
     /** As a Basic password, a token of this length still fits the limit on HTTP headers. */
     private static final int MAX_TOKEN_LENGTH = 8_192;
 
-    /** How far the signer's clock may be ahead. It applies to {@code nbf}; {@code exp} is exact. */
+    /** How far {@code nbf} may be ahead of this clock. {@code exp} is exact. */
     private static final int MAX_CLOCK_SKEW_SECONDS = 60;
 
+    private static final int FINGERPRINT_LENGTH = 16;
     private static final String AUDIENCE = "packtable";
-    private static final String PERMISSION_CLAIM = "permission";
-    private static final String REPOSITORIES_CLAIM = "repositories";
     private static final String QUARANTINE_CLAIM = "quarantine_id";
 
     /** No quarantine has this ID, since an ID starts with its creation time. */
@@ -54,19 +52,18 @@ public final class TokenSigner {
             throw new IllegalArgumentException("the token signing key must have at least " + MIN_KEY_BYTES + " bytes");
         }
         key = new SecretKeySpec(keyBytes, "HmacSHA256");
-        var claimsVerifier = new DefaultJWTClaimsVerifier<SecurityContext>(
-                AUDIENCE, null, Set.of("sub", "exp", PERMISSION_CLAIM, REPOSITORIES_CLAIM));
+        var claimsVerifier = new DefaultJWTClaimsVerifier<SecurityContext>(AUDIENCE, null, Set.of("sub", "exp"));
         claimsVerifier.setMaxClockSkew(MAX_CLOCK_SKEW_SECONDS);
         processor.setJWSKeySelector(new SingleKeyJWSKeySelector<>(JWSAlgorithm.HS256, key));
         processor.setJWTClaimsSetVerifier(claimsVerifier);
     }
 
     public String createToken(Grant grant, Duration lifetime) {
-        return signClaims(startClaims(grant, lifetime)
+        return signClaims(startClaims(grant.subject(), ScopeClaims.formatScopes(grant.scopes()), lifetime)
                 .audience(AUDIENCE)
                 .claim(
                         "iat",
-                        grant.hasExactName()
+                        !grant.listExactNames().isEmpty()
                                 ? BigDecimal.valueOf(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()), 6)
                                 : null)
                 .claim(QUARANTINE_CLAIM, grant.quarantineId())
@@ -74,19 +71,20 @@ public final class TokenSigner {
     }
 
     /** Returns a token for the forge's LFS server. Its audience differs, so no front end accepts it. */
-    String createLfsToken(Grant grant, String repositoryId, Duration lifetime) {
-        return signClaims(startClaims(grant, lifetime)
+    String createLfsToken(String subject, Scope scope, String repositoryId, Duration lifetime) {
+        return signClaims(startClaims(subject, ScopeClaims.formatScope(scope), lifetime)
                 .audience("packtable-lfs")
                 .claim("repository_id", repositoryId)
                 .build());
     }
 
-    private static JWTClaimsSet.Builder startClaims(Grant grant, Duration lifetime) {
-        return new JWTClaimsSet.Builder()
-                .subject(grant.subject())
-                .expirationTime(Date.from(Instant.now().plus(lifetime)))
-                .claim(PERMISSION_CLAIM, grant.permission().name().toLowerCase(Locale.ROOT))
-                .claim(REPOSITORIES_CLAIM, grant.repositories());
+    private static JWTClaimsSet.Builder startClaims(
+            String subject, Map<String, Object> scopeClaims, Duration lifetime) {
+        JWTClaimsSet.Builder claims = new JWTClaimsSet.Builder()
+                .subject(subject)
+                .expirationTime(Date.from(Instant.now().plus(lifetime)));
+        scopeClaims.forEach(claims::claim);
+        return claims;
     }
 
     private String signClaims(JWTClaimsSet claims) {
@@ -99,7 +97,7 @@ public final class TokenSigner {
         String token = jwt.serialize();
         if (token.length() > MAX_TOKEN_LENGTH) {
             throw new InvalidRequestException(
-                    "the token exceeds " + MAX_TOKEN_LENGTH + " characters; use fewer repository patterns");
+                    "the token exceeds " + MAX_TOKEN_LENGTH + " characters; use fewer patterns");
         }
         return token;
     }
@@ -124,13 +122,15 @@ public final class TokenSigner {
             }
             Grant grant = new Grant(
                     claims.getSubject(),
-                    Permission.valueOf(claims.getStringClaim(PERMISSION_CLAIM).toUpperCase(Locale.ROOT)),
-                    claims.getStringListClaim(REPOSITORIES_CLAIM),
-                    claims.getStringClaim(QUARANTINE_CLAIM));
-            return Optional.of(
+                    ScopeClaims.parseScopes(payload),
+                    claims.getStringClaim(QUARANTINE_CLAIM),
+                    /* excludesPublic= */ false,
+                    null);
+            return Optional.of(names.bindNames(
+                    grant,
                     payload.get("iat") instanceof Number seconds
-                            ? names.bindNames(grant, toEpochMicros(seconds.doubleValue()))
-                            : grant);
+                            ? new NameHistory.Issuance(grant.subject(), toEpochMicros(seconds.doubleValue()))
+                            : NameHistory.Issuance.withoutTime(computeFingerprint(jwt))));
         } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
             return Optional.empty();
         }
@@ -145,7 +145,12 @@ public final class TokenSigner {
         }
     }
 
-    /** A whole second stands for its end, so that a token that was issued just after a rename never counts as older. */
+    /** Tells tokens apart. It is safe to store, since the rest of the signature has 160 bits. */
+    private static String computeFingerprint(SignedJWT jwt) {
+        return jwt.getSignature().toString().substring(0, FINGERPRINT_LENGTH);
+    }
+
+    /** A whole second stands for its end. */
     private static long toEpochMicros(double seconds) {
         return Math.round(seconds * 1e6 + (seconds == Math.rint(seconds) ? 999_999 : 0));
     }
@@ -156,15 +161,10 @@ public final class TokenSigner {
         return switch (claim.getKey()) {
             case "exp", "nbf", "iat" ->
                 value instanceof Number seconds && Math.abs(seconds.doubleValue()) < Long.MAX_VALUE / 1_000.0;
-            case "sub", PERMISSION_CLAIM -> value instanceof String;
-            case "aud" -> value instanceof String || isStringList(value);
-            case REPOSITORIES_CLAIM -> isStringList(value);
+            case "sub" -> value instanceof String;
+            case "aud" -> value instanceof String || ScopeClaims.isStringList(value);
             case QUARANTINE_CLAIM -> value instanceof String id && id.matches("[0-9a-f]{32}|[0-9a-f]{96}");
             default -> true;
         };
-    }
-
-    private static boolean isStringList(Object value) {
-        return value instanceof List<?> elements && elements.stream().allMatch(String.class::isInstance);
     }
 }

@@ -19,18 +19,34 @@ public final class VisibleRefs {
     private final Repository repository;
     private final RepositorySettings settings;
     private final boolean isFiltered;
+    private final RefPatterns advertisedRefs;
 
     public VisibleRefs(Repository repository, Grant grant) {
+        this(repository, grant, RefPatterns.UNLIMITED);
+    }
+
+    private VisibleRefs(Repository repository, Grant grant, RefPatterns advertisedRefs) {
+        this.advertisedRefs = advertisedRefs;
         this.repository = repository;
         settings = repository.getSettings();
-        isFiltered = (settings.isUnconfirmed() || !settings.hiddenRefPrefixes().isEmpty())
-                && !grant.allows(Permission.ADMIN, repository);
+        isFiltered =
+                (settings.isUnconfirmed() || !settings.hiddenRefPrefixes().isEmpty()) && !grant.isRefAdmin(repository);
         if (isFiltered) {
             settings.checkConfirmed();
         }
     }
 
-    /** Two instances have the same refs if their versions and {@link #isFiltered} are equal. */
+    /** Returns the refs of a push's advertisement: those that {@code grant} may change, and the default branch. */
+    public static VisibleRefs forPush(Repository repository, Grant grant) {
+        return new VisibleRefs(repository, grant, grant.getRefPatterns(Permission.WRITE, repository));
+    }
+
+    /** Returns whether {@link #listAdvertisedRanges} depends on the ref patterns of the caller. */
+    public boolean isLimited() {
+        return advertisedRefs.isLimited();
+    }
+
+    /** Unless one {@link #isLimited}, two instances have the same refs if their versions and {@link #isFiltered} are equal. */
     public RepositoryVersion getVersion() {
         return repository.getVersion();
     }
@@ -59,6 +75,16 @@ public final class VisibleRefs {
     public Stream<Ref> streamRefs(String prefix, String after) {
         return StreamSupport.stream(repository.listRefs(prefix, after).spliterator(), false)
                 .filter(ref -> isVisible(ref.name()));
+    }
+
+    /** Returns the refs of a protocol v0 advertisement as lazy ranges, in order. No ref outside them is read. */
+    public List<Iterable<Ref>> listAdvertisedRanges() {
+        return advertisedRefs
+                .streamElements(getHeadTarget())
+                .<Iterable<Ref>>map(element -> RefPatterns.isPrefix(element)
+                        ? listRefs(element, "")
+                        : () -> findRef(element).stream().iterator())
+                .toList();
     }
 
     /** Returns the refs that a name such as {@code main} or {@code HEAD} can mean, in order of precedence. */

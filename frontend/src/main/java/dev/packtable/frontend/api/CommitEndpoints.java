@@ -85,6 +85,7 @@ final class CommitEndpoints {
                 changes.stream().map(CommitRequests.Change::toEdit).toList();
         BrowserPair browsers = BrowserPair.open(call, access, "");
         permissionCheck.accept(browsers.target().getRepository());
+        requireWritableRef(call, browsers, body);
         CommitWriter writer = body.createWriter(browsers.target());
         RevCommit commit = writer.commitEdits(readOldTip(browsers.target(), body), edits, body.getMessage());
         pushCommit(call, browsers, body.createCommand(commit), writer);
@@ -99,6 +100,9 @@ final class CommitEndpoints {
         call.permit().acquireSlot(Workload.PUSH);
         BrowserPair browsers = BrowserPair.open(call, access, requireNonNullElse(body.source(), ""));
         permissionCheck.accept(browsers.target().getRepository());
+        if (!body.dryRun()) {
+            requireWritableRef(call, browsers, body);
+        }
         CommitWriter writer = body.createWriter(browsers.combined());
         RevCommit topic = browsers.source().resolveCommit(revision);
         RevCommit target = readOldTip(browsers.target(), body);
@@ -120,6 +124,15 @@ final class CommitEndpoints {
             call.exchange().setStatus(Problem.CONFLICT);
             Json.writeLine(call.exchange().openResponse("application/problem+json"), ConflictJson.from(e));
         }
+    }
+
+    /** The push checks this again. Here it saves work, and precedes the comparison of {@code old_id}. */
+    private static void requireWritableRef(ApiCall call, BrowserPair browsers, CommitRequests.Body body) {
+        PushAuthorizer.requireRefPermission(
+                call.grant(),
+                Permission.WRITE,
+                browsers.target().getRepository(),
+                List.of(body.createCommand(ObjectId.zeroId()).name()));
     }
 
     /** Returns null for a new ref. The push compares {@code old_id} again; this check saves work, and covers dry runs. */

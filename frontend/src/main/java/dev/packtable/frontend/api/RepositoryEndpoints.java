@@ -114,7 +114,7 @@ final class RepositoryEndpoints {
     private void recordCreator(Repository repository, Grant grant) {
         RequestCancellation.recordCommit();
         names.confirmRelease(repository.getSettings().name());
-        names.recordCreator(repository, grant);
+        grant.bindRepository(repository);
     }
 
     private Repository forkRepository(

@@ -3,8 +3,11 @@ package dev.packtable.frontend.api;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.access.RefPatterns;
+import dev.packtable.frontend.access.Scope;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
@@ -15,16 +18,28 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Manages the users' SSH keys. A key can carry any grant, so each endpoint needs admin permission on {@code *}. */
 final class SshKeyEndpoints {
+    /** {@code refs} is a node, so that null, which removes the limit, differs from an absent field. */
     record Body(
             @Nullable String publicKey,
             @Nullable String subject,
             @Nullable Permission permission,
-            @Nullable List<String> repositories) {}
+            @Nullable List<String> repositories,
+            @Nullable JsonNode refs) {
+        RefPatterns parseRefs(RefPatterns defaultRefs) {
+            if (refs == null || refs.isNull()) {
+                return refs == null ? defaultRefs : RefPatterns.UNLIMITED;
+            }
+            if (!refs.isArray() || !refs.valueStream().allMatch(JsonNode::isTextual)) {
+                throw new InvalidRequestException("refs must be a list of ref patterns, or null for no limit");
+            }
+            return RefPatterns.parse(refs.valueStream().map(JsonNode::textValue).toList());
+        }
+    }
 
     record KeyJson(
             String id,
@@ -32,15 +47,20 @@ final class SshKeyEndpoints {
             String subject,
             Permission permission,
             List<String> repositories,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<String> refs,
+
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disabled) {
         static KeyJson from(SshKey key) {
-            Grant grant = key.grant();
+            Scope scope = key.getScope();
             return new KeyJson(
                     key.id(),
                     key.publicKey(),
-                    grant.subject(),
-                    grant.permission(),
-                    grant.repositories(),
+                    key.grant().subject(),
+                    scope.permission(),
+                    scope.repositories(),
+                    scope.refs().findPatterns(),
                     key.isDisabled());
         }
     }
@@ -54,10 +74,12 @@ final class SshKeyEndpoints {
     void addKey(ApiCall call) throws IOException {
         call.grant().requireClusterAdmin();
         Body body = call.readBody(Body.class);
-        Grant grant = new Grant(
-                Json.requireField(body.subject(), "subject"),
+        String subject = Json.requireField(body.subject(), "subject");
+        Scope scope = new Scope(
                 Json.requireField(body.permission(), "permission"),
-                Json.requireField(body.repositories(), "repositories"));
+                Json.requireField(body.repositories(), "repositories"),
+                body.parseRefs(RefPatterns.UNLIMITED));
+        Grant grant = new Grant(subject, List.of(scope));
         SshKey key = SshKey.parse(Json.requireField(body.publicKey(), "public_key"), grant);
         if (!keys.addKey(key)) {
             throw new ProblemException(Problem.CONFLICT, "SSH key " + key.id() + " already exists");
@@ -83,10 +105,12 @@ final class SshKeyEndpoints {
         if (body.publicKey() != null) {
             throw new InvalidRequestException("public_key cannot be changed");
         }
-        UnaryOperator<Grant> change = grant -> new Grant(
-                requireNonNullElse(body.subject(), grant.subject()),
-                requireNonNullElse(body.permission(), grant.permission()),
-                requireNonNullElse(body.repositories(), grant.repositories()));
+        Function<SshKey, Grant> change = key -> new Grant(
+                requireNonNullElse(body.subject(), key.grant().subject()),
+                List.of(new Scope(
+                        requireNonNullElse(body.permission(), key.getScope().permission()),
+                        requireNonNullElse(body.repositories(), key.getScope().repositories()),
+                        body.parseRefs(key.getScope().refs()))));
         call.sendJson(KeyJson.from(requireFound(keys.updateGrant(id, change, body.repositories() != null))));
     }
 

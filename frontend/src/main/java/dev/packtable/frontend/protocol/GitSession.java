@@ -122,7 +122,10 @@ public final class GitSession implements AutoCloseable {
 
     void writeRefs(Repository repository, RefFormat format) throws IOException {
         advertised = call.service() == GitService.UPLOAD_PACK ? repository : null;
-        protocol.getAdvertiser().writeRefs(new VisibleRefs(repository, grant), format, streams.output());
+        VisibleRefs refs = call.service() == GitService.RECEIVE_PACK
+                ? VisibleRefs.forPush(repository, grant)
+                : new VisibleRefs(repository, grant);
+        protocol.getAdvertiser().writeRefs(refs, format, streams.output());
         writer.writeFlushPacket();
     }
 

@@ -36,6 +36,11 @@ final class RefAdvertiser {
     }
 
     void writeRefs(VisibleRefs refs, RefFormat format, OutputStream output) throws IOException {
+        if (refs.isLimited()) {
+            // Each writer has its own listing, which its push outdates.
+            new RefEncoder(refs, output::write).encode(format);
+            return;
+        }
         RepositoryVersion version = refs.getVersion();
         Key key = new Key(version.poolId(), version.repositoryId(), refs.isFiltered(), format);
         Listing cached = cache.getIfPresent(key);

@@ -52,10 +52,12 @@ final class RefEncoder {
                     pendingCapabilities + " symref=HEAD:" + head.get().name(),
                     null);
         }
-        for (Ref ref : refs.listRefs("", "")) {
-            appendLine(ref.id(), ref.name(), pendingCapabilities, null);
-            if (isFetch && ref.peeledId() != null) {
-                appendLine(ref.peeledId(), ref.name(), "^{}", null);
+        for (Iterable<Ref> range : refs.listAdvertisedRanges()) {
+            for (Ref ref : range) {
+                appendLine(ref.id(), ref.name(), pendingCapabilities, null);
+                if (isFetch && ref.peeledId() != null) {
+                    appendLine(ref.peeledId(), ref.name(), "^{}", null);
+                }
             }
         }
         if (!pendingCapabilities.isEmpty()) {

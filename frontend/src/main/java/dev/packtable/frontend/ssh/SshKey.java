@@ -1,6 +1,7 @@
 package dev.packtable.frontend.ssh;
 
 import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.access.Scope;
 import dev.packtable.store.InvalidRequestException;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -18,6 +19,7 @@ import org.apache.sshd.common.digest.BuiltinDigests;
  *
  * @param id OpenSSH's SHA-256 fingerprint of the key, in the URL-safe Base64 alphabet and without {@code SHA256:}
  * @param publicKey the key type and the key, as in {@code authorized_keys}
+ * @param grant has one scope
  * @param isDisabled whether a tablet recovery since the key's last update may have undone its change or deletion
  */
 public record SshKey(String id, String publicKey, Grant grant, boolean isDisabled) {
@@ -32,6 +34,10 @@ public record SshKey(String id, String publicKey, Grant grant, boolean isDisable
             throw new InvalidRequestException("an RSA public_key must have at least " + MIN_RSA_BITS + " bits");
         }
         return new SshKey(computeId(key), PublicKeyEntry.toString(key), grant, /* isDisabled= */ false);
+    }
+
+    public Scope getScope() {
+        return grant.scopes().getFirst();
     }
 
     static String computeId(PublicKey key) {

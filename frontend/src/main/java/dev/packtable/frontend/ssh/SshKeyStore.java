@@ -7,10 +7,15 @@ import com.google.protobuf.ByteString;
 import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.NameHistory;
 import dev.packtable.frontend.access.Permission;
+import dev.packtable.frontend.access.RefPatterns;
+import dev.packtable.frontend.access.Scope;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.RepositoryName;
+import dev.packtable.store.RepositoryNotFoundException;
+import dev.packtable.store.RepositoryStore;
 import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
@@ -25,7 +30,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -37,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SshKeyStore {
     private static final int FORMAT_VERSION = 1;
+    /** For a key with {@code refs}, which release 0.3.0 must not read. */
+    private static final int FORMAT_VERSION_WITH_REFS = 2;
+
     /** A key's partition is the first character of its ID, which spreads logins over the Raft groups. In key order. */
     private static final String PARTITION_CHARACTERS =
             "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
@@ -56,21 +64,26 @@ public final class SshKeyStore {
             List<String> repositories,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Long grantMicros) {}
+            Long grantMicros,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<String> refs) {}
 
     private record KeyCell(VersionedCell cell, long readVersion) {}
 
     private final MetadataTable table;
     private final NameHistory names;
+    private final RepositoryStore store;
 
-    public SshKeyStore(MetadataTable table, NameHistory names) {
+    public SshKeyStore(MetadataTable table, NameHistory names, RepositoryStore store) {
+        this.store = store;
         this.names = names;
         this.table = table;
     }
 
     /** Returns false, and changes nothing, if the key is already registered. */
     public boolean addKey(SshKey key) {
-        return writeKey(key, names.findIssueMicros(), null);
+        return findKey(key.id()).isEmpty() && writeKey(key, bindCurrentRepositories(key), null);
     }
 
     public Optional<SshKey> findKey(String id) {
@@ -85,12 +98,12 @@ public final class SshKeyStore {
      * Returns the changed key, which is enabled, or nothing if there is none. With {@code setsRepositories}, its exact names
      * match the repositories that have them now.
      */
-    public Optional<SshKey> updateGrant(String id, UnaryOperator<Grant> change, boolean setsRepositories) {
+    public Optional<SshKey> updateGrant(String id, Function<SshKey, Grant> change, boolean setsRepositories) {
         for (Optional<KeyCell> cell = readCell(id); cell.isPresent(); cell = readCell(id)) {
             SshKey oldKey = decodeKey(cell.get());
-            SshKey newKey = new SshKey(id, oldKey.publicKey(), change.apply(oldKey.grant()), /* isDisabled= */ false);
+            SshKey newKey = new SshKey(id, oldKey.publicKey(), change.apply(oldKey), /* isDisabled= */ false);
             Long grantMicros = setsRepositories
-                    ? names.findIssueMicros()
+                    ? bindCurrentRepositories(newKey)
                     : parseKey(cell.get().cell()).grantMicros();
             if (writeKey(newKey, grantMicros, cell.get())) {
                 return Optional.of(newKey);
@@ -122,6 +135,34 @@ public final class SshKeyStore {
                 .map(this::decodeKey);
     }
 
+    /**
+     * Returns a new issue time for {@code key}, with which its exact names match the repositories that have them now. That has no
+     * effect until the key is stored with this time.
+     */
+    private @Nullable Long bindCurrentRepositories(SshKey key) {
+        Long grantMicros = names.findIssueMicros();
+        if (grantMicros != null) {
+            Grant grant = bindNames(key.id(), key.grant(), grantMicros);
+            grant.listExactNames().stream()
+                    .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, name -> tryBindRepository(grant, name)))
+                    .forEach(_ -> {});
+        }
+        return grantMicros;
+    }
+
+    private boolean tryBindRepository(Grant grant, String name) {
+        try {
+            grant.bindRepository(store.open(new RepositoryName(name)));
+            return true;
+        } catch (RepositoryNotFoundException _) {
+            return false;
+        }
+    }
+
+    private Grant bindNames(String keyId, Grant grant, long grantMicros) {
+        return names.bindNames(grant, new NameHistory.Issuance(keyId, grantMicros));
+    }
+
     private List<KeyCell> readConcurrently(List<ByteString> partitions, RangeQuery query) {
         return partitions.stream()
                 .gather(Gatherers.mapConcurrent(partitions.size(), partition -> table.read(partition, List.of(query))))
@@ -143,8 +184,11 @@ public final class SshKeyStore {
 
     private boolean writeKey(SshKey key, @Nullable Long grantMicros, @Nullable KeyCell replaced) {
         // Release 0.2.0 can neither list nor delete such a key.
-        if (!key.grant().listNamePatterns().equals(key.grant().repositories()) && !table.isEnabled(ClusterVersion.V3)) {
+        if (key.getScope().hasIdPattern() && !table.isEnabled(ClusterVersion.V3)) {
             throw new InvalidRequestException("an SSH key can have an id:ID pattern only after finalize-upgrade");
+        }
+        if (key.getScope().refs().isLimited() && !table.isEnabled(ClusterVersion.V4)) {
+            throw new InvalidRequestException("an SSH key can have refs only after finalize-upgrade");
         }
         ByteString cellKey = ByteString.copyFromUtf8(key.id());
         List<Condition> conditions = new ArrayList<>();
@@ -165,13 +209,18 @@ public final class SshKeyStore {
     }
 
     private static ByteString encodeKey(SshKey key, @Nullable Long grantMicros) {
-        Grant grant = key.grant();
+        Scope scope = key.getScope();
         try (ByteString.Output value = ByteString.newOutput()) {
-            value.write(FORMAT_VERSION);
+            value.write(scope.refs().isLimited() ? FORMAT_VERSION_WITH_REFS : FORMAT_VERSION);
             Json.writeLine(
                     value,
                     new StoredKey(
-                            key.publicKey(), grant.subject(), grant.permission(), grant.repositories(), grantMicros));
+                            key.publicKey(),
+                            key.grant().subject(),
+                            scope.permission(),
+                            scope.repositories(),
+                            grantMicros,
+                            scope.refs().findPatterns()));
             // A restore sends the whole record, except its time, in one request.
             int timeBytes = grantMicros == null ? 0 : (",\"grant_micros\":" + grantMicros).length();
             if (value.size() - timeBytes > Json.MAX_DOCUMENT_BYTES) {
@@ -188,19 +237,20 @@ public final class SshKeyStore {
     private SshKey decodeKey(KeyCell keyCell) {
         VersionedCell cell = keyCell.cell();
         StoredKey stored = parseKey(cell);
+        String id = cell.key().toStringUtf8();
+        Scope scope = new Scope(stored.permission(), stored.repositories(), RefPatterns.parseOptional(stored.refs()));
         return new SshKey(
-                cell.key().toStringUtf8(),
+                id,
                 stored.publicKey(),
-                names.bindNames(
-                        new Grant(stored.subject(), stored.permission(), stored.repositories()),
-                        requireNonNullElse(stored.grantMicros(), 0L)),
+                bindNames(
+                        id, new Grant(stored.subject(), List.of(scope)), requireNonNullElse(stored.grantMicros(), 0L)),
                 MetadataTable.mayBeReverted(cell, keyCell.readVersion()));
     }
 
     private static StoredKey parseKey(VersionedCell cell) {
         try (InputStream value = cell.value().newInput()) {
             int formatVersion = value.read();
-            if (formatVersion != FORMAT_VERSION) {
+            if (formatVersion != FORMAT_VERSION && formatVersion != FORMAT_VERSION_WITH_REFS) {
                 throw new IOException("unsupported SSH key format version " + formatVersion);
             }
             return Json.parseDocument(value.readAllBytes(), StoredKey.class);

@@ -12,6 +12,7 @@ import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.MACSigner;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -29,11 +30,11 @@ final class AuthenticatorTest {
     private final Authenticator authenticator = new Authenticator(
             ADMIN_TOKEN,
             new TokenSigner(SIGNING_KEY),
-            new NameHistory(new InMemoryMetadataTable()),
+            new NameHistory(new InMemoryMetadataTable(), InstantSource.system()),
             new TransferFence(new InMemoryMetadataTable()));
 
     @ParameterizedTest
-    @ValueSource(strings = {"aud", "sub", "exp", "nbf", "iat", "permission", "repositories"})
+    @ValueSource(strings = {"aud", "sub", "exp", "nbf", "iat", "permission", "repositories", "refs", "grants"})
     void refusesClaimOfWrongType(String claim) throws Exception {
         // Multiplied by 1,000, the last number overflows to a time in the future.
         for (String value : List.of("null", "true", "{}", "[null]", "[1]", "\"\"", "1e300", "-9300000000000000")) {
