@@ -28,8 +28,9 @@
     <protobuf.version>4.36.2</protobuf.version>
     <slf4j.version>2.0.20</slf4j.version>
     <!-- Records carry bulk bytes as arrays to avoid copies, and such records are never compared. -->
-    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF</errorprone.options>
-    <!-- Most tests wait for processes and timers, so two JVMs keep two cores busy. -->
+    <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF</errorprone.options>
+    <errorprone.excludedPaths>.*/generated-sources/.*</errorprone.excludedPaths>
+    <!-- Most tests wait for processes and timers, so two JVMs keep two cores busy. bin/test starts more on more cores. -->
     <forkCount>2</forkCount>
     <test.jvm.options>-Xmx2g -XX:+UseSerialGC -XX:TieredStopAtLevel=1</test.jvm.options>
   </properties>
@@ -255,6 +256,8 @@
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
+              <!-- Affects only the tests with @Execution(CONCURRENT), which get a thread per core. -->
+              <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
             </systemPropertyVariables>
           </configuration>
         </plugin>
@@ -308,10 +311,52 @@
   </build>
 
   <profiles>
+    <!--
+      Maven tests a module only after the tests of its dependencies. To test all at once, bin/test compiles them and then
+      starts one Maven per module, with -Dtest.module=MODULE. That one only resolves class paths, and skips all work.
+    -->
+    <profile>
+      <id>precompiled</id>
+      <activation>
+        <property>
+          <name>test.module</name>
+        </property>
+      </activation>
+      <properties>
+        <protobuf.skip>true</protobuf.skip>
+        <mdep.skip>true</mdep.skip>
+        <maven.resources.skip>true</maven.resources.skip>
+        <maven.main.skip>true</maven.main.skip>
+        <maven.test.skip>true</maven.test.skip>
+      </properties>
+    </profile>
+    <!-- Runs the tests of MODULE all the same. Maven can activate a profile in one module only by a file. -->
+    <profile>
+      <id>selected</id>
+      <activation>
+        <file>
+          <exists>${basedir}/target/select-${test.module}</exists>
+        </file>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <skip>false</skip>
+              <failIfNoTests>true</failIfNoTests>
+              <redirectTestOutputToFile>true</redirectTestOutputToFile>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Error Prone on all code and NullAway on main sources. Every warning fails the build. -->
     <profile>
       <id>lint</id>
       <build>
+        <!-- Error Prone sees only the files that are compiled, and running tests use the other classes. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
@@ -340,7 +385,7 @@
                 <id>default-compile</id>
                 <configuration>
                   <compilerArgs combine.children="append">
-                    <arg>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.packtable -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:TreatGeneratedAsUnannotated=true</arg>
+                    <arg>${errorprone.options} -XepExcludedPaths:${errorprone.excludedPaths} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.packtable -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:TreatGeneratedAsUnannotated=true</arg>
                   </compilerArgs>
                 </configuration>
               </execution>
@@ -348,7 +393,7 @@
                 <id>default-testCompile</id>
                 <configuration>
                   <compilerArgs combine.children="append">
-                    <arg>${errorprone.options} -Xep:NullAway:OFF</arg>
+                    <arg>${errorprone.options} -XepExcludedPaths:${errorprone.excludedPaths} -Xep:NullAway:OFF</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

@@ -46,7 +46,17 @@
           <execution>
             <id>default-test</id>
             <configuration>
-              <excludedGroups>exclusive</excludedGroups>
+              <excludedGroups>long,exclusive</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- Surefire cannot order classes by duration, so the longest ones are a job of their own in bin/test. -->
+          <execution>
+            <id>long-test</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>long</groups>
             </configuration>
           </execution>
           <!-- On 2 cores, the chaos run exceeds its timeout beside the clusters of another test JVM. -->

@@ -21,6 +21,8 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +64,7 @@ class InterleavingTest {
     /** The request starts while a branch exists. The branch is then deleted, and the request ends during maintenance. */
     @ParameterizedTest
     @EnumSource
+    @Execution(ExecutionMode.CONCURRENT)
     void requestAtEachStepOfMaintenance(Request request) throws IOException {
         boolean hasMoreRequestSteps = true;
         for (int requestStep = 0; hasMoreRequestSteps; requestStep++) {

@@ -35,10 +35,12 @@ import org.eclipse.jgit.util.FileUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Restarts, failures and membership changes, on a cluster of its own. Each test starts with all nodes ready. */
+@Tag("long")
 class ClusterLifecycleTest {
     private static final String MAIN = ProtocolTestBase.MAIN;
 

@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.table.PortBlock;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The {@code demo}, {@code repository}, {@code verify} and {@code token} commands. */
+@Tag("long")
 class CommandTest {
+    /** The demo takes the first free ports from 7400. This block keeps two test runs from probing them at once. */
+    private static final int DEMO_LOCK_BASE_PORT = 21_900;
+
     private TestCluster cluster;
     private Frontend frontend;
     private GitClient source;
@@ -27,7 +33,9 @@ class CommandTest {
 
     @Test
     void demoPasses() {
-        assertThat(Packtable.execute("demo").expectSuccess()).contains("The demo passed");
+        try (var _ = PortBlock.reserveAt(DEMO_LOCK_BASE_PORT)) {
+            assertThat(Packtable.execute("demo").expectSuccess()).contains("The demo passed");
+        }
     }
 
     @Test

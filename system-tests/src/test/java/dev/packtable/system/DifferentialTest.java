@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * For a longer run, pass {@code -Ddifferential.firstSeed=N -Ddifferential.seedCount=M}. A failed seed leaves its
  * repositories and packet traces in its temporary directory.
  */
+@Tag("long")
 class DifferentialTest {
     private static final int ROUND_COUNT = 4;
     private static final int CLIENT_COUNT = 8;

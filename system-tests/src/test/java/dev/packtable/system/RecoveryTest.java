@@ -13,10 +13,12 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Loses two of three replicas permanently, and recovers from one that lacks acknowledged writes. Front ends stay up. */
+@Tag("long")
 class RecoveryTest {
     private static final String SURVIVOR = "storage-2";
 

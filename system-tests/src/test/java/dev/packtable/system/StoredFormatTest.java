@@ -13,12 +13,14 @@ import dev.packtable.table.PortBlock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Opens a cluster that {@code bin/create-format-fixture} stored in each format version. */
+@Tag("long")
 class StoredFormatTest {
     /** The fixture's tablet map holds the nodes' addresses. */
     private static final int BASE_PORT = 17_900;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,18 +30,21 @@ class RandomScheduleTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("getSeeds")
+    @Execution(ExecutionMode.CONCURRENT)
     void invariantsHold(long seed) {
         runSchedule(seed);
     }
 
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3, 4, 5})
+    @Execution(ExecutionMode.CONCURRENT)
     void invariantsHoldWhenPeersArePingedRoundRobin(long seed) {
         runSchedule(new SimulatedCluster(seed, 18, 36));
     }
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("getOverlappingFaultSeeds")
+    @Execution(ExecutionMode.CONCURRENT)
     void invariantsHoldWhenFaultsOverlapMoves(long seed) {
         SimulatedCluster cluster = new SimulatedCluster(seed, 3 + (int) (seed % 2));
         Workload workload = new Workload(cluster);
