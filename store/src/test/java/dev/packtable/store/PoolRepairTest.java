@@ -15,8 +15,8 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.layout.TestPack;
 import dev.packtable.store.pool.DanglingReferenceException;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.proto.EpochRecord;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RefDamage;
 import dev.packtable.store.refs.RefEntry;
@@ -49,7 +49,7 @@ class PoolRepairTest {
 
     enum ObjectState {
         LIVE,
-        CONDEMNED,
+        GC_CANDIDATE,
         DEAD
     }
 
@@ -155,7 +155,10 @@ class PoolRepairTest {
     void repairsPeeledNumberOfAnotherLiveObject() {
         int peeledNumber =
                 readState(FORK).getRefs().find(TAG).orElseThrow().record().getPeeledNumber();
-        RefDamage.replaceNumbers(readState(FORK), number -> number == peeledNumber ? baseNumbers.last() : number);
+        RefDamage.replaceNumbers(
+                fixture.createServices(),
+                readState(FORK),
+                number -> number == peeledNumber ? baseNumbers.last() : number);
 
         assertRepaired(fixture.runMaintenance(FORK, VERIFY), FORK);
         assertThat(readRefs(FORK)).isEqualTo(expectedRefs);
@@ -165,7 +168,9 @@ class PoolRepairTest {
     void repairsBitmapWhenAllRefsAreRight() {
         RoaringBitmap expected = readState(FORK).getReachable();
         RefDamage.replaceNumbers(
-                readState(FORK), number -> number == baseNumbers.first() ? UNPUBLISHED_NUMBER_OFFSET : number);
+                fixture.createServices(),
+                readState(FORK),
+                number -> number == baseNumbers.first() ? UNPUBLISHED_NUMBER_OFFSET : number);
 
         assertRepaired(fixture.runMaintenance(FORK, VERIFY), FORK);
         assertThat(readState(FORK).getReachable().toArray()).isEqualTo(expected.toArray());
@@ -357,7 +362,7 @@ class PoolRepairTest {
 
             assertRepaired(store.runMaintenance(UPSTREAM, Set.of(VERIFY), ProgressListener.NONE), FORK);
 
-            assertThat(RepositoryState.read(fixture.createPools(), forkId)).isEmpty();
+            assertThat(RepositoryState.read(fixture.createServices(), forkId)).isEmpty();
             assertThat(store.list("", "", 10)).map(Repository::getVersion).isEqualTo(versions);
         }
     }
@@ -375,7 +380,8 @@ class PoolRepairTest {
     private ObjectId pushCommitsAndDropTheirFile() throws IOException {
         ObjectId blob = history.createBlob("dropped");
         fixture.push(FORK, "refs/tags/blob", blob);
-        var blobSegment = readState(FORK).getPool().getManifest().getSegments().getLast();
+        var blobSegment =
+                readState(FORK).getLoader().getManifest().getSegments().getLast();
         ObjectId commit = history.createCommit(Map.of("directory/d", "dropped"), forkTip);
         fixture.push(FORK, MAIN, history.createCommit(Map.of("e", "child"), commit));
         fixture.push(FORK, "refs/tags/annotated", history.createTag(blob, OBJ_BLOB));
@@ -406,17 +412,20 @@ class PoolRepairTest {
     /** Gives the fork unpublished numbers for all but the base, and puts the objects that only it has in {@code state}. */
     private void damageFork(ObjectState state) {
         RefDamage.replaceNumbers(
-                readState(FORK), number -> baseNumbers.contains(number) ? number : number + UNPUBLISHED_NUMBER_OFFSET);
+                fixture.createServices(),
+                readState(FORK),
+                number -> baseNumbers.contains(number) ? number : number + UNPUBLISHED_NUMBER_OFFSET);
         RepositoryState fork = readState(FORK);
-        Pool pool = fork.getPool();
-        StoredValue numbers = pool.writeValue(Codecs.encodeBitmap(forkOnlyNumbers));
-        EpochRecord.Builder epoch = pool.getManifest().getEpoch().toBuilder();
+        ObjectLoader loader = fork.getLoader();
+        StoredValue numbers =
+                fixture.createServices().writeValue(loader.getSnapshot(), Codecs.encodeBitmap(forkOnlyNumbers));
+        ControlRecord.Builder control = loader.getManifest().getControl().toBuilder();
         switch (state) {
             case LIVE -> {}
-            case CONDEMNED -> epoch.setCondemned(numbers);
-            case DEAD -> epoch.setDead(numbers);
+            case GC_CANDIDATE -> control.setGcCandidates(numbers);
+            case DEAD -> control.setDead(numbers);
         }
-        assertThat(fork.startWrite().putEpoch(epoch).tryCommit()).isTrue();
+        assertThat(fork.startWrite().putControl(control).tryCommit()).isTrue();
     }
 
     /** The fork has no refs during the compaction, so that the pool is consistent and the objects are dropped. */
@@ -461,7 +470,7 @@ class PoolRepairTest {
     }
 
     private RepositoryState readState(RepositoryName name) {
-        return RepositoryState.read(fixture.createPools(), fixture.getMemberId(name))
+        return RepositoryState.read(fixture.createServices(), fixture.getMemberId(name))
                 .orElseThrow();
     }
 }

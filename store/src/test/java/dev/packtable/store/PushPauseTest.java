@@ -9,9 +9,9 @@ import static dev.packtable.store.StoreFixture.pushCommands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolTransaction;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.proto.LeaseRecord;
-import dev.packtable.store.refs.PushPause;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.table.Condition;
 import dev.packtable.table.VersionedCell;
@@ -58,17 +58,20 @@ class PushPauseTest {
     @Test
     void commitEndsOnlyItsOwnPause() {
         RepositoryState state = readState();
-        try (PushPause first = new PushPause();
-                PushPause second = new PushPause()) {
+        PoolTransaction.run(StoreFixture.RUNTIME, "the first write", first -> {
             startPause(first, state);
-            startPause(second, state);
-
-            assertThat(second.tryCommit(state.startWrite(), state)).isTrue();
-            assertThat(listPauseCells()).hasSize(1);
-
-            assertThat(first.tryCommit(state.startWrite(), state)).isTrue();
+            PoolTransaction.run(StoreFixture.RUNTIME, "the second write", second -> {
+                startPause(second, state);
+                assertThat(second.tryCommitPausingPushes(state.startWrite(), state.getId()))
+                        .isTrue();
+                assertThat(listPauseCells()).hasSize(1);
+                return true;
+            });
+            assertThat(first.tryCommitPausingPushes(state.startWrite(), state.getId()))
+                    .isTrue();
             assertThat(listPauseCells()).isEmpty();
-        }
+            return true;
+        });
     }
 
     @Test
@@ -80,9 +83,10 @@ class PushPauseTest {
                         .tryCommit())
                 .isTrue();
 
-        try (PushPause pause = new PushPause()) {
-            startPause(pause, state);
-        }
+        PoolTransaction.run(StoreFixture.RUNTIME, "the write", transaction -> {
+            startPause(transaction, state);
+            return true;
+        });
 
         assertThat(listPauseCells()).isEmpty();
     }
@@ -124,21 +128,22 @@ class PushPauseTest {
     }
 
     private RepositoryState readState() {
-        return RepositoryState.read(fixture.createPools(), fixture.getMemberId(UPSTREAM))
+        return RepositoryState.read(fixture.createServices(), fixture.getMemberId(UPSTREAM))
                 .orElseThrow();
     }
 
     private List<VersionedCell> listPauseCells() {
-        return fixture.createPools()
-                .getMetadata()
+        return fixture.createServices()
+                .metadata()
                 .read(fixture.getMemberId(UPSTREAM).pool(), PoolCell.LEASE.createQuery(PAUSE_KIND))
                 .listAll();
     }
 
-    private static void startPause(PushPause pause, RepositoryState state) {
+    private static void startPause(PoolTransaction transaction, RepositoryState state) {
         for (int i = 0; i < 3; i++) {
-            PoolWrite conflicting = state.startWrite().require(Condition.requireAbsent(PoolCell.EPOCH.getKey()));
-            assertThat(pause.tryCommit(conflicting, state)).isFalse();
+            PoolWrite conflicting = state.startWrite().require(Condition.requireAbsent(PoolCell.CONTROL.getKey()));
+            assertThat(transaction.tryCommitPausingPushes(conflicting, state.getId()))
+                    .isFalse();
         }
     }
 }

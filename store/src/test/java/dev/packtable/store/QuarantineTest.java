@@ -121,8 +121,8 @@ class QuarantineTest {
 
         try (RepositoryStore store = fixture.createHookedStore(() -> {
             if (isInProbe()) {
-                fixture.createPools()
-                        .getMetadata()
+                fixture.createServices()
+                        .metadata()
                         .write(pool, List.of(), List.of(Mutation.deleteRange(PoolCell.QUARANTINE.getRange())));
             }
         })) {
@@ -217,7 +217,7 @@ class QuarantineTest {
                 .containsExactly(UPDATED);
 
         TestMaintenance.collectIfDue(fixture, oldPool);
-        assertThat(fixture.createPools().read(oldPool)).isEmpty();
+        assertThat(fixture.createServices().readPool(oldPool)).isEmpty();
     }
 
     @Test
@@ -352,8 +352,8 @@ class QuarantineTest {
     }
 
     private List<VersionedCell> listQuarantineCells(PoolId pool) {
-        return fixture.createPools()
-                .getMetadata()
+        return fixture.createServices()
+                .metadata()
                 .read(pool, PoolCell.QUARANTINE.createQuery(), PoolCell.QUARANTINE_PROBE.createQuery())
                 .listAll();
     }

@@ -44,7 +44,7 @@ class RefLogTest {
             pushManyTags(prefix);
         }
         if (isArchived) {
-            readLog().archiveCells();
+            readLog().archiveCells(fixture.createServices());
         }
         Repository repository = fixture.store.open(UPSTREAM);
         List<Integer> reservations = new ArrayList<>();
@@ -62,14 +62,14 @@ class RefLogTest {
     @ValueSource(booleans = {false, true})
     void clearingFencesARunningArchiveAndKeepsCursorsValid(boolean isArchived) throws IOException {
         if (isArchived) {
-            readLog().archiveCells();
+            readLog().archiveCells(fixture.createServices());
         }
         pushManyTags("a");
         long cursor = listEntries(0).getLast().sequence();
         RefLog logBeforeClearing = readLog();
 
         fixture.store.open(UPSTREAM).clearRefLog();
-        logBeforeClearing.archiveCells();
+        logBeforeClearing.archiveCells(fixture.createServices());
         fixture.push(UPSTREAM, "refs/heads/topic", commit);
 
         assertThat(listEntries(0)).hasSize(1).isEqualTo(listEntries(cursor));
@@ -93,7 +93,7 @@ class RefLogTest {
     void verifyReportsALostPage() throws IOException {
         pushManyTags("a");
         Set<CellKey> keysBeforeArchive = Set.copyOf(fixture.chunks.getValues().keySet());
-        readLog().archiveCells();
+        readLog().archiveCells(fixture.createServices());
         assertThat(fixture.runMaintenance(UPSTREAM, MaintenanceTask.VERIFY).affectedRepositories())
                 .isEmpty();
 
@@ -120,6 +120,6 @@ class RefLogTest {
 
     private RefLog readLog() {
         MemberId id = fixture.getMemberId(UPSTREAM);
-        return RefLog.read(RepositoryState.read(fixture.createPools(), id).orElseThrow());
+        return RefLog.read(RepositoryState.read(fixture.createServices(), id).orElseThrow());
     }
 }

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.MemberId;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.table.UnavailableException;
@@ -98,7 +98,7 @@ class RefsTest {
     void automaticMaintenanceKeepsRefsLogAndObjects() throws IOException {
         Random random = new Random(1);
         List<String> expectedLog = new ArrayList<>(List.of(MAIN));
-        Pools pools = fixture.createPools();
+        StoreServices services = fixture.createServices();
         try (RepositoryStore store = fixture.createStore(fixture.tables, true, ObjectHasher.SHA_1)) {
             MemberId id = fixture.getMemberId(UPSTREAM);
             ObjectId tip = base;
@@ -110,12 +110,13 @@ class RefsTest {
                 assertThat(StoreFixture.pushPack(store.open(UPSTREAM), expectedLog.getLast(), tip, pack))
                         .isEqualTo(UPDATED);
                 if (i % 30 == 0) {
-                    RefLog.read(RepositoryState.read(pools, id).orElseThrow()).archiveCells();
+                    RefLog.read(RepositoryState.read(services, id).orElseThrow())
+                            .archiveCells(services);
                 }
             }
             Awaitility.await()
                     .until(() -> store.open(UPSTREAM).getPoolStatistics().segmentCount() < 64
-                            && RepositoryState.read(pools, id).orElseThrow().getOverlaySize() < 100);
+                            && RepositoryState.read(services, id).orElseThrow().getOverlaySize() < 100);
         }
         fixture.assertCloneIsExact(UPSTREAM);
         assertThat(fixture.store.open(UPSTREAM).listRefs("", "")).hasSize(151);

@@ -6,7 +6,7 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.StoreCaches;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.MemberId;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
@@ -74,9 +74,9 @@ public final class StoreFixture {
     }
 
     /** Returns a reader of the pools, with empty caches. */
-    public Pools createPools() {
+    public StoreServices createServices() {
         StoreRuntime runtime = new SystemRuntime(metrics);
-        return new Pools(
+        return StoreServices.create(
                 tables,
                 runtime,
                 StoreCaches.create(runtime, 16 << 20),

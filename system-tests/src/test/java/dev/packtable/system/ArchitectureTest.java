@@ -1,7 +1,9 @@
 package dev.packtable.system;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -10,8 +12,17 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.packtable.cli.support.Subprocess;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.PoolRead;
+import dev.packtable.store.pool.PoolSnapshot;
+import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.SystemRuntime;
+import dev.packtable.store.support.SharedCache;
+import java.lang.reflect.RecordComponent;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The dependency rules between modules. */
@@ -103,6 +114,21 @@ class ArchitectureTest {
                         access -> AMBIENT_ACCESS
                                 .matcher(access.getTarget().getFullName())
                                 .find()))
+                .check(CLASSES);
+    }
+
+    @Test
+    void storeServicesAreConstructorArguments() {
+        noMethods()
+                .that()
+                .areDeclaredInClassesThat(belongToAnyOf(
+                        PoolSnapshot.class, PoolRead.class, PoolWrite.class, ObjectLoader.class, RepositoryState.class))
+                .should()
+                .haveRawReturnType(belongToAnyOf(Stream.concat(
+                                Stream.of(StoreServices.class, SharedCache.class),
+                                Stream.of(StoreServices.class.getRecordComponents())
+                                        .map(RecordComponent::getType))
+                        .toArray(Class<?>[]::new)))
                 .check(CLASSES);
     }
 

@@ -54,6 +54,11 @@ public final class ChunkStore {
         writtenBytes = runtime.getMetrics().counter("packtable.chunk.written.bytes");
     }
 
+    /** Returns a reader of the same table that uses {@code caches}. */
+    public ChunkStore withCaches(StoreCaches caches) {
+        return new ChunkStore(table, caches.bulk(), caches.offHeap(), isReferenced, runtime);
+    }
+
     static ByteString computeId(byte[] chunk) {
         return UnsafeByteOperations.unsafeWrap(Codecs.createDigest("SHA-256").digest(chunk));
     }

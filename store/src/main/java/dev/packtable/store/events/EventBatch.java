@@ -6,6 +6,7 @@ import dev.packtable.store.MemoryPool;
 import dev.packtable.store.MemoryUse;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.proto.EventMark;
 import dev.packtable.store.proto.EventProgress;
 import dev.packtable.store.proto.EventRecord;
@@ -15,6 +16,7 @@ import dev.packtable.store.refs.EventMarks;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.SettingsChanges;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.MetadataTable;
 import java.time.Duration;
@@ -35,6 +37,9 @@ final class EventBatch {
 
     private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(10);
 
+    private final StoreRuntime runtime;
+    private final PoolMetadata metadata;
+
     private final EventProgress.Builder progress;
     private final long epochMillis;
     private final List<EventRecord> events = new ArrayList<>();
@@ -42,7 +47,9 @@ final class EventBatch {
     private int sizeBytes;
     private @Nullable RepositoryState stateWithChanges;
 
-    EventBatch(EventProgress progress, long epochMillis) {
+    EventBatch(StoreRuntime runtime, PoolMetadata metadata, EventProgress progress, long epochMillis) {
+        this.runtime = runtime;
+        this.metadata = metadata;
         this.progress = progress.toBuilder();
         this.epochMillis = epochMillis;
     }
@@ -76,7 +83,7 @@ final class EventBatch {
             progress.setSequence(firstSequence).clearUpdateCount();
         }
         long endSequence =
-                RefLog.toSequence(state, state.getPool().getManifest().getVersion());
+                RefLog.toSequence(state, state.getLoader().getManifest().getVersion());
         List<SettingsChangeRecord> changes = SettingsChanges.readChanges(state);
         stateWithChanges = changes.isEmpty() ? null : state;
         changes.stream()
@@ -95,8 +102,7 @@ final class EventBatch {
         if (!isFirstBatch && !publishedDigest.equals(progress.getSettingsDigest())) {
             addEvent(startEvent(Event.Type.UPDATE));
         }
-        try (MemoryPool.Reservation memory =
-                state.getPool().getRuntime().getMemory().createReservation(MemoryUse.INGEST)) {
+        try (MemoryPool.Reservation memory = runtime.getMemory().createReservation(MemoryUse.INGEST)) {
             RefLog.read(state)
                     .streamRecords(progress.getSequence(), storedBytes -> reserveRecords(memory, storedBytes))
                     .takeWhile(record -> !isFull() && record.getSequence() <= endSequence)
@@ -121,7 +127,7 @@ final class EventBatch {
     /** Must follow the write of this batch. */
     void removePublishedChanges() {
         if (stateWithChanges != null) {
-            SettingsChanges.removeChanges(stateWithChanges, progress.getSequence());
+            SettingsChanges.removeChanges(metadata, stateWithChanges, progress.getSequence());
         }
     }
 

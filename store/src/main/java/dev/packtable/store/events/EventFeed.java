@@ -7,7 +7,7 @@ import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.events.Outboxes.StoredMark;
 import dev.packtable.store.pool.MemberId;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.EventCursor;
 import dev.packtable.store.proto.EventMark;
 import dev.packtable.store.proto.EventRecord;
@@ -52,7 +52,7 @@ public final class EventFeed {
 
     /** Tells the feed of a change that may have committed without its mark. */
     public final class Notifier {
-        private final boolean isNeeded = !pools.getMetadata().writesEventMarks();
+        private final boolean isNeeded = !services.metadata().writesEventMarks();
 
         private Notifier() {}
 
@@ -85,16 +85,16 @@ public final class EventFeed {
 
     private final List<EventShard> shards;
     private final List<ReaderPosition> readerPositions;
-    private final Pools pools;
+    private final StoreServices services;
     private final Outboxes outboxes;
     private final EventPublisher publisher;
     private final StoreRuntime runtime;
 
-    public EventFeed(MetadataTable table, Pools pools, NameResolver names, StoreRuntime runtime) {
-        this.pools = pools;
+    public EventFeed(MetadataTable table, StoreServices services, NameResolver names, StoreRuntime runtime) {
+        this.services = services;
         this.runtime = runtime;
         outboxes = new Outboxes(table, runtime);
-        publisher = new EventPublisher(pools, names, outboxes);
+        publisher = new EventPublisher(services, names, outboxes);
         shards = IntStream.range(0, SHARD_COUNT)
                 .mapToObj(index -> new EventShard(table, index, RETAINED_BYTES_PER_SHARD, runtime))
                 .toList();

@@ -3,7 +3,7 @@ package dev.packtable.store.events;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.pool.MemberId;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.EventMark;
 import dev.packtable.store.proto.EventProgress;
 import dev.packtable.store.proto.EventSource;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * Compares a marked repository with its recorded progress, and appends the difference to its shard. Thread-safe. Any number
  * of processes can publish the same mark, since one conditional write adds the events and advances the progress.
  */
-record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outboxes) {
+record EventPublisher(StoreServices services, EventFeed.NameResolver names, Outboxes outboxes) {
     private static final Logger LOG = LoggerFactory.getLogger(EventPublisher.class);
 
     /**
@@ -56,7 +56,7 @@ record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outbox
             Predicate<EventBatch> isPaced) {
         EventSource source = mark.getSource();
         ByteString key = EventShard.getProgressKey(source);
-        Backoff backoff = new Backoff(pools.getRuntime(), "publishing the events of " + source.getName());
+        Backoff backoff = new Backoff(services.runtime(), "publishing the events of " + source.getName());
         while (true) {
             // The progress is read before the repository, so it is never ahead of it.
             Optional<VersionedCell> cell = shard.read(RangeQuery.ofKey(key)).findFirst(0);
@@ -85,7 +85,11 @@ record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outbox
     }
 
     private EventBatch collectEvents(EventProgress progress, EventMark mark) {
-        EventBatch batch = new EventBatch(progress, pools.getRuntime().getEpochMillis());
+        EventBatch batch = new EventBatch(
+                services.runtime(),
+                services.metadata(),
+                progress,
+                services.runtime().getEpochMillis());
         if (mark.getIsDeleted()) {
             batch.addDeletion(mark);
             return batch;
@@ -105,7 +109,7 @@ record EventPublisher(Pools pools, EventFeed.NameResolver names, Outboxes outbox
     }
 
     private Optional<RepositoryState> readMember(MemberId id) {
-        return RepositoryState.read(pools, id).filter(state -> !state.hasMoved());
+        return RepositoryState.read(services, id).filter(state -> !state.hasMoved());
     }
 
     private static boolean hasRestoredId(EventSource source) {

@@ -6,14 +6,11 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.InvalidRequestException;
-import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.Limits;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
-import dev.packtable.store.segment.GraphPage;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
 import it.unimi.dsi.fastutil.ints.Int2ObjectFunction;
@@ -28,9 +25,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -41,19 +36,19 @@ import org.roaringbitmap.RoaringBitmap;
  * large to store is completed from its parents.
  */
 public final class Graph {
-    private static final int PREFETCH_BATCH_SIZE = 64;
+    private static final int TIP_BATCH_SIZE = 64;
     private static final int SCAN_BATCH_SIZE = 1024;
 
-    private final Pool pool;
+    private final ObjectLoader loader;
     private final Int2ObjectFunction<GraphNode> unpublishedNodes;
 
-    public Graph(Pool pool) {
-        this(pool, Int2ObjectMaps.emptyMap());
+    public Graph(ObjectLoader loader) {
+        this(loader, Int2ObjectMaps.emptyMap());
     }
 
-    /** Extends the history of {@code pool} by the nodes of a push. */
-    public Graph(Pool pool, Int2ObjectFunction<GraphNode> unpublishedNodes) {
-        this.pool = pool;
+    /** Extends the history of {@code loader} by the nodes of a push. */
+    public Graph(ObjectLoader loader, Int2ObjectFunction<GraphNode> unpublishedNodes) {
+        this.loader = loader;
         this.unpublishedNodes = unpublishedNodes;
     }
 
@@ -62,45 +57,34 @@ public final class Graph {
     }
 
     public GraphNode getNode(int number) {
-        GraphNode node = findLoadedNode(number);
-        return node != null ? node : getNodes(IntList.of(number)).getFirst();
+        GraphNode node = unpublishedNodes.get(number);
+        return node != null
+                ? node
+                : loader.computeIfAbsent(
+                        new NodeKey(loader.getPoolId(), number),
+                        () -> loader.readNodes(IntList.of(number)).getFirst());
     }
 
     /** Returns the nodes of commits and tags in order, with one batch for those that are not cached. */
     public List<GraphNode> getNodes(IntList numbers) {
-        List<@Nullable GraphNode> loaded = new ArrayList<>(numbers.size());
-        IntList missing = new IntArrayList();
-        for (int i = 0; i < numbers.size(); i++) {
-            loaded.add(findLoadedNode(numbers.getInt(i)));
-            if (loaded.get(i) == null) {
-                missing.add(numbers.getInt(i));
-            }
-        }
-        List<GraphNode> read = missing.isEmpty() ? List.of() : readNodes(missing);
-        read.forEach(node -> pool.getCaches().derived().put(new NodeKey(pool.getId(), node.getNumber()), node));
-        Iterator<GraphNode> readNodes = read.iterator();
-        List<GraphNode> nodes = new ArrayList<>(numbers.size());
-        loaded.forEach(node -> nodes.add(node != null ? node : readNodes.next()));
-        return nodes;
-    }
-
-    private List<GraphNode> readNodes(IntList numbers) {
-        List<SegmentEntry> entries =
-                numbers.intStream().mapToObj(pool::getSegmentOrThrow).toList();
-        pool.loadSegments(entries);
-        List<List<ChunkAddress>> pages = IntStream.range(0, numbers.size())
-                .mapToObj(i -> pool.getSegment(entries.get(i)).getGraphPage(numbers.getInt(i)))
+        List<NodeKey> storedKeys = numbers.intStream()
+                .filter(number -> !unpublishedNodes.containsKey(number))
+                .mapToObj(number -> new NodeKey(loader.getPoolId(), number))
                 .toList();
-        List<byte[]> chunks =
-                pool.getChunks().readAll(pages.stream().flatMap(List::stream).toList());
-        List<GraphNode> nodes = new ArrayList<>(numbers.size());
-        int start = 0;
-        for (int i = 0; i < numbers.size(); i++) {
-            int end = start + pages.get(i).size();
-            nodes.add(GraphPage.parseNode(chunks.subList(start, end), numbers.getInt(i)));
-            start = end;
+        List<GraphNode> stored = storedKeys.isEmpty()
+                ? List.of()
+                : loader.computeAllIfAbsent(
+                        storedKeys,
+                        keys -> loader.readNodes(
+                                IntArrayList.toList(keys.stream().mapToInt(NodeKey::number))));
+        if (stored.size() == numbers.size()) {
+            return stored;
         }
-        return nodes;
+        Iterator<GraphNode> storedNodes = stored.iterator();
+        return numbers.intStream()
+                .mapToObj(number ->
+                        unpublishedNodes.containsKey(number) ? unpublishedNodes.get(number) : storedNodes.next())
+                .toList();
     }
 
     public RoaringBitmap computeReachable(Collection<NumberedObject> tips) {
@@ -114,7 +98,7 @@ public final class Graph {
         // A newer object has a higher number and often reaches the older tips, which then cost nothing.
         List<NumberedObject> sorted = new ArrayList<>(tips);
         sorted.sort(Comparator.comparingInt(tip -> -tip.number()));
-        for (int start = 0, end = 1; start < sorted.size(); start = end, end += PREFETCH_BATCH_SIZE) {
+        for (int start = 0, end = 1; start < sorted.size(); start = end, end += TIP_BATCH_SIZE) {
             IntList nodeNumbers = new IntArrayList();
             for (NumberedObject tip : sorted.subList(start, Math.min(end, sorted.size()))) {
                 if (closure.contains(tip.number())) {
@@ -123,19 +107,19 @@ public final class Graph {
                 if (tip.type() == OBJ_BLOB) {
                     closure.add(tip.number());
                 } else if (tip.type() == OBJ_TREE && !unpublishedNodes.containsKey(tip.number())) {
-                    closure.or(new TreeWalker(pool).getClosure(tip.number()));
+                    closure.or(new TreeWalker(loader).getClosure(tip.number()));
                 } else {
                     nodeNumbers.add(tip.number());
                 }
             }
             List<GraphNode> nodes = getNodes(nodeNumbers);
-            prefetchAncestors(closure, nodes);
+            loadAncestors(closure, nodes);
             nodes.forEach(node -> addReachable(closure, node));
         }
     }
 
     /** Loads the targets of tags in one batch and all skip chains in another, instead of two reads for each node. */
-    private void prefetchAncestors(RoaringBitmap closure, List<GraphNode> nodes) {
+    private void loadAncestors(RoaringBitmap closure, List<GraphNode> nodes) {
         if (nodes.size() > 1) {
             List<GraphNode> targets = getNodesOutside(
                     closure,
@@ -238,14 +222,9 @@ public final class Graph {
     public void forEachNode(RoaringBitmap numbers, Consumer<GraphNode> visitor) {
         IntList all = IntList.of(numbers.toArray());
         for (int start = 0; start < all.size(); start += SCAN_BATCH_SIZE) {
-            readNodes(all.subList(start, Math.min(all.size(), start + SCAN_BATCH_SIZE)))
+            loader.readNodes(all.subList(start, Math.min(all.size(), start + SCAN_BATCH_SIZE)))
                     .forEach(visitor);
         }
-    }
-
-    private @Nullable GraphNode findLoadedNode(int number) {
-        GraphNode node = unpublishedNodes.get(number);
-        return node != null ? node : pool.getCaches().derived().getIfPresent(new NodeKey(pool.getId(), number));
     }
 
     private record NodeKey(PoolId pool, int number) implements SharedCache.Key<GraphNode> {

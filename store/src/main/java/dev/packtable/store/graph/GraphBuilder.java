@@ -4,7 +4,8 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
@@ -24,6 +25,8 @@ import org.roaringbitmap.RoaringBitmap;
 public final class GraphBuilder {
     private static final int NOT_FOUND = -1;
 
+    private final StoreServices services;
+
     private final GraphNodeList nodes;
     private final ScratchIntMap indexesByNumber;
     private final RoaringBitmap storedNumbers = new RoaringBitmap();
@@ -35,13 +38,14 @@ public final class GraphBuilder {
     private long remainingSpanBytes;
 
     /** Omits the spans that exceed a total of {@code maxSpanBytes} or a chunk, if the cluster version allows that. */
-    public GraphBuilder(Pool pool, int maxNodeCount, long maxSpanBytes) {
-        runtime = pool.getRuntime();
-        canOmitSpans = pool.getMetadata().isEnabled(ClusterVersion.V3);
+    public GraphBuilder(StoreServices services, ObjectLoader loader, int maxNodeCount, long maxSpanBytes) {
+        this.services = services;
+        runtime = services.runtime();
+        canOmitSpans = services.metadata().isEnabled(ClusterVersion.V3);
         remainingSpanBytes = canOmitSpans ? maxSpanBytes : Long.MAX_VALUE;
-        nodes = new GraphNodeList(pool.getScratch(), maxNodeCount);
-        indexesByNumber = new ScratchIntMap(pool.getScratch(), maxNodeCount);
-        graph = new Graph(pool, getNodes());
+        nodes = new GraphNodeList(services.scratch(), maxNodeCount);
+        indexesByNumber = new ScratchIntMap(services.scratch(), maxNodeCount);
+        graph = new Graph(loader, getNodes());
     }
 
     /** Returns the pool's graph, extended by the added nodes. */

@@ -7,7 +7,7 @@ import dev.packtable.store.TreeEntry;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Codecs;
@@ -37,7 +37,7 @@ public final class GraphHistory implements History {
     /** What {@link #lastChanges} takes for each commit that a walk has passed. */
     private static final int MEMO_ENTRY_BYTES = 24;
 
-    private final Pool pool;
+    private final ObjectLoader loader;
     private final List<RepositoryState> members;
     private final HistoryReader reader;
 
@@ -48,11 +48,11 @@ public final class GraphHistory implements History {
     public GraphHistory(List<RepositoryState> members) {
         this.members = members;
         // Only the manifest that was read last lists the segments of every member's refs.
-        pool = members.stream()
-                .map(RepositoryState::getPool)
+        loader = members.stream()
+                .map(RepositoryState::getLoader)
                 .max(Comparator.comparingLong(read -> read.getManifest().getVersion()))
                 .orElseThrow();
-        reader = new HistoryReader(pool, members);
+        reader = new HistoryReader(loader, members);
     }
 
     @Override
@@ -120,11 +120,9 @@ public final class GraphHistory implements History {
     @Override
     public Map<String, ObjectId> findLastCommits(ObjectId tip, String directory, Map<String, TreeEntry> entries) {
         GraphNode commit = reader.getCommit(tip);
-        return pool.getCaches()
-                .derived()
-                .get(
-                        new LastCommitsKey(pool.getId(), commit.getNumber(), directory, Set.copyOf(entries.keySet())),
-                        () -> Map.copyOf(new LastCommitFinder(reader, directory, entries).findLastCommits(commit)));
+        return loader.computeIfAbsent(
+                new LastCommitsKey(loader.getPoolId(), commit.getNumber(), directory, Set.copyOf(entries.keySet())),
+                () -> Map.copyOf(new LastCommitFinder(reader, directory, entries).findLastCommits(commit)));
     }
 
     @Override
@@ -133,7 +131,7 @@ public final class GraphHistory implements History {
     }
 
     private Map<ObjectId, Integer> findByPrefix(AbbreviatedObjectId prefix, IntPredicate isIncluded) {
-        Map<ObjectId, NumberedObject> found = pool.getIndex().findByPrefix(pool.getId(), prefix, isIncluded);
+        Map<ObjectId, NumberedObject> found = loader.findNumbersByPrefix(prefix, isIncluded);
         members.stream()
                 .distinct()
                 .forEach(member -> found.putAll(member.getRemovedObjects().findMatching(id -> id.startsWith(prefix))));
@@ -164,7 +162,7 @@ public final class GraphHistory implements History {
         RoaringBitmap excluded = new RoaringBitmap();
         excludedTips.forEach(id -> reader.addReachable(excluded, reader.getCommit(id)));
         int tipNumber = reader.getCommit(tip).getNumber();
-        return pool.callRelocating(current -> {
+        return loader.callRelocating(current -> {
             RoaringBitmap included = new RoaringBitmap();
             List<GraphNode> boundary = new ArrayList<>();
             new Graph(current).walkCommits(RoaringBitmap.bitmapOf(tipNumber), commit -> {

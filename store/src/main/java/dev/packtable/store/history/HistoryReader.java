@@ -8,14 +8,11 @@ import dev.packtable.store.RequestMemory;
 import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchSpace;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +23,11 @@ import org.roaringbitmap.RoaringBitmap;
 final class HistoryReader {
     static final int NO_NUMBER = -1;
 
-    private final Pool pool;
+    private final ObjectLoader loader;
     private final List<RepositoryState> members;
 
-    HistoryReader(Pool pool, List<RepositoryState> members) {
-        this.pool = pool;
+    HistoryReader(ObjectLoader loader, List<RepositoryState> members) {
+        this.loader = loader;
         this.members = members;
     }
 
@@ -40,7 +37,7 @@ final class HistoryReader {
 
     GraphNode getCommit(int number) {
         RequestCancellation.checkCancelled();
-        return pool.callRelocating(current -> new Graph(current).getNode(number));
+        return new Graph(loader).getNode(number);
     }
 
     GraphNode getCommit(ObjectId id) {
@@ -54,12 +51,12 @@ final class HistoryReader {
     /** Returns the ID of a commit that the caller is about to look up again, which then reads no index. */
     ObjectId exportId(GraphNode commit) {
         ObjectId id = Codecs.decodeId(commit.getId());
-        pool.getIndex().addToCache(pool.getId(), id, new NumberedObject(commit.getNumber(), OBJ_COMMIT));
+        loader.cacheNumber(id, new NumberedObject(commit.getNumber(), OBJ_COMMIT));
         return id;
     }
 
     Map<ObjectId, NumberedObject> findObjects(Collection<ObjectId> ids) {
-        Map<ObjectId, NumberedObject> found = pool.getIndex().find(pool.getId(), ids, this::isReachable);
+        Map<ObjectId, NumberedObject> found = loader.findNumbers(ids, this::isReachable);
         members.stream()
                 .takeWhile(_ -> !found.keySet().containsAll(ids))
                 .forEach(member -> member.getRemovedObjects().completeLookup(ids, found));
@@ -71,34 +68,26 @@ final class HistoryReader {
      * local index of {@code neighbor}, another version, saves a round trip to the object index for each.
      */
     int resolveNumber(ObjectId id, int neighbor) {
-        if (neighbor != NO_NUMBER && !pool.getIndex().isCached(pool.getId(), id)) {
-            byte[] localIndex = pool.callRelocating(current ->
-                    current.getChunks().read(current.locate(neighbor).chunk().index()));
-            ObjectInfo.findByIdPrefix(localIndex, IntSet.of(ObjectInfo.getIdPrefix(id)))
-                    .filter(object -> isReachable(object.number()))
-                    .forEach(object -> pool.getIndex()
-                            .addToCache(pool.getId(), object.id(), new NumberedObject(object.number(), object.type())));
+        if (neighbor != NO_NUMBER) {
+            loader.callRelocating(current ->
+                    current.cacheNumbersNear(List.of(id), RoaringBitmap.bitmapOf(neighbor), this::isReachable));
         }
         NumberedObject object = findObjects(List.of(id)).get(id);
         if (object == null) {
-            throw pool.createIndexMissError(id);
+            throw loader.createIndexMissError(id);
         }
         return object.number();
     }
 
     /** Returns an empty cursor for {@link #NO_NUMBER}. */
     TreeCursor readTree(int number) {
-        return new TreeCursor(
-                number == NO_NUMBER
-                        ? new byte[0]
-                        : ScratchSpace.toArray(
-                                pool.callRelocating(current -> new PoolObjects(current).readContent(number))));
+        return new TreeCursor(number == NO_NUMBER ? new byte[0] : ScratchSpace.toArray(loader.readContent(number)));
     }
 
     /** Adds what {@code commit} reaches to {@code closure}. */
     void addReachable(RoaringBitmap closure, GraphNode commit) {
         long oldBytes = closure.getLongSizeInBytes();
-        pool.runRelocating(current -> new Graph(current).addReachable(closure, commit));
+        loader.runRelocating(current -> new Graph(current).addReachable(closure, commit));
         RequestMemory.reserveMemory(Math.max(0, closure.getLongSizeInBytes() - oldBytes));
     }
 

@@ -49,6 +49,11 @@ public final class ObjectIndex {
         keysRead = runtime.getMetrics().counter("packtable.object.index.keys.read");
     }
 
+    /** Returns a reader of the same table that uses {@code otherCache}. */
+    public ObjectIndex withCache(SharedCache otherCache) {
+        return new ObjectIndex(table, otherCache, runtime);
+    }
+
     /**
      * Returns the objects among {@code ids} that have a number for which {@code isValid} holds. A cached number is
      * subject to the same test, so it cannot be stale.

@@ -14,8 +14,7 @@ import dev.packtable.store.fsck.HeaderRules;
 import dev.packtable.store.fsck.TreeRules;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.ScratchSpace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -30,8 +29,8 @@ import org.roaringbitmap.RoaringBitmap;
  * have imported such an object with its defects. Serves one attempt of a push.
  */
 final class AdoptedObjectChecker {
-    private final Pool pool;
-    private final PoolObjects objects;
+    private final ObjectLoader loader;
+
     private final SpooledPack pack;
     private final PoolMatch match;
     private final PushedHistory history;
@@ -40,13 +39,14 @@ final class AdoptedObjectChecker {
     private final AtomicLong treeBytes = new AtomicLong();
     private volatile boolean hasDefectiveEntry;
 
-    AdoptedObjectChecker(Pool pool, SpooledPack pack, PoolMatch match, PushedHistory history, PushDefects defects) {
-        this.pool = pool;
+    AdoptedObjectChecker(
+            ObjectLoader loader, SpooledPack pack, PoolMatch match, PushedHistory history, PushDefects defects) {
+        this.loader = loader;
         this.pack = pack;
         this.match = match;
         this.history = history;
         this.defects = defects;
-        objects = new PoolObjects(pool);
+
         reservedEntries = new ReservedEntryChecker(
                 history.getReferences(), key -> pack.createReader().read(key));
     }
@@ -57,22 +57,22 @@ final class AdoptedObjectChecker {
         pack.forEachContent(
                 entry -> pack.getType(entry) == OBJ_TREE && adopted.contains(match.numbers()[entry]),
                 (content, _) -> scanTree(ScratchSpace.toArray(content)));
-        ContentReader reader = objects.createReader();
-        pool.filterByType(RoaringBitmap.andNot(adopted, match.duplicates()), type -> type != OBJ_BLOB).stream()
+        ContentReader reader = loader.createReader();
+        loader.filterByType(RoaringBitmap.andNot(adopted, match.duplicates()), type -> type != OBJ_BLOB).stream()
                 .boxed()
-                .gather(Gatherers.windowFixed(PoolObjects.MAX_PREFETCH_COUNT))
+                .gather(Gatherers.windowFixed(ObjectLoader.BATCH_SIZE))
                 .forEach(numbers -> checkStoredObjects(numbers, reader));
         if (hasDefectiveEntry) {
-            diffTrees(pool.filterGraphObjects(adopted));
+            diffTrees(loader.filterGraphObjects(adopted));
         }
         defects.refuseNewDefects();
     }
 
     private void checkStoredObjects(List<Integer> numbers, ContentReader reader) {
         RequestCancellation.checkCancelled();
-        objects.prefetch(numbers);
+        loader.loadObjects(numbers);
         for (int number : numbers) {
-            ObjectInfo info = objects.readInfo(number);
+            ObjectInfo info = loader.readInfo(number);
             byte[] content = reader.readBytes(number);
             Consumer<Defect> objectDefects = defects.forObject(info.type(), info.id());
             switch (info.type()) {
@@ -97,10 +97,10 @@ final class AdoptedObjectChecker {
 
     /** Reports the defective entries that no parent has. This takes index lookups for each tree, unlike the scan. */
     private void diffTrees(RoaringBitmap commitsAndTags) {
-        Graph graph = new Graph(pool);
+        Graph graph = new Graph(loader);
         TreeDiffer differ = history.createDiffer(new AtomicLong(Limits.getMaxComparedTreeBytes(treeBytes.get())));
         graph.forEachNode(commitsAndTags, node -> {
-            ObjectInfo root = objects.readInfo(node.getRoot());
+            ObjectInfo root = loader.readInfo(node.getRoot());
             if (root.type() == OBJ_TREE) {
                 RequestCancellation.checkCancelled();
                 var _ = differ.findIntroduced(

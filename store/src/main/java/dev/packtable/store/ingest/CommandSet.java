@@ -8,7 +8,6 @@ import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefResult;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.StaleSnapshotException;
-import dev.packtable.store.format.Limits;
 import dev.packtable.store.refs.RefNames;
 import dev.packtable.store.refs.RefSet;
 import dev.packtable.store.refs.RepositoryState;
@@ -81,7 +80,7 @@ final class CommandSet {
         rejectIf(
                 command -> command.isDelete() && command.name().equals(headTarget),
                 "deletion of the current branch prohibited");
-        long maxRefBytes = Limits.getMaxRefBytes(state.getPool().getRuntime().getHeapBytes());
+        long maxRefBytes = state.getMaxSnapshotBytes();
         if (state.getSnapshotBytes() + estimateCreatedBytes() > maxRefBytes) {
             rejectIf(RefCommand::isCreate, "the refs would exceed the limit of " + maxRefBytes + " bytes");
         }

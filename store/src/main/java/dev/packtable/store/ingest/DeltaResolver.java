@@ -14,7 +14,6 @@ import dev.packtable.store.fsck.HeaderRules;
 import dev.packtable.store.fsck.TreeRules;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.Threshold;
@@ -65,13 +64,10 @@ final class DeltaResolver {
     void resolveThin(RepositoryState state, Map<ObjectId, NumberedObject> basesById) {
         var bases = List.copyOf(basesById.entrySet());
         if (!isParallel() && !bases.isEmpty()) {
-            state.getPool().runRelocating(pool -> {
-                pool.prefetchRecentPushes(state.getReachable());
-                new PoolObjects(pool)
-                        .prefetch(bases.stream()
-                                .map(base -> base.getValue().number())
-                                .toList());
-            });
+            state.getLoader().runRelocating(loader -> loader.loadRecentSegments(state.getReachable()));
+            state.getLoader()
+                    .loadObjects(
+                            bases.stream().map(base -> base.getValue().number()).toList());
         }
         resolveFromRoots(bases.size(), (pending, i) -> {
             NumberedObject base = bases.get(i).getValue();

@@ -4,12 +4,13 @@ import static dev.packtable.store.format.DeltaSource.NO_BASE;
 
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.segment.DataChunkAddress;
@@ -32,8 +33,11 @@ import org.jspecify.annotations.Nullable;
 final class DuplicateChecker {
     private static final int BATCH_SIZE = 512;
 
-    private final Pool pool;
-    private final PoolObjects stored;
+    private final ChunkStore chunkStore;
+    private final ObjectHasher hasher;
+
+    private final ObjectLoader loader;
+
     private final SpooledPack pack;
     private final int[] numbers;
 
@@ -41,11 +45,12 @@ final class DuplicateChecker {
     private final Map<DataChunkAddress, CompletableFuture<Boolean>> confirmations =
             Collections.synchronizedMap(new IdentityHashMap<>());
 
-    DuplicateChecker(Pool pool, SpooledPack pack, int[] numbers) {
-        this.pool = pool;
+    DuplicateChecker(ChunkStore chunkStore, ObjectHasher hasher, ObjectLoader loader, SpooledPack pack, int[] numbers) {
+        this.chunkStore = chunkStore;
+        this.hasher = hasher;
+        this.loader = loader;
         this.pack = pack;
         this.numbers = numbers;
-        stored = new PoolObjects(pool);
     }
 
     static InvalidRequestException createCollisionError(ObjectId id) {
@@ -59,7 +64,7 @@ final class DuplicateChecker {
      */
     int[] findLinkable(int[] entries) {
         boolean[] isLinkable = new boolean[entries.length];
-        Parallel.forEachIndex(pool.getRuntime(), entries.length, BATCH_SIZE, () -> {
+        Parallel.forEachIndex(pack.getRuntime(), entries.length, BATCH_SIZE, () -> {
             Comparer comparer = new Comparer();
             return i -> isLinkable[i] = comparer.isLinkable(entries[i]);
         });
@@ -75,7 +80,7 @@ final class DuplicateChecker {
     /** Reads stored entries only from confirmed chunks, so a cached copy of a lost chunk is never trusted. Not thread-safe. */
     private final class Comparer implements DeltaSource {
         private final ContentReader pushedReader = pack.createReader();
-        private final ContentReader storedReader = new ContentReader(this, pool.getScratch());
+        private final ContentReader storedReader = new ContentReader(this, pack.getScratch());
         private final Set<DataChunkAddress> confirmedChunks = Collections.newSetFromMap(new IdentityHashMap<>());
 
         boolean isLinkable(int entry) {
@@ -93,7 +98,7 @@ final class DuplicateChecker {
                 Entry storedEntry = getEntry(numbers[entry]);
                 return storedEntry.baseKey() == (baseKey >= 0 ? numbers[baseKey] : SpooledPack.toNumber(baseKey))
                         && storedEntry.payload().equals(pushedEntry.payload())
-                        && (baseKey != NO_BASE || pool.locate(numbers[entry]).type() == pack.getType(entry));
+                        && (baseKey != NO_BASE || loader.locate(numbers[entry]).type() == pack.getType(entry));
             } catch (DataLossException e) {
                 return false;
             }
@@ -101,12 +106,12 @@ final class DuplicateChecker {
 
         boolean hasEqualContent(int entry) {
             try {
-                int storedType = pool.locate(numbers[entry]).type();
+                int storedType = loader.locate(numbers[entry]).type();
                 ByteBuffer storedContent = storedReader.read(numbers[entry]);
                 if (storedType == pack.getType(entry) && storedContent.equals(pushedReader.read(entry))) {
                     return true;
                 }
-                if (pool.getHasher().computeId(storedType, storedContent).equals(pack.getId(entry))) {
+                if (hasher.computeId(storedType, storedContent).equals(pack.getId(entry))) {
                     throw createCollisionError(pack.getId(entry));
                 }
                 return false;
@@ -117,12 +122,12 @@ final class DuplicateChecker {
 
         @Override
         public Entry getEntry(int number) {
-            ObjectLocation location = pool.locate(number);
+            ObjectLocation location = loader.locate(number);
             if (!confirmedChunks.contains(location.chunk())) {
                 confirmChunk(location.chunk(), number);
                 confirmedChunks.add(location.chunk());
             }
-            return stored.readEntry(location);
+            return loader.readEntry(location);
         }
 
         @Override
@@ -134,16 +139,16 @@ final class DuplicateChecker {
             CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
             CompletableFuture<Boolean> running = confirmations.putIfAbsent(chunk, confirmation);
             if (running != null) {
-                Tasks.getResult(pool.getRuntime(), running);
+                Tasks.getResult(pack.getRuntime(), running);
                 return;
             }
             try {
                 List<CellKey> keys = new ArrayList<>(chunk.listKeys());
                 if (chunk.data() instanceof ChunkAddress.Inline) {
                     keys.addAll(ChunkAddress.listKeys(ChunkAddress.listParts(
-                            pool.getSegmentOrThrow(number).record().getHeader())));
+                            loader.getSegmentOrThrow(number).record().getHeader())));
                 }
-                pool.getChunks().confirmDurable(keys);
+                chunkStore.confirmDurable(keys);
                 confirmation.complete(true);
             } catch (RuntimeException | Error e) {
                 confirmation.completeExceptionally(e);

@@ -11,7 +11,7 @@ import dev.packtable.store.layout.EntryEncoding;
 import dev.packtable.store.layout.ExpansionBudget;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.refs.RefEntry;
@@ -33,6 +33,8 @@ import org.roaringbitmap.RoaringBitmap;
 /** Numbers the new objects that the accepted tips of a push reach, and computes their graph data. Not thread-safe. */
 final class NumberedHistory {
 
+    private final StoreServices services;
+
     private final RepositoryState state;
     private final SpooledPack pack;
     private final PushedHistory history;
@@ -51,20 +53,27 @@ final class NumberedHistory {
      * @param allocator returns the first of a given count of consecutive numbers
      */
     static NumberedHistory compute(
+            StoreServices services,
             RepositoryState state,
             SpooledPack pack,
             PoolMatch match,
             PushedHistory history,
             List<ObjectId> tipIds,
             IntUnaryOperator allocator) {
-        NumberedHistory numbered = new NumberedHistory(state, pack, match, history, tipIds);
+        NumberedHistory numbered = new NumberedHistory(services, state, pack, match, history, tipIds);
         numbered.assignNumbers(allocator);
         numbered.order.forEach(numbered::addGraphNode);
         return numbered;
     }
 
     private NumberedHistory(
-            RepositoryState state, SpooledPack pack, PoolMatch match, PushedHistory history, List<ObjectId> tipIds) {
+            StoreServices services,
+            RepositoryState state,
+            SpooledPack pack,
+            PoolMatch match,
+            PushedHistory history,
+            List<ObjectId> tipIds) {
+        this.services = services;
         this.state = state;
         this.pack = pack;
         this.history = history;
@@ -77,7 +86,7 @@ final class NumberedHistory {
         order = history.sortParentsFirst(tips).stream()
                 .filter(node -> node.isConnected)
                 .toList();
-        graph = new GraphBuilder(state.getPool(), order.size(), ExpansionBudget.getMaxSpanBytes(pack));
+        graph = new GraphBuilder(services, state.getLoader(), order.size(), ExpansionBudget.getMaxSpanBytes(pack));
     }
 
     /** Returns the entries that are new to the pool, and so need index cells. */
@@ -126,7 +135,7 @@ final class NumberedHistory {
         }
         return peeled.equals(getObject(handle))
                 ? history.getReferences().getId(handle)
-                : new PoolObjects(state.getPool()).readInfo(peeled.number()).id();
+                : state.getLoader().readInfo(peeled.number()).id();
     }
 
     /** Returns what to store, or nothing if the pool has every object. */
@@ -151,7 +160,7 @@ final class NumberedHistory {
 
     private RoaringBitmap computeTipTree() {
         PushedNode tip = tips.length == 0 ? null : history.findNode(tips[0]);
-        boolean isImport = state.getPool().getManifest().getSegments().isEmpty()
+        boolean isImport = state.getLoader().getManifest().getSegments().isEmpty()
                 || pack.getRuntime().exceeds(Threshold.INCREMENTAL_PUSH_OBJECT_COUNT, numberedEntries.cardinality());
         // An attempt that assumes all objects to be new has no number for a resent one that its commits only inherit.
         return isImport && tip != null && tip.type == OBJ_COMMIT

@@ -3,7 +3,6 @@ package dev.packtable.store.ingest;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.support.MemoryBudget.Item;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -86,12 +85,12 @@ final class ObjectReferences {
     }
 
     /** Looks up outside trees and loads their chunks in batches, so that reading them does not wait for each in turn. */
-    void prefetchTrees(IntList externalHandles) {
+    void loadTrees(IntList externalHandles) {
         Map<ObjectId, NumberedObject> trees = snapshot.findReachable(
                 externalHandles.intStream().mapToObj(this::getId).toList());
         reachableObjects.putAll(trees);
-        new PoolObjects(snapshot.getPool())
-                .prefetchContent(
+        snapshot.getLoader()
+                .loadContents(
                         trees.values().stream().map(NumberedObject::number).toList());
     }
 

@@ -5,7 +5,7 @@ import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.maintenance.IndexRebuild;
-import dev.packtable.store.pack.ColdPoolPrefetch;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
 import java.io.IOException;
@@ -17,6 +17,7 @@ import org.eclipse.jgit.lib.ObjectId;
 
 /** Reads a client's pack into a spool, and resolves, hashes and checks its objects. Stores nothing. */
 record PackIngester(
+        StoreServices services,
         SpooledPack pack,
         ThinBases bases,
         long maxPackBytes,
@@ -34,21 +35,20 @@ record PackIngester(
         RepositoryState state = pack.getRuntime().getMonotonicNanos() - startNanos > MAX_STATE_AGE.toNanos()
                 ? refresher.apply(initialState)
                 : initialState;
-        if (IndexRebuild.isDue(state.getPool())) {
-            IndexRebuild.rebuildIndex(state.getPool());
+        if (IndexRebuild.isDue(services.index(), state.getLoader())) {
+            IndexRebuild.rebuildIndex(services, state.getLoader());
             state = refresher.apply(state);
         }
         defects.setState(state);
-        DeltaResolver resolver = new DeltaResolver(state.getPool().getHasher(), pack, deltas, defects, progress);
+        DeltaResolver resolver = new DeltaResolver(services.hasher(), pack, deltas, defects, progress);
         resolver.resolveSelfContained();
         // A thin pack's base must be reachable from this repository. Being in the pool is not enough.
         BaseLookup lookup = new Backoff(pack.getRuntime(), "the push")
                 .retryWhileStale(
                         state,
                         refresher,
-                        current -> new BaseLookup(
-                                current, new ColdPoolPrefetch(current).findReachable(deltas.listMissingBases())));
-        pack.setPool(lookup.state().getPool());
+                        current -> new BaseLookup(current, current.startTransfer(deltas.listMissingBases())));
+        pack.setPool(lookup.state().getLoader());
         defects.setState(lookup.state());
         bases.recordBases(lookup.state().getId().pool(), lookup.bases());
         resolver.resolveThin(lookup.state(), lookup.bases());

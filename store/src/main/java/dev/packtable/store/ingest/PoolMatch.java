@@ -2,7 +2,8 @@ package dev.packtable.store.ingest;
 
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.MemoryBudget.Item;
@@ -21,10 +22,10 @@ import org.roaringbitmap.RoaringBitmap;
 record PoolMatch(int[] numbers, BitSet newEntries, RoaringBitmap duplicates) {
 
     /** Returns whether the pack is small, and none of its objects is known to be in the pool. Reads nothing. */
-    static boolean isLikelyAllNew(Pool pool, SpooledPack pack) {
-        return !pool.getRuntime().exceeds(Threshold.OPTIMISTIC_PUSH_OBJECT_COUNT, pack.getEntryCount())
+    static boolean isLikelyAllNew(ObjectLoader loader, SpooledPack pack) {
+        return !pack.getRuntime().exceeds(Threshold.OPTIMISTIC_PUSH_OBJECT_COUNT, pack.getEntryCount())
                 && IntStream.range(0, pack.getEntryCount())
-                        .noneMatch(entry -> pool.getIndex().isCached(pool.getId(), pack.getId(entry)));
+                        .noneMatch(entry -> loader.isNumberCached(pack.getId(entry)));
     }
 
     static PoolMatch assumeAllNew(PackIndex packIndex) {
@@ -34,17 +35,17 @@ record PoolMatch(int[] numbers, BitSet newEntries, RoaringBitmap duplicates) {
     }
 
     /** Looks up every object, and checks each duplicate against its stored copy. */
-    static PoolMatch compute(Pool pool, PackIndex packIndex) {
+    static PoolMatch compute(StoreServices services, ObjectLoader loader, PackIndex packIndex) {
         PoolMatch allNew = assumeAllNew(packIndex);
         int[] numbers = allNew.numbers();
         BitSet newEntries = allNew.newEntries();
-        boolean isScanned = PoolScan.isCheaperThanLookups(pool, newEntries.cardinality())
-                && PoolScan.tryFindNumbers(pool, packIndex, numbers);
-        if (!isScanned && !pool.getManifest().getSegments().isEmpty()) {
+        boolean isScanned = PoolScan.isCheaperThanLookups(services.runtime(), loader, newEntries.cardinality())
+                && PoolScan.tryFindNumbers(services.runtime(), services.chunks(), loader, packIndex, numbers);
+        if (!isScanned && !loader.getManifest().getSegments().isEmpty()) {
             packIndex.forEachIdBatch(
                     newEntries,
-                    (entries, ids) -> pool.getIndex().readCells(pool.getId(), ids, (cell, i) -> {
-                        if (pool.isLive(cell.object().number())) {
+                    (entries, ids) -> services.index().readCells(loader.getPoolId(), ids, (cell, i) -> {
+                        if (loader.isLive(cell.object().number())) {
                             numbers[entries[i]] = cell.object().number();
                         }
                     }));
@@ -57,7 +58,8 @@ record PoolMatch(int[] numbers, BitSet newEntries, RoaringBitmap duplicates) {
         int[] matchedEntries = matched.stream().toArray();
         int[] linkedEntries = matchedEntries.length == 0
                 ? matchedEntries
-                : new DuplicateChecker(pool, packIndex.getPack(), numbers).findLinkable(matchedEntries);
+                : new DuplicateChecker(services.chunks(), services.hasher(), loader, packIndex.getPack(), numbers)
+                        .findLinkable(matchedEntries);
         Arrays.stream(linkedEntries).forEach(newEntries::clear);
         return new PoolMatch(
                 numbers, newEntries, Codecs.collectBitmap(matched.stream().map(entry -> numbers[entry])));

@@ -1,8 +1,10 @@
 package dev.packtable.store.ingest;
 
 import dev.packtable.store.chunk.ChunkAddress;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.chunk.ChunkStore;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.table.DataLossException;
@@ -21,30 +23,31 @@ final class PoolScan {
 
     private PoolScan() {}
 
-    static boolean isCheaperThanLookups(Pool pool, int packObjectCount) {
-        long poolObjectCount = pool.getManifest().getSegments().stream()
+    static boolean isCheaperThanLookups(StoreRuntime runtime, ObjectLoader loader, int packObjectCount) {
+        long poolObjectCount = loader.getManifest().getSegments().stream()
                 .mapToLong(segment -> segment.record().getObjectCount())
                 .sum();
-        return pool.getRuntime().exceeds(Threshold.INDEX_LOOKUP_OBJECT_COUNT, packObjectCount)
+        return runtime.exceeds(Threshold.INDEX_LOOKUP_OBJECT_COUNT, packObjectCount)
                 && poolObjectCount <= (long) MAX_POOL_OBJECTS_PER_PACK_OBJECT * packObjectCount;
     }
 
     /**
-     * Sets {@code numbers[entry]} for each entry that is live in {@code pool}. Returns false if a local index is lost,
+     * Sets {@code numbers[entry]} for each entry that is live in {@code loader}. Returns false if a local index is lost,
      * since the result may then lack entries.
      */
-    static boolean tryFindNumbers(Pool pool, PackIndex packIndex, int[] numbers) {
+    static boolean tryFindNumbers(
+            StoreRuntime runtime, ChunkStore chunkStore, ObjectLoader loader, PackIndex packIndex, int[] numbers) {
         try {
-            pool.loadSegments(pool.getManifest().getSegments());
-            RoaringBitmap live = pool.listLiveNumbers();
-            List<ChunkAddress> localIndexes = pool.getManifest().getSegments().stream()
-                    .flatMap(segment -> pool.getSegment(segment).listLocalIndexes().stream())
+            loader.loadSegments(loader.getManifest().getSegments());
+            RoaringBitmap live = loader.listLiveNumbers();
+            List<ChunkAddress> localIndexes = loader.getManifest().getSegments().stream()
+                    .flatMap(segment -> loader.getSegment(segment).listLocalIndexes().stream())
                     .toList();
             Parallel.forEachBatch(
-                    pool.getRuntime(),
+                    runtime,
                     localIndexes.size(),
                     CHUNK_BATCH_SIZE,
-                    (start, end) -> pool.getChunks().readOnce(localIndexes.subList(start, end)).stream()
+                    (start, end) -> chunkStore.readOnce(localIndexes.subList(start, end)).stream()
                             .flatMap(ObjectInfo::parseAll)
                             .forEach(object -> {
                                 int entry = packIndex.findEntry(object.id());

@@ -3,8 +3,9 @@ package dev.packtable.store.ingest;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.maintenance.IndexRebuild;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.refs.PushPause;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.PoolTransaction;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.StagedRefs;
 import dev.packtable.store.runtime.RarePath;
@@ -12,13 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to apply a parsed push to one snapshot. Only its {@link Retry} passes anything on to the next. */
 record PushAttempt(
+        StoreServices services,
         PushSnapshot snapshot,
         PackIndex packIndex,
         ThinBases bases,
         PushDefects defects,
         String subject,
         SegmentStager stager,
-        PushPause pause,
+        PoolTransaction transaction,
         ProgressListener listener) {
     private static final int MAX_CACHED_TIP_COUNT = 32;
 
@@ -53,18 +55,18 @@ record PushAttempt(
 
     private Result applyCommands(CommandSet commands, Retry retry) {
         RepositoryState state = snapshot.state();
-        Pool pool = snapshot.getPool();
+        ObjectLoader loader = snapshot.getLoader();
         commands.checkAgainst(state);
         cacheOldTips(commands);
         StagedPush earlier = retry.staged();
         if (earlier != null) {
             commands.rejectNonFastForwards(state, earlier.nonFastForwardRefs());
-            new SizeLimit(state, packIndex.getPack()).check(commands, earlier);
-            if (commands.getPending().equals(earlier.commands()) && earlier.isPublishable(pool)) {
-                pool.getRuntime().recordPath(RarePath.PUSH_REUSES_STAGED_WORK);
+            new SizeLimit(services, state, packIndex.getPack()).check(commands, earlier);
+            if (commands.getPending().equals(earlier.commands()) && earlier.isPublishable(loader)) {
+                services.runtime().recordPath(RarePath.PUSH_REUSES_STAGED_WORK);
                 return commit(commands, earlier, retry.refs());
             }
-            pool.getRuntime().recordPath(RarePath.PUSH_DISCARDS_STAGED_WORK);
+            services.runtime().recordPath(RarePath.PUSH_DISCARDS_STAGED_WORK);
         }
         if (!bases.tryBind(state)) {
             commands.rejectIf(_ -> true, "missing necessary objects");
@@ -76,11 +78,12 @@ record PushAttempt(
         boolean assumesAllNew = retry.isFirst()
                 && !hasOldTip(commands)
                 && !SizeLimit.isSet(state)
-                && PoolMatch.isLikelyAllNew(pool, packIndex.getPack());
-        PoolMatch match = assumesAllNew ? PoolMatch.assumeAllNew(packIndex) : PoolMatch.compute(pool, packIndex);
+                && PoolMatch.isLikelyAllNew(loader, packIndex.getPack());
+        PoolMatch match =
+                assumesAllNew ? PoolMatch.assumeAllNew(packIndex) : PoolMatch.compute(services, loader, packIndex);
         // Counts of new objects would tell the client which of its objects a sibling fork has.
-        ProgressListener progress = pool.getManifest().getSegments().isEmpty() ? listener : ProgressListener.NONE;
-        PushValidator validator = new PushValidator(snapshot, packIndex, match, commands);
+        ProgressListener progress = loader.getManifest().getSegments().isEmpty() ? listener : ProgressListener.NONE;
+        PushValidator validator = new PushValidator(services, snapshot, packIndex, match, commands);
         PushedHistory history = validator.computeHistory(defects, progress);
         // Git takes the empty tree to exist in every repository, so some clients never store or send it.
         if (validator.hasUnconnectedTip(history) && packIndex.tryAddEmptyTree()) {
@@ -91,18 +94,18 @@ record PushAttempt(
             return new Finished(new PushOutcome(commands.getResults(), null, false));
         }
         StagedPush staged = stager.stage(validated, progress);
-        return staged.segment().stream().anyMatch(segment -> segment.hasDuplicates(pool))
+        return staged.segment().stream().anyMatch(segment -> segment.hasDuplicates(loader))
                 ? Retry.fromStart(commands, /* isFirst= */ false)
                 : commit(commands, staged, null);
     }
 
     /** An old tip is usually a parent of the pushed commits, and its ref has its number. */
     private void cacheOldTips(CommandSet commands) {
-        Pool pool = snapshot.getPool();
+        ObjectLoader loader = snapshot.getLoader();
         commands.getPending().stream()
                 .limit(MAX_CACHED_TIP_COUNT)
                 .flatMap(command -> snapshot.state().getRefs().find(command.name()).stream())
-                .forEach(ref -> pool.getIndex().addToCache(pool.getId(), ref.getId(), ref.getTarget()));
+                .forEach(ref -> loader.cacheNumber(ref.getId(), ref.getTarget()));
     }
 
     /** A resent tip is a duplicate, and under a new number it would fail the fast-forward check. */
@@ -113,14 +116,14 @@ record PushAttempt(
 
     private Result commit(CommandSet commands, StagedPush staged, @Nullable StagedRefs earlierRefs) {
         // The push's own index write may be how this front end learns of a recovery.
-        if (IndexRebuild.isDue(snapshot.getPool())) {
-            IndexRebuild.rebuildIndex(snapshot.getPool());
+        if (IndexRebuild.isDue(services.index(), snapshot.getLoader())) {
+            IndexRebuild.rebuildIndex(services, snapshot.getLoader());
             return Retry.fromStart(commands, /* isFirst= */ false);
         }
-        PushCommitter committer = new PushCommitter(snapshot.state(), staged, subject);
+        PushCommitter committer = new PushCommitter(services, snapshot.state(), staged, subject);
         StagedRefs refs = committer.stageRefs(earlierRefs);
         commands.checkAccess();
-        return committer.tryCommit(refs, pause)
+        return committer.tryCommit(refs, transaction)
                 ? new Finished(new PushOutcome(commands.getResults(), snapshot.state(), staged.hasDroppedHistory()))
                 : new Retry(commands, /* isFirst= */ false, staged, refs);
     }

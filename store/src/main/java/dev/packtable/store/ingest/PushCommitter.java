@@ -4,11 +4,12 @@ import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.RepositorySettings;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolTransaction;
 import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RepositoryRecord;
-import dev.packtable.store.refs.PushPause;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RefOverlay;
 import dev.packtable.store.refs.RefTargetCheck;
@@ -23,27 +24,27 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Publishes a staged push on top of {@code state}: one conditional write for its segment, refs and ref log record. */
-record PushCommitter(RepositoryState state, StagedPush push, String subject) {
+record PushCommitter(StoreServices services, RepositoryState state, StagedPush push, String subject) {
     /**
      * Stores the refs as a layer, or returns null if the overlay can hold them. It reuses {@code earlierRefs} if it can, so
      * that frequent small pushes do not starve a push of many refs.
      */
     @Nullable
     StagedRefs stageRefs(@Nullable StagedRefs earlierRefs) {
-        if (RefOverlay.canHold(state.getPool().getRuntime(), push.updates())) {
+        if (RefOverlay.canHold(services.runtime(), push.updates())) {
             return null;
         }
         if (earlierRefs != null && earlierRefs.isApplicableTo(state, push.updates())) {
-            state.getPool().getRuntime().recordPath(RarePath.PUSH_REUSES_REF_LAYER);
+            services.runtime().recordPath(RarePath.PUSH_REUSES_REF_LAYER);
             return earlierRefs;
         }
-        return StagedRefs.write(state, push.updates(), push.getGraph(state.getPool()));
+        return StagedRefs.write(services, state, push.updates(), push.getGraph(state.getLoader()));
     }
 
     /** Returns false after a conflict. {@code refs} is the result of {@link #stageRefs}. */
-    boolean tryCommit(@Nullable StagedRefs refs, PushPause pause) {
-        Pool pool = state.getPool();
-        PoolWrite write = state.startWrite().rescue(() -> push.computeReachable(pool));
+    boolean tryCommit(@Nullable StagedRefs refs, PoolTransaction transaction) {
+        ObjectLoader loader = state.getLoader();
+        PoolWrite write = state.startWrite().excludeFromGc(() -> push.computeReachable(loader));
         if (refs == null) {
             push.updates().forEach(update -> RefOverlay.addCell(write, state, update));
         } else {
@@ -55,16 +56,16 @@ record PushCommitter(RepositoryState state, StagedPush push, String subject) {
         }
         chooseDefaultBranch(refs == null ? state.getRecord() : refs.record())
                 .ifPresent(changed -> SettingsChanges.addChange(write, state, changed));
-        RefLog.append(write, state, push.commands(), subject);
-        push.segment().ifPresent(segment -> segment.addTo(write, pool));
+        RefLog.append(services, write, state, push.commands(), subject);
+        push.segment().ifPresent(segment -> segment.addTo(write, loader));
         if (push.hasDroppedHistory()) {
             write.put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY);
         }
         checkPublishedRefs(refs);
-        if (!(refs == null ? write.tryCommit() : pause.tryCommit(write, state))) {
+        if (!(refs == null ? write.tryCommit() : transaction.tryCommitPausingPushes(write, state.getId()))) {
             return false;
         }
-        push.segment().ifPresent(segment -> segment.onPublished(pool));
+        push.segment().ifPresent(segment -> segment.onPublished(loader));
         return true;
     }
 
@@ -87,7 +88,7 @@ record PushCommitter(RepositoryState state, StagedPush push, String subject) {
 
     private void checkPublishedRefs(@Nullable StagedRefs refs) {
         RefTargetCheck.checkTargets(
-                state.getPool(),
+                state.getLoader(),
                 refs == null ? push.updates() : refs.updates(),
                 numbers ->
                         push.segment().map(segment -> segment.findIds(numbers)).orElseGet(Int2ObjectMaps::emptyMap));
@@ -97,7 +98,7 @@ record PushCommitter(RepositoryState state, StagedPush push, String subject) {
                     .map(StagedSegment::content)
                     .ifPresent(content -> content.storedEntries().stream()
                             .forEach(entry -> reachable.remove(content.numbers().get(entry))));
-            state.getPool().checkLive(reachable);
+            state.getLoader().checkLive(reachable);
         }
     }
 }

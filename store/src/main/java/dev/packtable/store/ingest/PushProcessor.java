@@ -3,19 +3,20 @@ package dev.packtable.store.ingest;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RequestCpu;
-import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.NumberAllocator;
-import dev.packtable.store.refs.PushPause;
+import dev.packtable.store.pool.PoolTransaction;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.MemoryBudget;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PushProcessor {
 
+    private final StoreServices services;
+
     private final StoreRuntime runtime;
     private final MemoryBudget memory;
     private final long maxPackBytes;
@@ -33,21 +36,28 @@ public final class PushProcessor {
 
     /** {@code refresher} reads the current state of a repository, which a detach may have moved to another pool. */
     public PushProcessor(
-            StoreRuntime runtime, MemoryBudget memory, long maxPackBytes, UnaryOperator<RepositoryState> refresher) {
+            StoreServices services,
+            StoreRuntime runtime,
+            MemoryBudget memory,
+            long maxPackBytes,
+            UnaryOperator<RepositoryState> refresher) {
         this(
+                services,
                 runtime,
                 memory,
                 maxPackBytes,
                 refresher,
-                new SegmentStager(new NumberAllocator(), /* isStoredPack= */ false));
+                new SegmentStager(services, new NumberAllocator(services), /* isStoredPack= */ false));
     }
 
     private PushProcessor(
+            StoreServices services,
             StoreRuntime runtime,
             MemoryBudget memory,
             long maxPackBytes,
             UnaryOperator<RepositoryState> refresher,
             SegmentStager stager) {
+        this.services = services;
         this.refresher = refresher;
         this.runtime = runtime;
         this.memory = memory;
@@ -58,11 +68,12 @@ public final class PushProcessor {
     /** Returns a processor of packs that were read from another pool, and so need no collision detection and may have any size or defect. */
     public PushProcessor forStoredPacks() {
         return new PushProcessor(
+                services,
                 runtime,
                 memory,
                 Long.MAX_VALUE,
                 RepositoryState::refresh,
-                new SegmentStager(stager.numbers(), /* isStoredPack= */ true));
+                new SegmentStager(services, stager.numbers(), /* isStoredPack= */ true));
     }
 
     /**
@@ -80,11 +91,11 @@ public final class PushProcessor {
         PackHeader header = input == null ? PackHeader.of(0) : PackHeader.read(input);
         PushDefects defects = new PushDefects(selectTolerance(request), state);
         ScopedValue.CallableOp<PushOutcome, IOException> task = () -> {
-            try (SpooledPack pack = new SpooledPack(state.getPool(), memory, header.objectCount())) {
+            try (SpooledPack pack = new SpooledPack(services, state.getLoader(), memory, header.objectCount())) {
                 ThinBases bases = new ThinBases(pack);
                 RepositoryState current = input == null
                         ? state
-                        : new PackIngester(pack, bases, maxPackBytes, defects, refresher, progress)
+                        : new PackIngester(services, pack, bases, maxPackBytes, defects, refresher, progress)
                                 .ingest(state, header, input);
                 PackIndex packIndex = PackIndex.build(pack);
                 bases.preferPackEntries(packIndex);
@@ -113,30 +124,37 @@ public final class PushProcessor {
             ThinBases bases,
             PushDefects defects,
             ProgressListener progress) {
-        PushSnapshot snapshot = firstSnapshot;
-        var retry = PushAttempt.Retry.fromStart(new CommandSet(request), /* isFirst= */ true);
-        Backoff backoff = new Backoff(runtime, "the push");
-        try (PushPause pause = new PushPause()) {
-            while (true) {
-                packIndex.getPack().setPool(snapshot.getPool());
-                defects.setState(snapshot.state());
-                switch (new PushAttempt(snapshot, packIndex, bases, defects, request.subject(), stager, pause, progress)
-                        .run(retry)) {
-                    case PushAttempt.Finished finished -> {
-                        defects.listWarnings().forEach(progress::onWarning);
-                        return finished.outcome();
-                    }
-                    case PushAttempt.Retry next -> retry = next;
-                }
-                backoff.awaitRetry();
-                PoolId previousPool = snapshot.getPool().getId();
-                snapshot = snapshot.refresh(refresher, request.policy());
-                if (!snapshot.getPool().getId().equals(previousPool)) {
-                    // The staged chunks and numbers belong to the pool that the repository has left.
-                    runtime.recordPath(RarePath.PUSH_FOLLOWS_DETACH);
-                    retry = PushAttempt.Retry.fromStart(retry.commands(), /* isFirst= */ false);
-                }
+        var lastSnapshot = new AtomicReference<>(firstSnapshot);
+        var retry = new AtomicReference<>(PushAttempt.Retry.fromStart(new CommandSet(request), /* isFirst= */ true));
+        return PoolTransaction.call(runtime, "the push", transaction -> {
+            PushSnapshot previous = lastSnapshot.get();
+            PushSnapshot snapshot = transaction.isRetry() ? previous.refresh(refresher, request.policy()) : previous;
+            lastSnapshot.set(snapshot);
+            if (!snapshot.getLoader().getPoolId().equals(previous.getLoader().getPoolId())) {
+                // The staged chunks and numbers belong to the pool that the repository has left.
+                runtime.recordPath(RarePath.PUSH_FOLLOWS_DETACH);
+                retry.set(PushAttempt.Retry.fromStart(retry.get().commands(), /* isFirst= */ false));
             }
-        }
+            packIndex.getPack().setPool(snapshot.getLoader());
+            defects.setState(snapshot.state());
+            switch (new PushAttempt(
+                            services,
+                            snapshot,
+                            packIndex,
+                            bases,
+                            defects,
+                            request.subject(),
+                            stager,
+                            transaction,
+                            progress)
+                    .run(retry.get())) {
+                case PushAttempt.Finished finished -> {
+                    defects.listWarnings().forEach(progress::onWarning);
+                    return Optional.of(finished.outcome());
+                }
+                case PushAttempt.Retry next -> retry.set(next);
+            }
+            return Optional.empty();
+        });
     }
 }

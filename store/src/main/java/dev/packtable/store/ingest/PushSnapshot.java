@@ -4,7 +4,7 @@ import dev.packtable.store.PushPolicy;
 import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.refs.RepositoryState;
 import java.util.Collection;
 import java.util.List;
@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param source another member, whose objects the push may rely on too
  */
 record PushSnapshot(RepositoryState state, @Nullable RepositoryState source) {
-    Pool getPool() {
-        return state.getPool();
+    ObjectLoader getLoader() {
+        return state.getLoader();
     }
 
     /** Returns whether the push may rely on an object without sending it. */
@@ -33,12 +33,8 @@ record PushSnapshot(RepositoryState state, @Nullable RepositoryState source) {
     Map<ObjectId, NumberedObject> findReachable(Collection<ObjectId> ids) {
         // In a repository that verify has yet to repair, a number can be reachable without being live.
 
-        return getPool()
-                .getIndex()
-                .find(
-                        getPool().getId(),
-                        ids,
-                        number -> isReachable(number) && getPool().isLive(number));
+        return getLoader()
+                .findNumbers(ids, number -> isReachable(number) && getLoader().isLive(number));
     }
 
     /** {@code refresher} reads one repository in whichever pool it is now, and throws if it has lost its name. */
@@ -46,10 +42,8 @@ record PushSnapshot(RepositoryState state, @Nullable RepositoryState source) {
         if (source == null) {
             return new PushSnapshot(refresher.apply(state), null);
         }
-        List<RepositoryState> members = RepositoryState.readAll(
-                getPool().getPools(),
-                getPool().getId(),
-                List.of(state.getId().member(), source.getId().member()));
+        List<RepositoryState> members =
+                state.readMembers(List.of(state.getId().member(), source.getId().member()));
         try {
             RepositoryState currentSource = source.selectCurrent(members);
             // The client may have been allowed to read the source only because it was public.

@@ -8,6 +8,7 @@ import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.NumberAllocator;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.RefSet;
 import dev.packtable.store.refs.RepositoryState;
 import java.util.List;
@@ -17,7 +18,8 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Decides which commands of a push are acceptable in one snapshot. Writes nothing. Not thread-safe. */
-record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match, CommandSet commands) {
+record PushValidator(
+        StoreServices services, PushSnapshot snapshot, PackIndex packIndex, PoolMatch match, CommandSet commands) {
     PushedHistory computeHistory(PushDefects defects, ProgressListener progress) {
         return PushedHistory.compute(snapshot, packIndex, match, defects, listTipIds(), progress);
     }
@@ -33,7 +35,7 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
     /** Rejects in {@code commands} what fails a check, and returns the history of the others. */
     ValidatedPush validate(PushedHistory history, PushDefects defects) {
         if (hasUnconnectedTip(history)) {
-            snapshot.getPool()
+            snapshot.getLoader()
                     .checkIndexCellsRetained(number ->
                             snapshot.isReachable(number) || match.duplicates().contains(number));
             commands.rejectIf(command -> isUnconnected(command, history), "missing necessary objects");
@@ -54,7 +56,7 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
                 packIndex.getSentEntries().stream()
                         .mapToLong(packIndex.getPack()::getObjectSize)
                         .summaryStatistics(),
-                () -> new QuarantineWriter(snapshot.state(), packIndex.getPack(), match.duplicates())
+                () -> new QuarantineWriter(services, snapshot.state(), packIndex.getPack(), match.duplicates())
                         .write(() -> computeReachable(history))));
         if (commands.hasRejections()) {
             // A creation can depend on a rejected deletion, for its name or its space.
@@ -75,7 +77,7 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
                 snapshot.state().getReachable());
         if (!adopted.isEmpty()) {
             adopted.and(computeReachable(history));
-            new AdoptedObjectChecker(snapshot.getPool(), packIndex.getPack(), match, history, defects)
+            new AdoptedObjectChecker(snapshot.getLoader(), packIndex.getPack(), match, history, defects)
                     .checkObjects(adopted);
         }
     }
@@ -83,7 +85,7 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
     /** Returns the objects of the pool that the new refs reach. */
     private RoaringBitmap computeReachable(PushedHistory history) {
         NumberedHistory numbered = numberProvisionally(history, listTipIds());
-        RoaringBitmap reachable = new Graph(snapshot.getPool(), numbered.getNodes())
+        RoaringBitmap reachable = new Graph(snapshot.getLoader(), numbered.getNodes())
                 .computeReachable(listTipIds().stream()
                         .map(id -> numbered.getObject(history.getTipHandle(id)))
                         .toList());
@@ -92,7 +94,7 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
 
     private void checkSizeLimit(PushedHistory history) {
         if (SizeLimit.isSet(snapshot.state()) && !listTipIds().isEmpty()) {
-            new SizeLimit(snapshot.state(), packIndex.getPack())
+            new SizeLimit(services, snapshot.state(), packIndex.getPack())
                     .check(commands, numberProvisionally(history, listTipIds()));
         }
     }
@@ -100,7 +102,13 @@ record PushValidator(PushSnapshot snapshot, PackIndex packIndex, PoolMatch match
     /** Provisional numbers keep a rejected push from using up those of the pool. */
     private NumberedHistory numberProvisionally(PushedHistory history, List<ObjectId> tipIds) {
         return NumberedHistory.compute(
-                snapshot.state(), packIndex.getPack(), match, history, tipIds, _ -> NumberAllocator.MAX_NUMBER);
+                services,
+                snapshot.state(),
+                packIndex.getPack(),
+                match,
+                history,
+                tipIds,
+                _ -> NumberAllocator.MAX_NUMBER);
     }
 
     private Set<String> findNonFastForwards(PushedHistory history) {

@@ -58,7 +58,7 @@ final class PushedHistory {
         this.match = match;
         pack = packIndex.getPack();
         references = new ObjectReferences(snapshot, packIndex);
-        graph = new Graph(snapshot.getPool());
+        graph = new Graph(snapshot.getLoader());
         remainingTreeBytes = new AtomicLong(Limits.getMaxComparedTreeBytes(IntStream.range(0, pack.getEntryCount())
                 .filter(entry -> pack.getType(entry) == OBJ_TREE)
                 .mapToLong(pack::getObjectSize)
@@ -173,7 +173,7 @@ final class PushedHistory {
         references.resolvePending();
         for (int handle : handles) {
             if (handle < 0 && references.findExternal(handle) == null) {
-                throw snapshot.getPool().createIndexMissError(references.getId(handle));
+                throw snapshot.getLoader().createIndexMissError(references.getId(handle));
             }
         }
         return handles;

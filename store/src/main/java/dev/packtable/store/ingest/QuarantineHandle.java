@@ -1,8 +1,9 @@
 package dev.packtable.store.ingest;
 
 import dev.packtable.store.PendingPush;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.pool.QuarantineProbe;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.StoreRuntime;
@@ -25,22 +26,25 @@ final class QuarantineHandle implements PendingPush.Quarantine {
     private static final Duration DELETION_RETRY_INTERVAL = Duration.ofMillis(500);
     private static final int MAX_DELETION_RETRY_COUNT = 20;
 
+    private final PoolMetadata metadata;
+
     private final RepositoryState state;
     private final QuarantineId id;
     private final boolean hasShortId;
     private final StoreRuntime runtime;
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
-    private QuarantineHandle(RepositoryState state, QuarantineId id) {
+    private QuarantineHandle(StoreRuntime runtime, PoolMetadata metadata, RepositoryState state, QuarantineId id) {
+        this.metadata = metadata;
         this.state = state;
         this.id = id;
-        hasShortId = !state.getPool().getMetadata().isEnabled(ClusterVersion.V3);
-        runtime = state.getPool().getRuntime();
+        hasShortId = !metadata.isEnabled(ClusterVersion.V3);
+        this.runtime = runtime;
     }
 
     /** The cell of {@code id} must have been written. */
-    static QuarantineHandle open(RepositoryState state, QuarantineId id) {
-        QuarantineHandle handle = new QuarantineHandle(state, id);
+    static QuarantineHandle open(StoreRuntime runtime, PoolMetadata metadata, RepositoryState state, QuarantineId id) {
+        QuarantineHandle handle = new QuarantineHandle(runtime, metadata, state, id);
         if (!handle.hasShortId) {
             handle.runtime.startIoTask(handle::confirmUntilClosed);
         }
@@ -68,7 +72,8 @@ final class QuarantineHandle implements PendingPush.Quarantine {
     }
 
     private void confirmUntilClosed() {
-        QuarantineProbe probe = new QuarantineProbe(state.getPool(), id.getKey());
+        QuarantineProbe probe =
+                new QuarantineProbe(metadata, runtime, state.getLoader().getPoolId(), id.getKey());
         long idleSinceNanos = runtime.getMonotonicNanos();
         while (!Tasks.awaitCompletion(
                 runtime, closed, QuarantineProbe.computePollInterval(runtime.getMonotonicNanos() - idleSinceNanos))) {
@@ -105,7 +110,7 @@ final class QuarantineHandle implements PendingPush.Quarantine {
             deletions.add(
                     Mutation.deleteRange(new KeyRange(kind.getKey(member), kind.getKey(member, abandonedMillis))));
         }
-        Pool pool = state.getPool();
-        pool.getMetadata().write(pool.getId(), List.of(), deletions);
+        ObjectLoader loader = state.getLoader();
+        metadata.write(loader.getPoolId(), List.of(), deletions);
     }
 }

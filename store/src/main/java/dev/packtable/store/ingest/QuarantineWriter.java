@@ -11,13 +11,14 @@ import dev.packtable.store.format.Payload;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolTransaction;
 import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.QuarantineRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.support.Codecs;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -33,7 +34,7 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param duplicates the objects of the pool that {@code pack} has too
  */
-record QuarantineWriter(RepositoryState state, SpooledPack pack, RoaringBitmap duplicates) {
+record QuarantineWriter(StoreServices services, RepositoryState state, SpooledPack pack, RoaringBitmap duplicates) {
     private static final int MAX_ENTRY_COUNT = 100_000;
     private static final int MAX_PAYLOAD_BYTES = 256 << 20;
 
@@ -57,16 +58,16 @@ record QuarantineWriter(RepositoryState state, SpooledPack pack, RoaringBitmap d
     }
 
     private Optional<PendingPush.Quarantine> writePack(RoaringBitmap reachable) {
-        Pool pool = state.getPool();
+        ObjectLoader loader = state.getLoader();
         ContentReader reader = pack.createReader();
         Map<Integer, DeltaSource.Entry> wholeEntries = new HashMap<>();
         long payloadBytes = 0;
         for (int i = 0; i < pack.getEntryCount(); i++) {
             // GC cannot keep a delta base that is dead already.
-            if (isThinDelta(i) && !pool.isLive(getBaseNumber(i))) {
+            if (isThinDelta(i) && !loader.isLive(getBaseNumber(i))) {
                 wholeEntries.put(
                         i,
-                        new DeltaSource.Entry(DeltaSource.NO_BASE, Payload.deflate(reader.read(i), pool.getScratch())));
+                        new DeltaSource.Entry(DeltaSource.NO_BASE, Payload.deflate(reader.read(i), pack.getScratch())));
             }
             payloadBytes += wholeEntries
                     .getOrDefault(i, pack.getEntry(i))
@@ -79,7 +80,7 @@ record QuarantineWriter(RepositoryState state, SpooledPack pack, RoaringBitmap d
         }
         QuarantineRecord.Builder record = QuarantineRecord.newBuilder()
                 .setBorrowed(Codecs.encodeBitmap(RoaringBitmap.andNot(reachable, duplicates)));
-        ByteBuffer payloads = pool.getScratch().allocate((int) payloadBytes);
+        ByteBuffer payloads = pack.getScratch().allocate((int) payloadBytes);
         for (int i = 0; i < pack.getEntryCount(); i++) {
             DeltaSource.Entry entry = wholeEntries.getOrDefault(i, pack.getEntry(i));
             record.addEntriesBuilder()
@@ -92,7 +93,7 @@ record QuarantineWriter(RepositoryState state, SpooledPack pack, RoaringBitmap d
                     .setLength(entry.payload().deflated().remaining());
             payloads.put(entry.payload().deflated().duplicate());
         }
-        ChunkWriter writer = pool.createChunkWriter();
+        ChunkWriter writer = services.createChunkWriter(loader.getSnapshot());
         StoredValue value = writer.writeValue(
                 record.setPayloads(writer.writeValue(UnsafeByteOperations.unsafeWrap(payloads.flip())))
                         .build()
@@ -101,10 +102,10 @@ record QuarantineWriter(RepositoryState state, SpooledPack pack, RoaringBitmap d
         return Optional.of(writeCell(value, reachable));
     }
 
-    /** Like a commit, this write either precedes the second mark of a GC or records a rescue. */
+    /** Like a commit, this write either precedes the second mark of a GC or records an exclusion. */
     private QuarantineHandle writeCell(StoredValue value, RoaringBitmap reachable) {
-        RepositoryState current = state;
-        for (Backoff backoff = new Backoff(pack.getRuntime(), "the push"); ; backoff.awaitRetry()) {
+        return PoolTransaction.call(pack.getRuntime(), "the push", transaction -> {
+            RepositoryState current = transaction.isRetry() ? refreshState(reachable) : state;
             QuarantineId id = new QuarantineId(
                     pack.getRuntime().getEpochMillis(),
                     pack.getRuntime().getRandom().nextLong(),
@@ -112,31 +113,36 @@ record QuarantineWriter(RepositoryState state, SpooledPack pack, RoaringBitmap d
                     state.getCreatedAs());
             PoolWrite write = current.startWrite()
                     .put(id.getKey(), value.toByteString())
-                    .rescue(() -> computeRequired(reachable));
-            if (current.getPool().getManifest().getEpoch().hasCondemned()) {
-                // If the push is rejected, the rescued objects need another GC.
+                    .excludeFromGc(() -> computeRequired(reachable));
+            if (current.getLoader().getManifest().getControl().hasGcCandidates()) {
+                // If the push is rejected, the excluded objects need another GC.
                 write.add(PoolCell.GARBAGE.createPut(ByteString.EMPTY));
             }
-            if (write.tryCommit()) {
-                return QuarantineHandle.open(state, id);
-            }
-            current = current.refresh();
-            RoaringBitmap removed = RoaringBitmap.andNot(
-                    current.getPool().getDead(), state.getPool().getDead());
-            if (!removed.isEmpty() && RoaringBitmap.intersects(removed, computeRequired(reachable))) {
-                throw new StaleSnapshotException("GC removed objects of the pool during the push");
-            }
+            return write.tryCommit()
+                    ? Optional.of(QuarantineHandle.open(pack.getRuntime(), services.metadata(), state, id))
+                    : Optional.empty();
+        });
+    }
+
+    /** Throws {@link StaleSnapshotException} if GC has removed an object that the quarantine needs. */
+    private RepositoryState refreshState(RoaringBitmap reachable) {
+        RepositoryState current = state.refresh();
+        RoaringBitmap removed = RoaringBitmap.andNot(
+                current.getLoader().getDead(), state.getLoader().getDead());
+        if (!removed.isEmpty() && RoaringBitmap.intersects(removed, computeRequired(reachable))) {
+            throw new StaleSnapshotException("GC removed objects of the pool during the push");
         }
+        return current;
     }
 
     /** Returns {@code reachable}, the live delta bases and all that those reach. */
     private RoaringBitmap computeRequired(RoaringBitmap reachable) {
         List<NumberedObject> bases = IntStream.range(0, pack.getEntryCount())
-                .filter(entry -> isThinDelta(entry) && state.getPool().isLive(getBaseNumber(entry)))
+                .filter(entry -> isThinDelta(entry) && state.getLoader().isLive(getBaseNumber(entry)))
                 .mapToObj(entry -> new NumberedObject(getBaseNumber(entry), pack.getType(entry)))
                 .toList();
         RoaringBitmap required = reachable.clone();
-        new Graph(state.getPool()).addReachable(required, bases);
+        new Graph(state.getLoader()).addReachable(required, bases);
         return required;
     }
 

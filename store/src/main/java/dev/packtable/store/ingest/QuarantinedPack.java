@@ -7,13 +7,16 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.PoolMetadata;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.QuarantineRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.RangeQuery;
 import dev.packtable.table.UnavailableException;
@@ -38,54 +41,57 @@ public final class QuarantinedPack implements DeltaSource {
     /** A callback that waits this long for one read has timed out. */
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
 
-    private final Pool pool;
+    private final ScratchSpace scratch;
+
+    private final ObjectLoader loader;
     private final Index index;
 
     private record Index(QuarantineRecord record, Map<ObjectId, Integer> entriesById, RoaringBitmap borrowed) {}
 
-    private QuarantinedPack(Pool pool, Index index) {
-        this.pool = pool;
+    private QuarantinedPack(ScratchSpace scratch, ObjectLoader loader, Index index) {
+        this.scratch = scratch;
+        this.loader = loader;
         this.index = index;
     }
 
     /** Returns nothing unless {@code text} names an open quarantine of this repository, in any pool that it has been in. */
-    public static Optional<QuarantinedPack> read(RepositoryState state, String text) {
+    public static Optional<QuarantinedPack> read(StoreServices services, RepositoryState state, String text) {
         QuarantineId id = QuarantineId.parse(text, state);
         if (!id.createdAs().equals(state.getCreatedAs())) {
             return Optional.empty();
         }
-        return state.getPool()
-                .getPools()
-                .read(id.member().pool(), RangeQuery.ofKey(id.getKey()))
+        return services.readPool(id.member().pool(), RangeQuery.ofKey(id.getKey()))
                 .flatMap(read -> read.cells()
                         .find(PoolCell.QUARANTINE, id.member().member(), id.epochMillis(), id.nonce())
                         // The owner of a short ID may be of a release that answers no probe.
-                        .filter(_ -> QuarantineId.isShortForm(text) || isConfirmed(read.pool(), id))
-                        .map(cell -> open(read.pool(), PoolCell.QUARANTINE.decode(cell))));
+                        .filter(_ -> QuarantineId.isShortForm(text)
+                                || isConfirmed(services.runtime(), services.metadata(), read.loader(), id))
+                        .map(cell -> open(services.scratch(), read.loader(), PoolCell.QUARANTINE.decode(cell))));
     }
 
-    private static boolean isConfirmed(Pool pool, QuarantineId id) {
-        return switch (SharedProbe.awaitResult(pool, id, CONFIRMATION_TIMEOUT)) {
+    private static boolean isConfirmed(
+            StoreRuntime runtime, PoolMetadata metadata, ObjectLoader loader, QuarantineId id) {
+        return switch (SharedProbe.awaitResult(runtime, metadata, loader, id, CONFIRMATION_TIMEOUT)) {
             case CONFIRMED -> true;
             case CLOSED -> false;
             case TIMED_OUT -> throw new UnavailableException("the front end of the push does not answer");
         };
     }
 
-    private static QuarantinedPack open(Pool pool, StoredValue value) {
+    private static QuarantinedPack open(ScratchSpace scratch, ObjectLoader loader, StoredValue value) {
         return new QuarantinedPack(
-                        pool, pool.getCaches().derived().get(new IndexKey(value), () -> readIndex(pool, value)))
+                        scratch, loader, loader.computeIfAbsent(new IndexKey(value), () -> readIndex(loader, value)))
                 .requireComplete();
     }
 
     /** Returns the pool of the borrowed objects. The repository may have left it. */
-    public Pool getPool() {
-        return pool;
+    public ObjectLoader getLoader() {
+        return loader;
     }
 
     /** GC keeps the borrowed objects only for a limited time, by its own clock. */
     private QuarantinedPack requireComplete() {
-        if (RoaringBitmap.intersects(pool.getDead(), index.borrowed())) {
+        if (RoaringBitmap.intersects(loader.getDead(), index.borrowed())) {
             throw createRemovalError();
         }
         return this;
@@ -97,12 +103,11 @@ public final class QuarantinedPack implements DeltaSource {
 
     /** Returns those of {@code ids} that the pushed refs reach in the pool, and that the pack does not have. */
     public Map<ObjectId, NumberedObject> findBorrowed(Collection<ObjectId> ids) {
-        return pool.getIndex()
-                .find(pool.getId(), ids, number -> index.borrowed().contains(number) && pool.isLive(number));
+        return loader.findNumbers(ids, number -> index.borrowed().contains(number) && loader.isLive(number));
     }
 
     public Optional<GitObject> findObject(ObjectId id) {
-        return Optional.ofNullable(index.entriesById().get(id)).map(entry -> new PushedObject(this, entry));
+        return Optional.ofNullable(index.entriesById().get(id)).map(entry -> new PushedObject(scratch, this, entry));
     }
 
     @Override
@@ -110,11 +115,11 @@ public final class QuarantinedPack implements DeltaSource {
         QuarantineRecord.Entry entry = index.record().getEntries(key);
         List<ChunkAddress> parts = ChunkAddress.listParts(index.record().getPayloads());
         int partBytes = parts.getFirst().size();
-        ByteBuffer deflated = pool.getScratch().allocate(entry.getLength());
+        ByteBuffer deflated = scratch.allocate(entry.getLength());
         for (int offset = entry.getOffset();
                 deflated.hasRemaining();
                 offset = entry.getOffset() + deflated.position()) {
-            byte[] chunk = pool.getChunks().read(parts.get(offset / partBytes));
+            byte[] chunk = loader.readChunk(parts.get(offset / partBytes));
             int start = offset % partBytes;
             deflated.put(chunk, start, Math.min(deflated.remaining(), chunk.length - start));
         }
@@ -127,15 +132,14 @@ public final class QuarantinedPack implements DeltaSource {
             return null;
         }
         // The push chose this delta base in an older snapshot of the pool.
-        if (!pool.isStored(SpooledPack.toNumber(key))) {
+        if (!loader.isStored(SpooledPack.toNumber(key))) {
             throw createRemovalError();
         }
-        return pool.callRelocating(current -> new PoolObjects(current).readContent(SpooledPack.toNumber(key)));
+        return loader.readContent(SpooledPack.toNumber(key));
     }
 
-    private static Index readIndex(Pool pool, StoredValue value) {
-        QuarantineRecord record =
-                Codecs.parseRecord(QuarantineRecord.parser(), pool.getChunks().readValue(value));
+    private static Index readIndex(ObjectLoader loader, StoredValue value) {
+        QuarantineRecord record = Codecs.parseRecord(QuarantineRecord.parser(), loader.readValue(value));
         Map<ObjectId, Integer> entriesById = new HashMap<>();
         for (int i = 0; i < record.getEntriesCount(); i++) {
             entriesById.putIfAbsent(Codecs.decodeId(record.getEntries(i).getId()), i);
@@ -143,7 +147,7 @@ public final class QuarantinedPack implements DeltaSource {
         return new Index(record, entriesById, Codecs.decodeBitmap(record.getBorrowed()));
     }
 
-    private record PushedObject(QuarantinedPack pack, int entry) implements GitObject {
+    private record PushedObject(ScratchSpace scratch, QuarantinedPack pack, int entry) implements GitObject {
         @Override
         public int getType() {
             return pack.index.record().getEntries(entry).getType();
@@ -157,7 +161,7 @@ public final class QuarantinedPack implements DeltaSource {
         @Override
         public InputStream openStream() {
             return new ByteBufferInputStream(
-                    new ContentReader(pack, pack.pool.getScratch()).read(entry).duplicate());
+                    new ContentReader(pack, scratch).read(entry).duplicate());
         }
     }
 

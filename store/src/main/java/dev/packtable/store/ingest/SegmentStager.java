@@ -4,11 +4,13 @@ import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.CollisionDetector;
 import dev.packtable.store.index.IndexCell;
+import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.layout.SegmentBuilder;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.pool.NumberAllocator;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.Tasks;
@@ -19,16 +21,17 @@ import java.util.concurrent.CompletableFuture;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Numbers the new objects of a validated push, and stores their chunks and index cells. */
-record SegmentStager(NumberAllocator numbers, boolean isStoredPack) {
+record SegmentStager(StoreServices services, NumberAllocator numbers, boolean isStoredPack) {
     StagedPush stage(ValidatedPush push, ProgressListener progress) {
-        Pool pool = push.snapshot().getPool();
+        ObjectLoader loader = push.snapshot().getLoader();
         NumberedHistory history = NumberedHistory.compute(
+                services,
                 push.snapshot().state(),
                 push.packIndex().getPack(),
                 push.match(),
                 push.history(),
                 push.tipIds(),
-                count -> numbers.allocate(pool, count));
+                count -> numbers.allocate(loader.getPoolId(), count));
         List<RefEntry> updates = push.commands().stream()
                 .map(command -> command.isDelete()
                         ? RefEntry.ofDeletion(command.name())
@@ -45,26 +48,27 @@ record SegmentStager(NumberAllocator numbers, boolean isStoredPack) {
 
     private StagedSegment writeSegment(
             ValidatedPush push, NumberedHistory history, SegmentContent content, ProgressListener progress) {
-        Pool pool = push.snapshot().getPool();
-        WriteId writeId = pool.createWriteId();
+        ObjectLoader loader = push.snapshot().getLoader();
+        WriteId writeId =
+                loader.getSnapshot().createWriteId(content.pack().getRuntime().getRandom());
         Map<WriteId, RoaringBitmap> competitors = new HashMap<>();
         var stored = new CompletableFuture<SegmentBuilder.Result>();
-        Runnable segmentWrite = () -> stored.complete(
-                SegmentBuilder.writeSegment(pool, pool.getChunks().createWriter(writeId), content, progress));
-        Runnable indexWrite = () -> writeIndexCells(push, writeId, history, competitors);
+        Runnable segmentWrite = () -> stored.complete(SegmentBuilder.writeSegment(
+                services.metadata(), loader, services.chunks().createWriter(writeId), content, progress));
+        Runnable indexWrite = () -> writeIndexCells(services.index(), push, writeId, history, competitors);
         Runnable collisionCheck = isStoredPack ? () -> {} : () -> checkForCollisionAttacks(content);
         if (StagedSegment.isSmall(content)) {
-            Parallel.runAll(pool.getRuntime(), segmentWrite, () -> {
+            Parallel.runAll(content.pack().getRuntime(), segmentWrite, () -> {
                 collisionCheck.run();
                 indexWrite.run();
             });
         } else {
             Tasks.runBoth(
-                    pool.getRuntime(),
+                    content.pack().getRuntime(),
                     indexWrite,
-                    () -> Tasks.runBoth(pool.getRuntime(), segmentWrite, collisionCheck));
+                    () -> Tasks.runBoth(content.pack().getRuntime(), segmentWrite, collisionCheck));
         }
-        return new StagedSegment(writeId, content, stored.resultNow(), competitors);
+        return new StagedSegment(services.metadata(), writeId, content, stored.resultNow(), competitors);
     }
 
     /** Duplicates need no such check, since they are equal to objects that have passed it. */
@@ -76,10 +80,13 @@ record SegmentStager(NumberAllocator numbers, boolean isStoredPack) {
     }
 
     private static void writeIndexCells(
-            ValidatedPush push, WriteId writeId, NumberedHistory history, Map<WriteId, RoaringBitmap> competitors) {
+            ObjectIndex objectIndex,
+            ValidatedPush push,
+            WriteId writeId,
+            NumberedHistory history,
+            Map<WriteId, RoaringBitmap> competitors) {
         push.packIndex().forEachIdBatch(history.getNumberedEntries(), (entries, ids) -> {
-            List<IndexCell> otherCells =
-                    push.snapshot().getPool().getIndex().writeCells(writeId, ids, i -> history.getObject(entries[i]));
+            List<IndexCell> otherCells = objectIndex.writeCells(writeId, ids, i -> history.getObject(entries[i]));
             synchronized (competitors) {
                 for (IndexCell cell : otherCells) {
                     competitors

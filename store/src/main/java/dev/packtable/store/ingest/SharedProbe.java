@@ -1,6 +1,7 @@
 package dev.packtable.store.ingest;
 
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.pool.QuarantineProbe;
 import dev.packtable.store.runtime.Mutex;
 import dev.packtable.store.runtime.StoreRuntime;
@@ -22,15 +23,14 @@ final class SharedProbe {
     }
 
     /** Requires a long {@code id}, which proves the cluster version even if this process has yet to learn it. */
-    static QuarantineProbe.Result awaitResult(Pool pool, QuarantineId id, Duration timeout) {
-        return pool.getCaches()
-                .derived()
-                .get(new Key(id), () -> new SharedProbe(pool.getRuntime()))
-                .awaitResult(new QuarantineProbe(pool, id.getKey()), timeout);
+    static QuarantineProbe.Result awaitResult(
+            StoreRuntime runtime, PoolMetadata metadata, ObjectLoader loader, QuarantineId id, Duration timeout) {
+        return loader.computeIfAbsent(new Key(id), () -> new SharedProbe(runtime))
+                .awaitResult(new QuarantineProbe(metadata, runtime, loader.getPoolId(), id.getKey()), timeout);
     }
 
     private QuarantineProbe.Result awaitResult(QuarantineProbe probe, Duration timeout) {
-        StoreRuntime runtime = probe.pool().getRuntime();
+        StoreRuntime runtime = probe.runtime();
         long startNanos = runtime.getMonotonicNanos();
         long earlierProbeCount = startedProbeCount.get();
         return mutex.callLocked(() -> {

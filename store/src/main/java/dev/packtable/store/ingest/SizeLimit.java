@@ -2,6 +2,7 @@ package dev.packtable.store.ingest;
 
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.layout.SpooledPack;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositorySize;
 import dev.packtable.store.refs.RepositoryState;
@@ -10,18 +11,18 @@ import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Checks a push against its repository's {@code max_size_bytes}. */
-record SizeLimit(RepositoryState state, SpooledPack pack) {
+record SizeLimit(StoreServices services, RepositoryState state, SpooledPack pack) {
     static boolean isSet(RepositoryState state) {
         return state.getRecord().getMaxSizeBytes() > 0;
     }
 
     /** Checks work that was staged for an earlier state. */
     void check(CommandSet commands, StagedPush push) {
-        if (isSet(state) && push.isPublishable(state.getPool())) {
+        if (isSet(state) && push.isPublishable(state.getLoader())) {
             check(
                     commands,
                     push.updates(),
-                    push.getGraph(state.getPool()),
+                    push.getGraph(state.getLoader()),
                     push.segment().map(segment -> segment.content().numbers()).orElse(IntBuffer.allocate(0)));
         }
     }
@@ -32,12 +33,12 @@ record SizeLimit(RepositoryState state, SpooledPack pack) {
                         ? RefEntry.ofDeletion(command.name())
                         : new RefEntry(command.name(), history.createRefRecord(command.newId())))
                 .toList();
-        check(commands, updates, new Graph(state.getPool(), history.getNodes()), history.getNumbers());
+        check(commands, updates, new Graph(state.getLoader(), history.getNodes()), history.getNumbers());
     }
 
     /** A push that adds no more than it frees is allowed even above the limit. {@code numbers} is by entry. */
     private void check(CommandSet commands, List<RefEntry> updates, Graph graph, IntBuffer numbers) {
-        RepositorySize sizes = new RepositorySize(state);
+        RepositorySize sizes = new RepositorySize(services, state);
         RoaringBitmap reachable = state.computeReachable(updates, graph);
         RoaringBitmap added = RoaringBitmap.andNot(reachable, state.getReachable());
         long growthBytes = -sizes.sumSizes(RoaringBitmap.andNot(state.getReachable(), reachable));

@@ -3,7 +3,7 @@ package dev.packtable.store.ingest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.DanglingReferenceException;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.refs.RefEntry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectFunction;
@@ -28,13 +28,13 @@ record StagedPush(
         Int2ObjectFunction<GraphNode> nodes,
         RoaringBitmap superseded,
         Optional<StagedSegment> segment) {
-    Graph getGraph(Pool pool) {
-        return new Graph(pool, nodes);
+    Graph getGraph(ObjectLoader loader) {
+        return new Graph(loader, nodes);
     }
 
     /** Returns everything that the tips and the stored objects reach. */
-    RoaringBitmap computeReachable(Pool pool) {
-        RoaringBitmap reachable = getGraph(pool)
+    RoaringBitmap computeReachable(ObjectLoader loader) {
+        RoaringBitmap reachable = getGraph(loader)
                 .computeReachable(updates.stream()
                         .filter(update -> !update.isDeletion())
                         .map(RefEntry::getTarget)
@@ -47,15 +47,15 @@ record StagedPush(
         return commands.stream().anyMatch(command -> command.isDelete() || nonFastForwardRefs.contains(command.name()));
     }
 
-    /** Returns whether the numbering is still valid in {@code pool}, and GC has removed nothing that it needs. */
-    boolean isPublishable(Pool pool) {
-        return (pool.getDead().isEmpty() || !reachesDeadObject(pool))
-                && segment.stream().allMatch(staged -> staged.isPublishable(pool));
+    /** Returns whether the numbering is still valid in {@code loader}, and GC has removed nothing that it needs. */
+    boolean isPublishable(ObjectLoader loader) {
+        return (loader.getDead().isEmpty() || !reachesDeadObject(loader))
+                && segment.stream().allMatch(staged -> staged.isPublishable(loader));
     }
 
-    private boolean reachesDeadObject(Pool pool) {
+    private boolean reachesDeadObject(ObjectLoader loader) {
         try {
-            return RoaringBitmap.intersects(pool.getDead(), computeReachable(pool));
+            return RoaringBitmap.intersects(loader.getDead(), computeReachable(loader));
         } catch (DanglingReferenceException _) {
             // Compaction has dropped the graph node of a dead ancestor.
             return true;

@@ -5,8 +5,9 @@ import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SegmentBuilder;
 import dev.packtable.store.layout.SegmentContent;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.Threshold;
@@ -27,6 +28,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param competitors the numbers that other writers gave to this segment's objects
  */
 record StagedSegment(
+        PoolMetadata metadata,
         WriteId writeId,
         SegmentContent content,
         SegmentBuilder.Result stored,
@@ -51,28 +53,27 @@ record StagedSegment(
     }
 
     /** Returns whether the segment can still be published, after a conflict. */
-    boolean isPublishable(Pool pool) {
+    boolean isPublishable(ObjectLoader loader) {
 
-        return writeId.startVersion() >= pool.getManifest().getEpoch().getWriteFloor()
-                && pool.getMetadata()
-                        .read(pool.getId(), PoolCell.SEGMENT_FENCE.createQuery(writeId.nonce()))
+        return writeId.startVersion() >= loader.getManifest().getControl().getWriteFloor()
+                && metadata.read(loader.getPoolId(), PoolCell.SEGMENT_FENCE.createQuery(writeId.nonce()))
                         .listAll()
                         .isEmpty()
-                && !RoaringBitmap.intersects(pool.getDead(), stored.externalBases())
-                && !hasDuplicates(pool);
+                && !RoaringBitmap.intersects(loader.getDead(), stored.externalBases())
+                && !hasDuplicates(loader);
     }
 
-    /** Returns whether {@code pool} holds one of this segment's objects under another number. */
-    boolean hasDuplicates(Pool pool) {
-        return competitors.values().stream().flatMapToInt(RoaringBitmap::stream).anyMatch(pool::isLive);
+    /** Returns whether {@code loader} holds one of this segment's objects under another number. */
+    boolean hasDuplicates(ObjectLoader loader) {
+        return competitors.values().stream().flatMapToInt(RoaringBitmap::stream).anyMatch(loader::isLive);
     }
 
-    void addTo(PoolWrite write, Pool pool) {
+    void addTo(PoolWrite write, ObjectLoader loader) {
         write.require(Condition.requireAbsent(PoolCell.SEGMENT_FENCE.getKey(writeId.nonce())))
                 .add(PoolCell.PUSHED_SEGMENT.createPut(stored.record(), writeId.nonce()));
         competitors.forEach((competitor, numbers) -> {
-            if (!RoaringBitmap.andNot(numbers, pool.getDead()).isEmpty()) {
-                pool.getRuntime().recordPath(RarePath.PUSH_FENCES_COMPETITOR);
+            if (!RoaringBitmap.andNot(numbers, loader.getDead()).isEmpty()) {
+                content.pack().getRuntime().recordPath(RarePath.PUSH_FENCES_COMPETITOR);
                 write.require(Condition.requireAbsent(PoolCell.PUSHED_SEGMENT.getKey(competitor.nonce())))
                         .requireNoneNewer(PoolCell.COMPACTED_SEGMENT.getRange())
                         .put(PoolCell.SEGMENT_FENCE.getKey(competitor.nonce()), ByteString.EMPTY);
@@ -81,18 +82,18 @@ record StagedSegment(
     }
 
     /** Caches the numbers of a published segment, which the next push to the same branch will look up. */
-    void onPublished(Pool pool) {
-        pool.getRuntime().getMetrics().counter("packtable.pushed.segment.bytes").increment((double)
-                stored.record().getStoredBytes());
+    void onPublished(ObjectLoader loader) {
+        content.pack()
+                .getRuntime()
+                .getMetrics()
+                .counter("packtable.pushed.segment.bytes")
+                .increment((double) stored.record().getStoredBytes());
         if (isSmall(content)) {
             content.storedEntries().stream()
-                    .forEach(entry -> pool.getIndex()
-                            .addToCache(
-                                    pool.getId(),
-                                    content.pack().getId(entry),
-                                    new NumberedObject(
-                                            content.numbers().get(entry),
-                                            content.pack().getType(entry))));
+                    .forEach(entry -> loader.cacheNumber(
+                            content.pack().getId(entry),
+                            new NumberedObject(
+                                    content.numbers().get(entry), content.pack().getType(entry))));
         }
     }
 }

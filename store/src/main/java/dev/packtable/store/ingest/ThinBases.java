@@ -7,7 +7,7 @@ import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.refs.RepositoryState;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -74,10 +74,10 @@ final class ThinBases {
      * GC, gets the number under which the repository reaches it now.
      */
     boolean tryBind(RepositoryState state) {
-        Pool pool = state.getPool();
+        ObjectLoader loader = state.getLoader();
         int[] unbound = streamThinDeltas()
-                .filter(delta ->
-                        !pool.getId().equals(poolId) || !pool.isStored(SpooledPack.toNumber(pack.getBaseKey(delta))))
+                .filter(delta -> !loader.getPoolId().equals(poolId)
+                        || !loader.isStored(SpooledPack.toNumber(pack.getBaseKey(delta))))
                 .toArray();
         Set<ObjectId> ids = Arrays.stream(unbound).mapToObj(this::getBaseId).collect(Collectors.toSet());
         Map<ObjectId, NumberedObject> bases = state.findReachable(ids);
@@ -90,7 +90,7 @@ final class ThinBases {
                     SpooledPack.toPoolKey(
                             requireNonNull(bases.get(getBaseId(delta))).number()));
         }
-        recordBases(pool.getId(), bases);
+        recordBases(loader.getPoolId(), bases);
         return true;
     }
 

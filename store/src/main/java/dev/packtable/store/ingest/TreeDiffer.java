@@ -68,7 +68,7 @@ final class TreeDiffer {
             if (depth > Limits.MAX_TREE_DEPTH) {
                 throw new InvalidRequestException("trees are nested deeper than the limit of " + Limits.MAX_TREE_DEPTH);
             }
-            prefetchParentTrees(level.values());
+            loadParentTrees(level.values());
             Int2ObjectMap<Subtree> nextLevel = new Int2ObjectLinkedOpenHashMap<>(EXPECTED_LEVEL_SIZE);
             for (Subtree subtree : level.values()) {
                 IntList keys = new IntArrayList(subtree.parentHandles());
@@ -89,12 +89,12 @@ final class TreeDiffer {
         }
     }
 
-    private void prefetchParentTrees(Collection<Subtree> level) {
+    private void loadParentTrees(Collection<Subtree> level) {
         IntList handles = new IntArrayList();
         level.forEach(subtree -> handles.addAll(subtree.parentHandles()));
         handles.removeIf(handle -> handle >= 0);
         if (handles.size() > 1) {
-            references.prefetchTrees(handles);
+            references.loadTrees(handles);
         }
     }
 

@@ -1,7 +1,7 @@
 package dev.packtable.store.layout;
 
 import dev.packtable.store.format.DeltaSource;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchIntMap;
@@ -40,7 +40,7 @@ final class DeltaPlan {
 
     private final SegmentContent content;
     private final SpooledPack pack;
-    private final Pool pool;
+    private final ObjectLoader loader;
     private final IntBuffer baseKeys;
     private final IntBuffer baseHints;
     private final ByteBuffer depths;
@@ -51,11 +51,11 @@ final class DeltaPlan {
     private final ExpansionBudget budget;
     private final Int2ObjectMap<ObjectInfo> externalBases;
 
-    DeltaPlan(Pool pool, SegmentContent content) {
-        this.pool = pool;
+    DeltaPlan(ObjectLoader loader, SegmentContent content) {
+        this.loader = loader;
         this.content = content;
         pack = content.pack();
-        ScratchSpace scratch = pool.getScratch();
+        ScratchSpace scratch = content.pack().getScratch();
         int entryCount = pack.getEntryCount();
         baseKeys = scratch.allocateInts(entryCount, this::findUsableBase);
         baseHints = scratch.allocateInts(entryCount, content.encoding().baseHints());
@@ -75,7 +75,7 @@ final class DeltaPlan {
             content.storedEntries().stream().filter(content::isInTipTree).forEach(this::storeTipEntryWhole);
         }
         externalBases = pack.readExternalBases(
-                pool,
+                loader,
                 Codecs.collectBitmap(IntStream.range(0, entryCount)
                         .map(baseKeys::get)
                         .filter(key -> key < NO_BASE)
@@ -140,7 +140,7 @@ final class DeltaPlan {
         }
         // A compaction has chosen which dead bases it keeps.
         return content.encoding().origin() == EntryEncoding.Origin.CLIENT
-                        && pool.getDead().contains(number)
+                        && loader.getDead().contains(number)
                 ? NO_BASE
                 : SpooledPack.toPoolKey(number);
     }
@@ -151,10 +151,10 @@ final class DeltaPlan {
                 .filter(entry -> baseKeys.get(entry) == NO_BASE
                         && baseHints.get(entry) != NO_BASE
                         && !content.isInTipTree(entry)
-                        && pool.isLive(baseHints.get(entry)))
+                        && loader.isLive(baseHints.get(entry)))
                 .forEach(hintedEntries::set);
         RoaringBitmap hints = Codecs.collectBitmap(hintedEntries.stream().map(baseHints::get));
-        ScratchIntMap entriesByNumber = new ScratchIntMap(pool.getScratch(), hints.getCardinality());
+        ScratchIntMap entriesByNumber = new ScratchIntMap(content.pack().getScratch(), hints.getCardinality());
         content.storedEntries().stream()
                 .filter(entry -> hints.contains(content.getNumber(entry)))
                 .forEach(entry -> entriesByNumber.put(content.getNumber(entry), entry));

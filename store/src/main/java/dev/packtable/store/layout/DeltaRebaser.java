@@ -3,8 +3,7 @@ package dev.packtable.store.layout;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.Payload;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectLocation;
 import dev.packtable.store.support.ScratchSpace;
@@ -25,7 +24,7 @@ public final class DeltaRebaser {
     private static final int NO_BASE = DeltaSource.NO_BASE;
     private static final int WINDOW_SIZE = 4;
 
-    private final Pool pool;
+    private final ObjectLoader loader;
     private final SegmentContent content;
     private final SpooledPack pack;
     private final ExpansionBudget budget;
@@ -34,8 +33,8 @@ public final class DeltaRebaser {
     private final IntBuffer baseKeys;
 
     /** {@code removedBases} are numbers of objects outside of the pack of {@code content}. */
-    public DeltaRebaser(Pool pool, SegmentContent content, RoaringBitmap removedBases) {
-        this.pool = pool;
+    public DeltaRebaser(ObjectLoader loader, SegmentContent content, RoaringBitmap removedBases) {
+        this.loader = loader;
         this.content = content;
         pack = content.pack();
         budget = new ExpansionBudget(pack);
@@ -44,7 +43,7 @@ public final class DeltaRebaser {
                 .filter(entry -> removedBases.contains(
                         SpooledPack.toNumber(content.encoding().baseKeys().applyAsInt(entry))))
                 .forEach(rebasedEntries::set);
-        baseKeys = pool.getScratch().allocateInts(rebasedEntries.length(), _ -> NO_BASE);
+        baseKeys = content.pack().getScratch().allocateInts(rebasedEntries.length(), _ -> NO_BASE);
         if (rebasedEntries.stream().mapToLong(pack::getObjectSize).sum()
                 > pack.getSpool().getSize()) {
             chooseBases();
@@ -69,7 +68,7 @@ public final class DeltaRebaser {
     }
 
     private void chooseBases() {
-        IntBuffer roots = pool.getScratch().allocateInts(rebasedEntries.length());
+        IntBuffer roots = content.pack().getScratch().allocateInts(rebasedEntries.length());
         rebasedEntries.stream().forEach(entry -> roots.put(entry, findChainRoot(entry)));
         IntBuffer order = sortEntries(roots);
         for (int start = 0, end = 0; start < order.limit(); start = end) {
@@ -77,7 +76,7 @@ public final class DeltaRebaser {
             while (end < order.limit() && roots.get(order.get(end)) == root) {
                 end++;
             }
-            Payload rootPayload = new PoolObjects(pool).getEntry(root).payload();
+            Payload rootPayload = loader.getEntry(root).payload();
             budget.chargeReplacement(rootPayload, chooseBasesInGroup(order.slice(start, end - start)));
         }
     }
@@ -87,15 +86,15 @@ public final class DeltaRebaser {
         int root = NO_BASE;
         for (int base = SpooledPack.toNumber(pack.getBaseKey(entry)); base != NO_BASE; ) {
             root = base;
-            ObjectLocation location = pool.locate(root);
-            base = new DataChunk(pool.getChunks().read(location.chunk().data())).getBaseNumber(location.entry());
+            ObjectLocation location = loader.locate(root);
+            base = new DataChunk(loader.readChunk(location.chunk().data())).getBaseNumber(location.entry());
         }
         return root;
     }
 
     /** Makes the entries that copy the same range of a base adjacent, the largest first. */
     private IntBuffer sortEntries(IntBuffer roots) {
-        ScratchSpace scratch = pool.getScratch();
+        ScratchSpace scratch = content.pack().getScratch();
         IntBuffer order = scratch.allocateInts(rebasedEntries.cardinality());
         IntBuffer copyOffsets = scratch.allocateInts(rebasedEntries.length());
         rebasedEntries.stream().forEach(entry -> {

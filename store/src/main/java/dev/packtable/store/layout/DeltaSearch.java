@@ -4,8 +4,8 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.format.DeltaSource;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.index.ObjectIndex;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.ProgressCounter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -41,6 +41,8 @@ public final class DeltaSearch {
     /** A delta on a base of this depth counts as twice its size. */
     private static final double DOUBLE_COST_DEPTH = 50;
 
+    private final ObjectIndex objectIndex;
+
     private final SegmentContent content;
     private final SpooledPack pack;
     private final Upstream upstream;
@@ -57,21 +59,26 @@ public final class DeltaSearch {
     private final int[] branchPoints;
 
     private DeltaSearch(
-            Pool pool, SegmentContent content, Upstream upstream, RoaringBitmap olderObjects, BitSet foreignEntries) {
+            ObjectIndex objectIndex,
+            ObjectLoader loader,
+            SegmentContent content,
+            Upstream upstream,
+            RoaringBitmap olderObjects,
+            BitSet foreignEntries) {
+        this.objectIndex = objectIndex;
         this.content = content;
         this.upstream = upstream;
         this.olderObjects = olderObjects;
         pack = content.pack();
         reencodedEntries = (BitSet) foreignEntries.clone();
-        paths = PathHistory.compute(pool, content, upstream, olderObjects);
+        paths = PathHistory.compute(objectIndex, loader, content, upstream, olderObjects);
         sizer = new DeltaSizer(pack.createReader());
         budget = new ExpansionBudget(pack);
-        externalBases = new PoolObjects(pool)
-                .readInfos(RoaringBitmap.bitmapOfUnordered(IntStream.range(0, pack.getEntryCount())
-                        .flatMap(entry -> IntStream.of(pack.getBaseKey(entry), paths.getPreviousKey(entry)))
-                        .map(SpooledPack::toNumber)
-                        .filter(olderObjects::contains)
-                        .toArray()));
+        externalBases = loader.readInfos(RoaringBitmap.bitmapOfUnordered(IntStream.range(0, pack.getEntryCount())
+                .flatMap(entry -> IntStream.of(pack.getBaseKey(entry), paths.getPreviousKey(entry)))
+                .map(SpooledPack::toNumber)
+                .filter(olderObjects::contains)
+                .toArray()));
         baseKeys = new int[pack.getEntryCount()];
         depths = new int[pack.getEntryCount()];
         branchPoints = new int[pack.getEntryCount()];
@@ -85,13 +92,15 @@ public final class DeltaSearch {
      * @param foreignEntries what upstream reaches and a fork has encoded
      */
     public static EntryEncoding findEncoding(
-            Pool pool,
+            ObjectIndex objectIndex,
+            ObjectLoader loader,
             SegmentContent content,
             Upstream upstream,
             RoaringBitmap olderObjects,
             BitSet foreignEntries,
             ProgressListener listener) {
-        return new DeltaSearch(pool, content, upstream, olderObjects, foreignEntries).decideAll(listener);
+        return new DeltaSearch(objectIndex, loader, content, upstream, olderObjects, foreignEntries)
+                .decideAll(listener);
     }
 
     private EntryEncoding decideAll(ProgressListener listener) {

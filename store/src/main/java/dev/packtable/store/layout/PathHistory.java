@@ -7,8 +7,7 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.ObjectIndex;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.Codecs;
@@ -46,7 +45,9 @@ import org.roaringbitmap.RoaringBitmap;
 final class PathHistory {
     private static final int NO_BASE = DeltaSource.NO_BASE;
 
-    private final Pool pool;
+    private final ObjectIndex objectIndex;
+
+    private final ObjectLoader loader;
     private final SegmentContent content;
     private final SpooledPack pack;
     private final RoaringBitmap olderObjects;
@@ -57,8 +58,14 @@ final class PathHistory {
     private final int[] previousKeys;
     private final int[] commitIndexes;
 
-    private PathHistory(Pool pool, SegmentContent content, Upstream upstream, RoaringBitmap olderObjects) {
-        this.pool = pool;
+    private PathHistory(
+            ObjectIndex objectIndex,
+            ObjectLoader loader,
+            SegmentContent content,
+            Upstream upstream,
+            RoaringBitmap olderObjects) {
+        this.objectIndex = objectIndex;
+        this.loader = loader;
         this.content = content;
         this.upstream = upstream;
         this.olderObjects = olderObjects;
@@ -70,8 +77,13 @@ final class PathHistory {
     }
 
     /** {@code olderObjects} are the objects outside {@code content} that may be previous versions. */
-    static PathHistory compute(Pool pool, SegmentContent content, Upstream upstream, RoaringBitmap olderObjects) {
-        PathHistory history = new PathHistory(pool, content, upstream, olderObjects);
+    static PathHistory compute(
+            ObjectIndex objectIndex,
+            ObjectLoader loader,
+            SegmentContent content,
+            Upstream upstream,
+            RoaringBitmap olderObjects) {
+        PathHistory history = new PathHistory(objectIndex, loader, content, upstream, olderObjects);
         history.visitCommits();
         return history;
     }
@@ -162,11 +174,8 @@ final class PathHistory {
                 .filter(id -> !nodesById.containsKey(id))
                 .toList();
         RoaringBitmap originals = new RoaringBitmap();
-        pool.getIndex()
-                .find(pool.getId(), missingIds, pool::isLive)
-                .values()
-                .forEach(object -> originals.add(object.number()));
-        new Graph(pool).forEachNode(originals, addNode);
+        loader.findNumbers(missingIds, loader::isLive).values().forEach(object -> originals.add(object.number()));
+        new Graph(loader).forEachNode(originals, addNode);
         Int2ObjectMap<GraphNode> nodesByEntry = new Int2ObjectOpenHashMap<>();
         for (int entry : commits) {
             Optional.ofNullable(nodesById.get(pack.getId(entry))).ifPresent(node -> nodesByEntry.put(entry, node));
@@ -182,9 +191,9 @@ final class PathHistory {
         commits.stream()
                 .flatMap(commit -> commit.getParentsList().stream().limit(1))
                 .mapToInt(Integer::intValue)
-                .filter(parent -> !rootsByCommit.containsKey(parent) && pool.isLive(parent))
+                .filter(parent -> !rootsByCommit.containsKey(parent) && loader.isLive(parent))
                 .forEach(parents::add);
-        new Graph(pool).forEachNode(parents, parent -> rootsByCommit.put(parent.getNumber(), parent.getRoot()));
+        new Graph(loader).forEachNode(parents, parent -> rootsByCommit.put(parent.getNumber(), parent.getRoot()));
 
         RoaringBitmap externalRoots =
                 RoaringBitmap.bitmapOfUnordered(rootsByCommit.values().toIntArray());
@@ -193,10 +202,7 @@ final class PathHistory {
                 .filter(entry -> externalRoots.checkedRemove(content.getNumber(entry)))
                 .forEach(entry -> idsByRoot.put(content.getNumber(entry), pack.getId(entry)));
         externalRoots.and(olderObjects);
-        new PoolObjects(pool)
-                .readInfos(externalRoots)
-                .values()
-                .forEach(root -> idsByRoot.put(root.number(), root.id()));
+        loader.readInfos(externalRoots).values().forEach(root -> idsByRoot.put(root.number(), root.id()));
 
         Int2ObjectMap<ObjectId> rootIds = new Int2ObjectOpenHashMap<>();
         rootsByCommit.int2IntEntrySet().stream()
@@ -247,14 +253,13 @@ final class PathHistory {
                             .map(entry -> externalIds.get(entry.intValue()))
                             .toList();
                     RoaringBitmap numbers = new RoaringBitmap();
-                    pool.getIndex()
-                            .readCells(
-                                    pool.getId(),
-                                    ids.stream().distinct().sorted().toList(),
-                                    (cell, _) -> numbers.add(cell.object().number()));
+                    objectIndex.readCells(
+                            loader.getPoolId(),
+                            ids.stream().distinct().sorted().toList(),
+                            (cell, _) -> numbers.add(cell.object().number()));
                     numbers.and(olderObjects);
-                    Map<ObjectId, List<ObjectInfo>> infosById = new PoolObjects(pool)
-                            .readInfos(numbers).values().stream().collect(Collectors.groupingBy(ObjectInfo::id));
+                    Map<ObjectId, List<ObjectInfo>> infosById =
+                            loader.readInfos(numbers).values().stream().collect(Collectors.groupingBy(ObjectInfo::id));
                     for (int entry : entries) {
                         infosById.getOrDefault(externalIds.get(entry), List.of()).stream()
                                 .filter(info -> info.group() == getGroup(entry)

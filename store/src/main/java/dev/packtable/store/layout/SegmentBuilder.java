@@ -7,7 +7,8 @@ import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.Payload;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.SegmentHeader;
 import dev.packtable.store.proto.SegmentRecord;
@@ -38,40 +39,48 @@ public final class SegmentBuilder {
     private static final int REENCODE_BATCH_SIZE = 16;
     private static final int POSITION_BITS = 28;
 
-    private final Pool pool;
+    private final ObjectLoader loader;
     private final SegmentContent content;
     private final SpooledPack pack;
     private final DeltaPlan deltas;
     private final SegmentWriter writer;
     private long payloadBytes;
 
-    private SegmentBuilder(Pool pool, SegmentWriter writer, SegmentContent content) {
-        this.pool = pool;
+    private SegmentBuilder(ObjectLoader loader, SegmentWriter writer, SegmentContent content) {
+        this.loader = loader;
         this.content = content;
         pack = content.pack();
-        deltas = new DeltaPlan(pool, content);
+        deltas = new DeltaPlan(loader, content);
         this.writer = writer;
     }
 
     /** Returns once all chunks of the segment are durable. */
     public static Result writeSegment(
-            Pool pool, ChunkWriter chunks, SegmentContent content, ProgressListener progress) {
-        SegmentWriter writer =
-                createWriter(pool, chunks, content.storedEntries().cardinality());
-        appendEntries(pool, writer, content, progress);
+            PoolMetadata metadata,
+            ObjectLoader loader,
+            ChunkWriter chunks,
+            SegmentContent content,
+            ProgressListener progress) {
+        SegmentWriter writer = createWriter(
+                metadata,
+                content.pack().getScratch(),
+                loader,
+                chunks,
+                content.storedEntries().cardinality());
+        appendEntries(loader, writer, content, progress);
         return finishSegment(chunks, writer, content.nodes(), content.superseded());
     }
 
     /** Starts a segment for {@link #appendEntries} and {@link #finishSegment}. */
-    public static SegmentWriter createWriter(Pool pool, ChunkWriter chunks, int maxObjectCount) {
-        return new SegmentWriter(
-                chunks, pool.getScratch(), maxObjectCount, pool.getMetadata().getClusterVersion());
+    public static SegmentWriter createWriter(
+            PoolMetadata metadata, ScratchSpace scratch, ObjectLoader loader, ChunkWriter chunks, int maxObjectCount) {
+        return new SegmentWriter(chunks, scratch, maxObjectCount, metadata.getClusterVersion());
     }
 
     /** Writes the entries of {@code content}, without its graph nodes. */
     public static void appendEntries(
-            Pool pool, SegmentWriter writer, SegmentContent content, ProgressListener progress) {
-        new SegmentBuilder(pool, writer, content).write(progress);
+            ObjectLoader loader, SegmentWriter writer, SegmentContent content, ProgressListener progress) {
+        new SegmentBuilder(loader, writer, content).write(progress);
     }
 
     private void write(ProgressListener listener) {
@@ -101,7 +110,7 @@ public final class SegmentBuilder {
     }
 
     private IntBuffer computeOrder() {
-        ScratchSpace scratch = pool.getScratch();
+        ScratchSpace scratch = content.pack().getScratch();
         IntBuffer preorder = DeltaForest.computePreorder(
                 scratch, pack.getEntryCount(), deltas::getBaseKey, content.storedEntries()::get);
         LongBuffer sortKeys = scratch.allocateLongs(preorder.limit());
@@ -132,7 +141,7 @@ public final class SegmentBuilder {
 
     private List<DeltaSource.Entry> reencodeAll(IntList entries) {
         DeltaSource.Entry[] results = new DeltaSource.Entry[entries.size()];
-        Parallel.forEachIndex(pool.getRuntime(), entries.size(), REENCODE_BATCH_SIZE, () -> {
+        Parallel.forEachIndex(content.pack().getRuntime(), entries.size(), REENCODE_BATCH_SIZE, () -> {
             ContentReader reader = pack.createReader();
             return i -> results[i] = deltas.isPayloadReusable(entries.getInt(i))
                     ? shrinkEntry(entries.getInt(i), reader)
@@ -143,7 +152,7 @@ public final class SegmentBuilder {
 
     /** Returns the smallest of the pushed payload, that payload compressed again, and a new encoding of the object. */
     private DeltaSource.Entry shrinkEntry(int entry, ContentReader reader) {
-        ScratchSpace scratch = pool.getScratch();
+        ScratchSpace scratch = content.pack().getScratch();
         DeltaSource.Entry pushed = getSpooledEntry(entry);
         if (!new PayloadCheck(pack, reader, scratch).mayShrink(entry)) {
             return pushed;
@@ -163,7 +172,7 @@ public final class SegmentBuilder {
     }
 
     private DeltaSource.Entry reencode(int entry, ContentReader reader) {
-        ScratchSpace scratch = pool.getScratch();
+        ScratchSpace scratch = content.pack().getScratch();
         ByteBuffer object = reader.read(entry);
         pack.verifyId(entry, object);
         int baseKey = deltas.getBaseKey(entry);

@@ -6,8 +6,8 @@ import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Payload;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.segment.ObjectInfo;
@@ -42,6 +42,8 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     private static final long MAX_LARGE_CONTENT_BYTES = 1 << 30;
     private static final byte[] DEFLATED_EMPTY_CONTENT = HexFormat.of().parseHex("789c030000000001");
 
+    private final StoreServices services;
+
     private final MemoryBudget memory;
     private final MemoryBudget.Reservation reservation;
     private final Spool spool;
@@ -50,7 +52,7 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     private final Map<Integer, ByteBuffer> largeContents = new ConcurrentHashMap<>();
 
     private final AtomicLong largeContentBytes = new AtomicLong();
-    private PoolObjects poolObjects;
+    private ObjectLoader loader;
     private final int maxEntryCount;
     private int entryCount;
     private int addedEmptyTreeEntry = -1;
@@ -63,12 +65,13 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     private IntBuffer ids = NO_INTS;
 
     /** Reserves no memory until {@link #allocateEntries} is called. */
-    public SpooledPack(Pool pool, MemoryBudget memory, long maxEntryCount) {
+    public SpooledPack(StoreServices services, ObjectLoader loader, MemoryBudget memory, long maxEntryCount) {
+        this.services = services;
         this.memory = memory;
         memory.checkLimit(Item.OBJECT, maxEntryCount);
         this.maxEntryCount = (int) maxEntryCount;
-        poolObjects = new PoolObjects(pool);
-        spool = new Spool(pool.getScratch());
+        this.loader = loader;
+        spool = new Spool(services.scratch());
         reservation = memory.createReservation();
     }
 
@@ -82,20 +85,20 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
         return -2 - poolKey;
     }
 
-    /** Reads the pool's objects from a newer manifest. If {@code pool} is another pool, the caller must set new base keys. */
-    public void setPool(Pool pool) {
-        if (!pool.getId().equals(poolObjects.pool().getId())) {
+    /** Reads the pool's objects from a newer manifest. If {@code loader} is another pool, the caller must set new base keys. */
+    public void setPool(ObjectLoader loader) {
+        if (!loader.getPoolId().equals(this.loader.getPoolId())) {
             largeContents.keySet().removeIf(key -> key < 0);
         }
-        poolObjects = new PoolObjects(pool);
+        this.loader = loader;
     }
 
     public StoreRuntime getRuntime() {
-        return poolObjects.pool().getRuntime();
+        return services.runtime();
     }
 
     public ScratchSpace getScratch() {
-        return poolObjects.pool().getScratch();
+        return services.scratch();
     }
 
     public MemoryBudget getMemory() {
@@ -144,10 +147,10 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
         setId(addedEmptyTreeEntry, Constants.EMPTY_TREE_ID);
     }
 
-    /** Reserves memory for the attributes of the delta bases {@code numbers} of {@code pool}, and returns them by number. */
-    public Int2ObjectMap<ObjectInfo> readExternalBases(Pool pool, RoaringBitmap numbers) {
+    /** Reserves memory for the attributes of the delta bases {@code numbers} of {@code loader}, and returns them by number. */
+    public Int2ObjectMap<ObjectInfo> readExternalBases(ObjectLoader loader, RoaringBitmap numbers) {
         reservation.growTo(Item.EXTERNAL_BASE, numbers.getCardinality());
-        return new PoolObjects(pool).readInfos(numbers);
+        return loader.readInfos(numbers);
     }
 
     public void setPayload(int entry, long spoolOffset, int length, int inflatedSize, int objectSize) {
@@ -200,7 +203,7 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     }
 
     public void verifyId(int entry, ByteBuffer content) {
-        if (!hasId(entry, poolObjects.pool().getHasher().computeId(types.get(entry), content))) {
+        if (!hasId(entry, services.hasher().computeId(types.get(entry), content))) {
             throw new IllegalStateException(
                     "stored object " + getId(entry).name() + " does not hash to its ID; run verify");
         }
@@ -238,7 +241,7 @@ public final class SpooledPack implements DeltaSource, AutoCloseable {
     public @Nullable ByteBuffer findContent(int key) {
         ByteBuffer content = largeContents.get(key);
         if (content == null && key < 0) {
-            content = poolObjects.pool().callRelocating(pool -> new PoolObjects(pool).readContent(toNumber(key)));
+            content = loader.readContent(toNumber(key));
             offerContent(key, content);
         }
         return content;

@@ -1,14 +1,14 @@
 package dev.packtable.store.maintenance;
 
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.layout.EntryEncoding;
 import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.layout.Upstream;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
@@ -31,24 +31,33 @@ import org.roaringbitmap.RoaringBitmap;
 final class CompactionInput {
     private static final int CHUNK_BATCH_SIZE = 32;
 
-    private final Pool pool;
+    private final ChunkStore chunkStore;
+
+    private final ObjectLoader loader;
     private final SpooledPack pack;
     private final IntBuffer numbers;
     private final IntBuffer baseHints;
     private final IntBuffer groups;
 
-    private CompactionInput(Pool pool, int maxEntryCount, SpooledPack pack) {
-        this.pool = pool;
+    private CompactionInput(ChunkStore chunkStore, ObjectLoader loader, int maxEntryCount, SpooledPack pack) {
+        this.chunkStore = chunkStore;
+        this.loader = loader;
         this.pack = pack;
         pack.allocateEntries(/* refDeltaCount= */ 0);
-        numbers = pool.getScratch().allocateInts(maxEntryCount);
-        baseHints = pool.getScratch().allocateInts(maxEntryCount);
-        groups = pool.getScratch().allocateInts(maxEntryCount);
+        numbers = pack.getScratch().allocateInts(maxEntryCount);
+        baseHints = pack.getScratch().allocateInts(maxEntryCount);
+        groups = pack.getScratch().allocateInts(maxEntryCount);
     }
 
     /** Adds {@code objects} to the empty {@code pack}, and those of {@code deadBases} that their deltas need. */
-    static CompactionInput read(Pool pool, RoaringBitmap objects, RoaringBitmap deadBases, SpooledPack pack) {
-        CompactionInput input = new CompactionInput(pool, objects.getCardinality() + deadBases.getCardinality(), pack);
+    static CompactionInput read(
+            ChunkStore chunkStore,
+            ObjectLoader loader,
+            RoaringBitmap objects,
+            RoaringBitmap deadBases,
+            SpooledPack pack) {
+        CompactionInput input =
+                new CompactionInput(chunkStore, loader, objects.getCardinality() + deadBases.getCardinality(), pack);
         input.spoolObjects(objects);
         if (!deadBases.isEmpty()) {
             input.spoolDeadBases(deadBases);
@@ -59,11 +68,11 @@ final class CompactionInput {
     }
 
     /** Divides {@code objects} into parts of up to {@code maxObjectCount} consecutive entries. */
-    static List<RoaringBitmap> splitInStoredOrder(Pool pool, RoaringBitmap objects, int maxObjectCount) {
+    static List<RoaringBitmap> splitInStoredOrder(ObjectLoader loader, RoaringBitmap objects, int maxObjectCount) {
         List<RoaringBitmap> parts = new ArrayList<>();
         int objectCount = 0;
-        for (ChunkSelection selection : pool.selectEntries(objects)) {
-            for (ObjectInfo object : new PoolObjects(pool).readInfos(selection)) {
+        for (ChunkSelection selection : loader.selectEntries(objects)) {
+            for (ObjectInfo object : loader.readInfos(selection)) {
                 if (objectCount++ % maxObjectCount == 0) {
                     parts.add(new RoaringBitmap());
                 }
@@ -123,8 +132,8 @@ final class CompactionInput {
     /** Returns those of {@code bases} whose whole content is a range of a live object. */
     RoaringBitmap findContainedBases(RoaringBitmap bases) {
         return Codecs.collectBitmap(findDependentEntries(0, bases)
-                .filter(entry -> !pool.getDead().contains(numbers.get(entry))
-                        && Deltas.copiesWholeBase(pack.getEntry(entry).payload().inflate(pool.getScratch())))
+                .filter(entry -> !loader.getDead().contains(numbers.get(entry))
+                        && Deltas.copiesWholeBase(pack.getEntry(entry).payload().inflate(pack.getScratch())))
                 .map(this::getBaseNumber));
     }
 
@@ -149,14 +158,14 @@ final class CompactionInput {
     }
 
     private void spoolObjects(RoaringBitmap objects) {
-        pool.selectEntries(objects).stream()
+        loader.selectEntries(objects).stream()
                 .gather(Gatherers.windowFixed(CHUNK_BATCH_SIZE))
                 .forEach(this::spoolChunks);
     }
 
     private void spoolChunks(List<ChunkSelection> selections) {
 
-        Iterator<byte[]> chunks = pool.getChunks()
+        Iterator<byte[]> chunks = chunkStore
                 .readOnce(selections.stream()
                         .flatMap(selection -> Stream.of(
                                 selection.chunk().data(), selection.chunk().index()))
@@ -169,7 +178,7 @@ final class CompactionInput {
                     .forEach(entry -> spoolEntry(
                             ObjectInfo.parse(localIndex, entry),
                             data.getBaseNumber(entry),
-                            selection.chunk().readPayload(data, entry, pool.getChunks(), pool.getScratch())));
+                            selection.chunk().readPayload(data, entry, chunkStore, pack.getScratch())));
         }
     }
 
@@ -188,7 +197,7 @@ final class CompactionInput {
 
     private void linkBases() {
         int entryCount = pack.getEntryCount();
-        ScratchIntMap entriesByPoolKey = new ScratchIntMap(pool.getScratch(), entryCount);
+        ScratchIntMap entriesByPoolKey = new ScratchIntMap(pack.getScratch(), entryCount);
         for (int entry = 0; entry < entryCount; entry++) {
             entriesByPoolKey.put(SpooledPack.toPoolKey(numbers.get(entry)), entry);
         }

@@ -16,20 +16,22 @@ import dev.packtable.store.layout.SegmentContent;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.layout.Upstream;
 import dev.packtable.store.pool.DanglingReferenceException;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolTransaction;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.segment.SegmentWriter;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.store.support.MemoryBudget.Item;
+import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.Search;
 import dev.packtable.table.Condition;
 import dev.packtable.table.DataLossException;
@@ -45,7 +47,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Rewrites consecutive segments as one. Thread-safe. */
-record Compactor(MemoryBudget memory, DeletionQueue deletions) {
+record Compactor(StoreServices services, MemoryBudget memory, DeletionQueue deletions) {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
     private static final long SEARCHED_NODE_OVERHEAD_BYTES = 700;
 
@@ -63,7 +65,7 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
      * @param writtenBases the droppable objects that earlier parts have kept as delta bases
      */
     private record Job(
-            Pool pool,
+            ObjectLoader loader,
             List<SegmentEntry> inputs,
             WriteId writeId,
             RoaringBitmap kept,
@@ -74,23 +76,23 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
             ProgressListener progress) {
         Job createPart(RoaringBitmap partObjects, RoaringBitmap earlierBases) {
             return new Job(
-                    pool, inputs, writeId, partObjects, droppable, mode, /* isPart= */ true, earlierBases, progress);
+                    loader, inputs, writeId, partObjects, droppable, mode, /* isPart= */ true, earlierBases, progress);
         }
 
         List<SegmentEntry> listOlderSegments() {
-            List<SegmentEntry> segments = pool.getManifest().getSegments();
+            List<SegmentEntry> segments = loader.getManifest().getSegments();
             return segments.subList(0, segments.indexOf(inputs.getFirst()));
         }
 
         /** Returns the dead bases in other segments that no compaction can drop, since an input lists them. */
         RoaringBitmap listExternalDeadBases() {
-            return RoaringBitmap.and(listExternalBases(), pool.getDead());
+            return RoaringBitmap.and(listExternalBases(), loader.getDead());
         }
 
         RoaringBitmap listExternalBases() {
             RoaringBitmap bases = new RoaringBitmap();
-            inputs.forEach(input -> bases.or(pool.getSegment(input).getExternalBases()));
-            bases.andNot(pool.listNumbers(inputs));
+            inputs.forEach(input -> bases.or(loader.getSegment(input).getExternalBases()));
+            bases.andNot(loader.listNumbers(inputs));
             return bases;
         }
     }
@@ -99,17 +101,17 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
      * Returns false, and changes nothing, if another writer replaced one of {@code inputs} meanwhile. Dropping dead objects
      * needs a read of every member, so only a large compaction or the rewrite of one segment drops them.
      */
-    boolean compact(Pool pool, List<SegmentEntry> inputs, ProgressListener progress) {
-        return compact(pool, inputs, Mode.DEFAULT, progress);
+    boolean compact(ObjectLoader loader, List<SegmentEntry> inputs, ProgressListener progress) {
+        return compact(loader, inputs, Mode.DEFAULT, progress);
     }
 
-    boolean compact(Pool pool, List<SegmentEntry> inputs, Mode mode, ProgressListener progress) {
-        pool.loadSegments(inputs);
-        WriteId writeId = pool.createWriteId();
-        RoaringBitmap served = findServedObjects(pool, inputs);
-        RoaringBitmap droppable = findDroppableObjects(pool, inputs, served);
+    boolean compact(ObjectLoader loader, List<SegmentEntry> inputs, Mode mode, ProgressListener progress) {
+        loader.loadSegments(inputs);
+        WriteId writeId = loader.getSnapshot().createWriteId(services.runtime().getRandom());
+        RoaringBitmap served = findServedObjects(loader, inputs);
+        RoaringBitmap droppable = findDroppableObjects(services, loader, inputs, served);
         Job job = new Job(
-                pool,
+                loader,
                 inputs,
                 writeId,
                 RoaringBitmap.andNot(served, droppable),
@@ -119,19 +121,19 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
                 /* writtenBases= */ new RoaringBitmap(),
                 progress);
         SegmentBuilder.Result output = writeSegment(job);
-        MeterRegistry metrics = pool.getRuntime().getMetrics();
+        MeterRegistry metrics = services.runtime().getMetrics();
         metrics.counter("packtable.maintenance.compaction.written.bytes")
                 .increment((double) output.record().getStoredBytes());
-        if (!publish(job, output)) {
+        if (!publish(services, job, output)) {
             metrics.counter("packtable.maintenance.compaction.wasted.bytes")
                     .increment((double) output.record().getStoredBytes());
             return false;
         }
         metrics.counter("packtable.maintenance.compactions").increment();
         deletions.add(
-                pool,
+                loader.getSnapshot(),
                 inputs.stream()
-                        .flatMap(input -> pool.getSegment(input).listAllKeys().stream())
+                        .flatMap(input -> loader.getSegment(input).listAllKeys().stream())
                         .toList());
         return true;
     }
@@ -143,7 +145,7 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
 
     private boolean needsParts(Job job) {
         int liveBaseCount = RoaringBitmap.andNotCardinality(
-                job.listExternalBases(), job.pool().getDead());
+                job.listExternalBases(), job.loader().getDead());
         return job.kept().getCardinality() > getMaxObjectCount()
                 || !memory.canRewrite(job.kept().getCardinality(), liveBaseCount);
     }
@@ -155,21 +157,22 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
     }
 
     private SegmentBuilder.Result writeSegment(Job job) {
-        Pool pool = job.pool();
-        ChunkWriter chunks = holdsDeadObjects(pool, job.inputs())
-                ? pool.getChunks().createReservedSpaceWriter(job.writeId())
-                : pool.getChunks().createWriter(job.writeId());
+        ObjectLoader loader = job.loader();
+        ChunkWriter chunks = holdsDeadObjects(loader, job.inputs())
+                ? services.chunks().createReservedSpaceWriter(job.writeId())
+                : services.chunks().createWriter(job.writeId());
         try {
             return needsParts(job)
                     ? writeInParts(job, chunks)
                     : writeContent(
                             job,
                             /* retainedBases= */ new RoaringBitmap(),
-                            content -> SegmentBuilder.writeSegment(pool, chunks, content, job.progress()));
+                            content -> SegmentBuilder.writeSegment(
+                                    services.metadata(), loader, chunks, content, job.progress()));
         } catch (RuntimeException e) {
             // The output may have filled the reserved space, which the GC of other pools needs.
             try {
-                pool.getChunks().deleteUnpublished(chunks);
+                services.chunks().deleteUnpublished(chunks);
             } catch (UnavailableException deletionFailure) {
                 e.addSuppressed(deletionFailure);
             }
@@ -182,22 +185,27 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
      * if they were in another segment. Stored order keeps those few.
      */
     private SegmentBuilder.Result writeInParts(Job job, ChunkWriter chunks) {
-        Pool pool = job.pool();
+        ObjectLoader loader = job.loader();
         SegmentWriter writer = SegmentBuilder.createWriter(
-                pool, chunks, job.kept().getCardinality() + job.droppable().getCardinality());
+                services.metadata(),
+                services.scratch(),
+                loader,
+                chunks,
+                job.kept().getCardinality() + job.droppable().getCardinality());
         RoaringBitmap writtenBases = new RoaringBitmap();
-        for (RoaringBitmap part : CompactionInput.splitInStoredOrder(pool, job.kept(), getPartObjectCount())) {
+        for (RoaringBitmap part : CompactionInput.splitInStoredOrder(loader, job.kept(), getPartObjectCount())) {
             RoaringBitmap written = writeContent(
                     job.createPart(part, writtenBases),
                     /* retainedBases= */ new RoaringBitmap(),
                     content -> {
-                        SegmentBuilder.appendEntries(pool, writer, content, job.progress());
+                        SegmentBuilder.appendEntries(loader, writer, content, job.progress());
                         return Codecs.collectBitmap(
                                 content.storedEntries().stream().map(content.numbers()::get));
                     });
             writtenBases.or(RoaringBitmap.andNot(written, part));
         }
-        return SegmentBuilder.finishSegment(chunks, writer, readNodes(pool, job.kept()), findSuperseded(job));
+        return SegmentBuilder.finishSegment(
+                chunks, writer, readNodes(services.scratch(), loader, job.kept()), findSuperseded(job));
     }
 
     /**
@@ -205,19 +213,20 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
      * that is empty and they would be far larger than their inputs, it starts again with the bases that the mode allows.
      */
     private <T> T writeContent(Job job, RoaringBitmap retainedBases, Function<SegmentContent, T> writer) {
-        Pool pool = job.pool();
+        ObjectLoader loader = job.loader();
         RoaringBitmap spooledBases = RoaringBitmap.and(retainedBases, job.droppable());
         spooledBases.andNot(job.writtenBases());
         RoaringBitmap retainableBases;
-        try (SpooledPack pack =
-                new SpooledPack(pool, memory, job.kept().getLongCardinality() + spooledBases.getCardinality())) {
-            CompactionInput input = CompactionInput.read(pool, job.kept(), spooledBases, pack);
-            if (isLarge(pool, job.inputs())) {
+        try (SpooledPack pack = new SpooledPack(
+                services, loader, memory, job.kept().getLongCardinality() + spooledBases.getCardinality())) {
+            CompactionInput input = CompactionInput.read(services.chunks(), loader, job.kept(), spooledBases, pack);
+            if (isLarge(loader, job.inputs())) {
                 input.verifyIds(job.progress());
             }
-            SegmentContent content = planContent(job, input);
+            SegmentContent content = planContent(services, job, input);
             CompactionInput.dropUnusedBases(content, job.kept().getCardinality());
-            DeltaRebaser rebaser = new DeltaRebaser(pool, content, RoaringBitmap.andNot(pool.getDead(), retainedBases));
+            DeltaRebaser rebaser =
+                    new DeltaRebaser(loader, content, RoaringBitmap.andNot(loader.getDead(), retainedBases));
             retainableBases = retainedBases.isEmpty() && rebaser.exceedsBudget()
                     ? findRetainableBases(job, input)
                     : new RoaringBitmap();
@@ -230,7 +239,7 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
 
     /** Only a blob can be stored without graph data and without the objects that it refers to. */
     private static RoaringBitmap findRetainableBases(Job job, CompactionInput input) {
-        RoaringBitmap deadBlobs = job.pool()
+        RoaringBitmap deadBlobs = job.loader()
                 .filterByType(RoaringBitmap.or(job.droppable(), job.listExternalDeadBases()), type -> type == OBJ_BLOB);
         return job.mode() == Mode.ERASE ? input.findContainedBases(deadBlobs) : deadBlobs;
     }
@@ -249,77 +258,79 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
     }
 
     /** Returns whether {@code inputs} store dead objects, or keep them stored as delta bases. */
-    private static boolean holdsDeadObjects(Pool pool, List<SegmentEntry> inputs) {
+    private static boolean holdsDeadObjects(ObjectLoader loader, List<SegmentEntry> inputs) {
         return inputs.stream()
-                .map(pool::getSegment)
-                .anyMatch(segment -> RoaringBitmap.intersects(pool.getDead(), segment.getNumbers())
-                        || RoaringBitmap.intersects(pool.getDead(), segment.getExternalBases()));
+                .map(loader::getSegment)
+                .anyMatch(segment -> RoaringBitmap.intersects(loader.getDead(), segment.getNumbers())
+                        || RoaringBitmap.intersects(loader.getDead(), segment.getExternalBases()));
     }
 
     /** Returns the objects of {@code inputs} that no newer segment supersedes. */
-    private static RoaringBitmap findServedObjects(Pool pool, List<SegmentEntry> inputs) {
-        RoaringBitmap served = pool.listNumbers(inputs);
-        for (SegmentEntry other : pool.getManifest().getSegments()) {
+    private static RoaringBitmap findServedObjects(ObjectLoader loader, List<SegmentEntry> inputs) {
+        RoaringBitmap served = loader.listNumbers(inputs);
+        for (SegmentEntry other : loader.getManifest().getSegments()) {
             if (other.record().getIsSuperseding()
                     && other.getMinRank() > inputs.getLast().getMaxRank()) {
-                served.andNot(pool.getSegment(other).getNumbers());
+                served.andNot(loader.getSegment(other).getNumbers());
             }
         }
         return served;
     }
 
     /** Returns the dead objects among {@code served} that neither another segment's deltas nor a repair can need. */
-    private static RoaringBitmap findDroppableObjects(Pool pool, List<SegmentEntry> inputs, RoaringBitmap served) {
-        if (inputs.size() > 1 && !isLarge(pool, inputs)) {
+    private static RoaringBitmap findDroppableObjects(
+            StoreServices services, ObjectLoader loader, List<SegmentEntry> inputs, RoaringBitmap served) {
+        if (inputs.size() > 1 && !isLarge(loader, inputs)) {
             return new RoaringBitmap();
         }
         Set<SegmentEntry> inputSet = Set.copyOf(inputs);
-        RoaringBitmap droppable = RoaringBitmap.and(served, pool.getDead());
-        for (SegmentEntry other : pool.getManifest().getSegments()) {
+        RoaringBitmap droppable = RoaringBitmap.and(served, loader.getDead());
+        for (SegmentEntry other : loader.getManifest().getSegments()) {
             if (!droppable.isEmpty() && !inputSet.contains(other)) {
-                droppable.andNot(pool.getSegment(other).getExternalBases());
+                droppable.andNot(loader.getSegment(other).getExternalBases());
             }
         }
-        return droppable.isEmpty() || isConsistent(pool) ? droppable : new RoaringBitmap();
+        return droppable.isEmpty() || isConsistent(services, loader) ? droppable : new RoaringBitmap();
     }
 
-    private static boolean isConsistent(Pool pool) {
+    private static boolean isConsistent(StoreServices services, ObjectLoader loader) {
         try {
-            new PoolMembers(pool.getPools(), pool.getId()).forEach(new ConsistencyCheck(pool)::checkMember);
+            new PoolMembers(services, loader.getPoolId())
+                    .forEach(new ConsistencyCheck(services.runtime(), loader)::checkMember);
             return true;
         } catch (DanglingReferenceException | DataLossException e) {
-            LOG.error("the compaction keeps the dead objects of pool {}: {}", pool.getId(), e.getMessage());
+            LOG.error("the compaction keeps the dead objects of pool {}: {}", loader.getPoolId(), e.getMessage());
             return false;
         }
     }
 
-    private static List<GraphNode> readNodes(Pool pool, RoaringBitmap objects) {
-        RoaringBitmap graphObjects = pool.filterGraphObjects(objects);
-        List<GraphNode> nodes = new GraphNodeList(pool.getScratch(), graphObjects.getCardinality());
-        new Graph(pool).forEachNode(graphObjects, nodes::add);
+    private static List<GraphNode> readNodes(ScratchSpace scratch, ObjectLoader loader, RoaringBitmap objects) {
+        RoaringBitmap graphObjects = loader.filterGraphObjects(objects);
+        List<GraphNode> nodes = new GraphNodeList(scratch, graphObjects.getCardinality());
+        new Graph(loader).forEachNode(graphObjects, nodes::add);
         return nodes;
     }
 
     private static RoaringBitmap findSuperseded(Job job) {
         return job.inputs().stream().anyMatch(segment -> segment.record().getIsSuperseding())
-                ? RoaringBitmap.and(job.kept(), job.pool().listNumbers(job.listOlderSegments()))
+                ? RoaringBitmap.and(job.kept(), job.loader().listNumbers(job.listOlderSegments()))
                 : new RoaringBitmap();
     }
 
-    private static SegmentContent planContent(Job job, CompactionInput input) {
-        Pool pool = job.pool();
+    private static SegmentContent planContent(StoreServices services, Job job, CompactionInput input) {
+        ObjectLoader loader = job.loader();
         List<SegmentEntry> inputs = job.inputs();
-        List<SegmentEntry> segments = pool.getManifest().getSegments();
+        List<SegmentEntry> segments = loader.getManifest().getSegments();
         List<SegmentEntry> olderSegments = job.listOlderSegments();
-        List<GraphNode> nodes = job.isPart() ? List.of() : readNodes(pool, job.kept());
+        List<GraphNode> nodes = job.isPart() ? List.of() : readNodes(services.scratch(), loader, job.kept());
         RoaringBitmap superseded = findSuperseded(job);
         // A new base from a hint or a search could close a cycle with the deltas of another part.
-        if (job.isPart() || !isLarge(pool, inputs)) {
+        if (job.isPart() || !isLarge(loader, inputs)) {
             return input.toContent(Upstream.createEmpty(), superseded, nodes);
         }
         // A newer segment pays for its tip tree with whole copies. A searchable pool is soon merged as a whole instead.
-        boolean needsTipTree = olderSegments.isEmpty() || !CompactionPolicy.isSearchable(pool.getRuntime(), segments);
-        Upstream upstream = new PoolMembers(pool.getPools(), pool.getId())
+        boolean needsTipTree = olderSegments.isEmpty() || !CompactionPolicy.isSearchable(services.runtime(), segments);
+        Upstream upstream = new PoolMembers(services, loader.getPoolId())
                 .findOldest()
                 .map(state -> readUpstream(state, needsTipTree))
                 .orElseGet(Upstream::createEmpty);
@@ -329,39 +340,47 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
                 && segments.stream().anyMatch(segment -> segment.record().getIsSuperseding());
         if (job.mode() == Mode.NO_DELTA_SEARCH
                 || mayCloseCycle
-                || !CompactionPolicy.isSearchable(pool.getRuntime(), inputs)
+                || !CompactionPolicy.isSearchable(services.runtime(), inputs)
                 || !tryReserveSearch(content)) {
             return content;
         }
-        RoaringBitmap olderObjects = RoaringBitmap.andNot(pool.listNumbers(olderSegments), pool.getDead());
+        RoaringBitmap olderObjects = RoaringBitmap.andNot(loader.listNumbers(olderSegments), loader.getDead());
         try {
             // Those deltas outlast the superseding flag, which ends when the lost copy is dropped.
-            if (hasDeltasAgainst(pool, olderSegments, job.kept())) {
+            if (hasDeltasAgainst(loader, olderSegments, job.kept())) {
                 return content;
             }
             return content.withEncoding(DeltaSearch.findEncoding(
-                    pool, content, upstream, olderObjects, input.findForeignEntries(upstream), job.progress()));
+                    services.index(),
+                    loader,
+                    content,
+                    upstream,
+                    olderObjects,
+                    input.findForeignEntries(upstream),
+                    job.progress()));
         } catch (DataLossException e) {
             LOG.error(
-                    "the compaction of pool {} keeps its stored deltas; run verify: {}", pool.getId(), e.getMessage());
+                    "the compaction of pool {} keeps its stored deltas; run verify: {}",
+                    loader.getPoolId(),
+                    e.getMessage());
             return content;
         }
     }
 
-    private static boolean hasDeltasAgainst(Pool pool, List<SegmentEntry> segments, RoaringBitmap bases) {
-        pool.loadSegments(segments);
+    private static boolean hasDeltasAgainst(ObjectLoader loader, List<SegmentEntry> segments, RoaringBitmap bases) {
+        loader.loadSegments(segments);
         return segments.stream()
                 .anyMatch(segment ->
-                        RoaringBitmap.intersects(pool.getSegment(segment).getExternalBases(), bases));
+                        RoaringBitmap.intersects(loader.getSegment(segment).getExternalBases(), bases));
     }
 
     /** A large compaction hashes every object again, and searches for deltas. */
-    private static boolean isLarge(Pool pool, List<SegmentEntry> inputs) {
-        return CompactionPolicy.isLarge(inputs, pool.getManifest().getSegments());
+    private static boolean isLarge(ObjectLoader loader, List<SegmentEntry> inputs) {
+        return CompactionPolicy.isLarge(inputs, loader.getManifest().getSegments());
     }
 
     private static Upstream readUpstream(RepositoryState state, boolean needsTipTree) {
-        Graph graph = new Graph(state.getPool());
+        Graph graph = new Graph(state.getLoader());
         Optional<NumberedObject> tip =
                 state.getRefs().find(state.getSettings().getHeadTarget()).map(RefEntry::getTarget);
         return new Upstream(
@@ -369,13 +388,13 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
                 state.getReachable(),
                 graph.computeReachable(tip.stream().toList()),
                 tip.filter(_ -> needsTipTree)
-                        .map(commit -> new TreeWalker(state.getPool())
+                        .map(commit -> new TreeWalker(state.getLoader())
                                 .getClosure(graph.getNode(commit.number()).getRoot()))
                         .orElseGet(RoaringBitmap::new));
     }
 
-    private static boolean publish(Job job, SegmentBuilder.Result output) {
-        Pool pool = job.pool();
+    private static boolean publish(StoreServices services, Job job, SegmentBuilder.Result output) {
+        ObjectLoader loader = job.loader();
         List<SegmentEntry> inputs = job.inputs();
         WriteId writeId = job.writeId();
         RoaringBitmap liveBases = RoaringBitmap.andNot(output.externalBases(), job.listExternalDeadBases());
@@ -383,21 +402,24 @@ record Compactor(MemoryBudget memory, DeletionQueue deletions) {
                 .setMinRank(inputs.getFirst().getMinRank())
                 .setMaxRank(inputs.getLast().getMaxRank())
                 .build();
-        Pool current = pool;
-        for (Backoff backoff = new Backoff(pool.getRuntime(), "the compaction"); ; backoff.awaitRetry()) {
-            PoolWrite write = new PoolWrite(current).add(PoolCell.COMPACTED_SEGMENT.createPut(record, writeId.nonce()));
+        return PoolTransaction.call(services.runtime(), "the compaction", transaction -> {
+            ObjectLoader current = transaction.isRetry() ? loader.refresh() : loader;
+            if (transaction.isRetry()
+                    && (!Set.copyOf(current.getManifest().getSegments()).containsAll(inputs)
+                            || writeId.startVersion()
+                                    < current.getManifest().getControl().getWriteFloor()
+                            || RoaringBitmap.intersects(current.getDead(), liveBases))) {
+                return Optional.of(false);
+            }
+            PoolWrite write = new PoolWrite(services, current.getSnapshot())
+                    .add(PoolCell.COMPACTED_SEGMENT.createPut(record, writeId.nonce()));
             inputs.forEach(input -> write.require(new Condition.VersionEquals(input.key(), input.version()))
                     .add(Mutation.deleteKey(input.key())));
             if (write.tryCommit()) {
-                return true;
+                return Optional.of(true);
             }
-            pool.getRuntime().recordPath(RarePath.COMPACTION_CONFLICT);
-            current = current.refresh();
-            if (!Set.copyOf(current.getManifest().getSegments()).containsAll(inputs)
-                    || writeId.startVersion() < current.getManifest().getEpoch().getWriteFloor()
-                    || RoaringBitmap.intersects(current.getDead(), liveBases)) {
-                return false;
-            }
-        }
+            services.runtime().recordPath(RarePath.COMPACTION_CONFLICT);
+            return Optional.empty();
+        });
     }
 }

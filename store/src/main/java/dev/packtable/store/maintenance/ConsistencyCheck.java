@@ -1,8 +1,9 @@
 package dev.packtable.store.maintenance;
 
 import dev.packtable.store.pool.DanglingReferenceException;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.runtime.StoreRuntime;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -12,19 +13,22 @@ import org.roaringbitmap.RoaringBitmap;
 final class ConsistencyCheck {
     static final String FAILURE_METRIC = "packtable.maintenance.inconsistent.pools";
 
+    private final StoreRuntime runtime;
+
     private final RoaringBitmap initialObjects;
 
-    ConsistencyCheck(Pool pool) {
-        initialObjects = pool.listLiveNumbers();
+    ConsistencyCheck(StoreRuntime runtime, ObjectLoader loader) {
+        this.runtime = runtime;
+        initialObjects = loader.listLiveNumbers();
     }
 
     /** Throws {@link DanglingReferenceException} unless all that {@code member} reaches is live. */
     void checkMember(RepositoryState member) {
-        Pool pool = member.getPool();
+        ObjectLoader loader = member.getLoader();
         try {
-            pool.checkLive(RoaringBitmap.andNot(member.getReachable(), initialObjects));
+            loader.checkLive(RoaringBitmap.andNot(member.getReachable(), initialObjects));
         } catch (DanglingReferenceException e) {
-            pool.getRuntime().getMetrics().counter(FAILURE_METRIC).increment();
+            runtime.getMetrics().counter(FAILURE_METRIC).increment();
             throw new DanglingReferenceException(
                     "repository " + member.getRecord().getName()
                             + " is inconsistent, so nothing is deleted from its pool until verify has repaired it: "

@@ -4,14 +4,17 @@ import static dev.packtable.store.maintenance.LostData.tryRead;
 
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.index.ObjectIndex;
 import dev.packtable.store.pool.Manifest;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.PoolTransaction;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.proto.EpochRecord;
-import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectInfo;
@@ -29,65 +32,74 @@ import org.roaringbitmap.RoaringBitmap;
 public final class IndexRebuild {
     private IndexRebuild() {}
 
-    /** Returns whether an index read that has completed since {@code pool} was read may have missed a cell. */
-    public static boolean isDue(Pool pool) {
-        return getGeneration(pool) > pool.getManifest().getEpoch().getIndexGeneration();
+    /** Returns whether an index read that has completed since {@code loader} was read may have missed a cell. */
+    public static boolean isDue(ObjectIndex objectIndex, ObjectLoader loader) {
+        return getGeneration(objectIndex, loader)
+                > loader.getManifest().getControl().getIndexGeneration();
     }
 
     /** Returns when this or another process has rebuilt the index. Fences the writers that were running before. */
-    public static void rebuildIndex(Pool stalePool) {
+    public static void rebuildIndex(StoreServices services, ObjectLoader staleLoader) {
         try (var _ = Lease.acquire(
-                stalePool.getMetadata(), stalePool.getRuntime(), stalePool.getId(), Lease.Kind.INDEX_REBUILD)) {
-            Pool pool = stalePool.refresh();
-            if (isDue(pool)) {
-                long generation = getGeneration(pool);
+                services.metadata(), services.runtime(), staleLoader.getPoolId(), Lease.Kind.INDEX_REBUILD)) {
+            ObjectLoader loader = staleLoader.refresh();
+            if (isDue(services.index(), loader)) {
+                long generation = getGeneration(services.index(), loader);
                 // A running push may have lost its cells too, and is in no segment yet.
-                updateEpoch(pool, manifest -> manifest.getEpoch().toBuilder().setWriteFloor(manifest.getVersion() + 1));
-                writeMissingCells(pool.refresh());
-                updateEpoch(pool, manifest -> manifest.getEpoch().toBuilder().setIndexGeneration(generation));
+                updateControl(
+                        services,
+                        loader,
+                        manifest -> manifest.getControl().toBuilder().setWriteFloor(manifest.getVersion() + 1));
+                writeMissingCells(services, loader.refresh());
+                updateControl(
+                        services,
+                        loader,
+                        manifest -> manifest.getControl().toBuilder().setIndexGeneration(generation));
             }
         }
     }
 
-    static void writeCells(Pool pool, List<ObjectInfo> objects) {
-        pool.getIndex()
-                .writeCells(
-                        pool.createWriteId(),
-                        objects.stream().map(ObjectInfo::id).toList(),
-                        i -> new NumberedObject(
-                                objects.get(i).number(), objects.get(i).type()));
+    public static void writeCells(
+            StoreRuntime runtime, ObjectIndex objectIndex, ObjectLoader loader, List<ObjectInfo> objects) {
+        objectIndex.writeCells(
+                loader.getSnapshot().createWriteId(runtime.getRandom()),
+                objects.stream().map(ObjectInfo::id).toList(),
+                i -> new NumberedObject(objects.get(i).number(), objects.get(i).type()));
     }
 
     /** A recovery of the metadata counts too: it can undo a GC whose index cells the sweep has deleted. */
-    private static long getGeneration(Pool pool) {
-        return pool.getIndex().getGeneration()
-                + MetadataTable.getGeneration(pool.getManifest().getVersion());
+    private static long getGeneration(ObjectIndex objectIndex, ObjectLoader loader) {
+        return objectIndex.getGeneration()
+                + MetadataTable.getGeneration(loader.getManifest().getVersion());
     }
 
-    private static void updateEpoch(Pool stalePool, Function<Manifest, EpochRecord.Builder> update) {
-        for (Backoff backoff = new Backoff(stalePool.getRuntime(), "the index rebuild"); ; backoff.awaitRetry()) {
-            Pool pool = stalePool.refresh();
-            if (new PoolWrite(pool).putEpoch(update.apply(pool.getManifest())).tryCommit()) {
-                return;
-            }
-        }
+    private static void updateControl(
+            StoreServices services, ObjectLoader staleLoader, Function<Manifest, ControlRecord.Builder> update) {
+        PoolTransaction.run(services.runtime(), "the index rebuild", _ -> {
+            ObjectLoader loader = staleLoader.refresh();
+            return new PoolWrite(services, loader.getSnapshot())
+                    .putControl(update.apply(loader.getManifest()))
+                    .tryCommit();
+        });
     }
 
-    private static void writeMissingCells(Pool pool) {
-        RoaringBitmap skipped = RoaringBitmap.or(pool.getIndex().scanNumbers(pool.getId()), pool.getDead());
-        List<ChunkSelection> selections = pool.getManifest().getSegments().stream()
-                .flatMap(entry -> tryRead(() -> pool.getSegment(entry)).stream())
+    private static void writeMissingCells(StoreServices services, ObjectLoader loader) {
+        RoaringBitmap skipped = RoaringBitmap.or(services.index().scanNumbers(loader.getPoolId()), loader.getDead());
+        List<ChunkSelection> selections = loader.getManifest().getSegments().stream()
+                .flatMap(entry -> tryRead(() -> loader.getSegment(entry)).stream())
                 .filter(segment -> !skipped.contains(segment.getNumbers()))
                 // Selecting a whole segment reads no locator page, which could be lost.
                 .flatMap(segment -> segment.selectEntries(segment.getNumbers()).stream())
                 .toList();
-        PoolObjects stored = new PoolObjects(pool);
-        Parallel.forEachIndex(pool.getRuntime(), selections.size(), 1, () -> i -> {
+
+        Parallel.forEachIndex(services.runtime(), selections.size(), 1, () -> i -> {
             ChunkSelection selection = selections.get(i);
-            List<ObjectInfo> objects =
-                    tryRead(() -> stored.readInfos(selection)).orElseGet(() -> hashObjects(pool, selection));
+            List<ObjectInfo> objects = tryRead(() -> loader.readInfos(selection))
+                    .orElseGet(() -> hashObjects(services.hasher(), loader, selection));
             writeCells(
-                    pool,
+                    services.runtime(),
+                    services.index(),
+                    loader,
                     objects.stream()
                             .filter(object -> !skipped.contains(object.number()))
                             .toList());
@@ -95,20 +107,18 @@ public final class IndexRebuild {
     }
 
     /** Identifies the readable objects of a chunk whose local index is lost. A clone can still send them. */
-    private static List<ObjectInfo> hashObjects(Pool pool, ChunkSelection selection) {
-        ContentReader reader = new PoolObjects(pool).createReader();
-        return tryRead(() ->
-                        new DataChunk(pool.getChunks().read(selection.chunk().data())))
-                .stream()
+    private static List<ObjectInfo> hashObjects(ObjectHasher hasher, ObjectLoader loader, ChunkSelection selection) {
+        ContentReader reader = loader.createReader();
+        return tryRead(() -> new DataChunk(loader.readChunk(selection.chunk().data()))).stream()
                 .flatMap(chunk -> selection.entries().stream().mapToObj(chunk::getNumber))
-                .flatMap(number -> tryRead(() -> hashObject(pool, number, reader)).stream())
+                .flatMap(number -> tryRead(() -> hashObject(hasher, loader, number, reader)).stream())
                 .toList();
     }
 
-    private static ObjectInfo hashObject(Pool pool, int number, ContentReader reader) {
-        int type = pool.locate(number).type();
+    private static ObjectInfo hashObject(ObjectHasher hasher, ObjectLoader loader, int number, ContentReader reader) {
+        int type = loader.locate(number).type();
         ByteBuffer content = reader.read(number);
-        ObjectId id = pool.getHasher().computeId(type, content);
+        ObjectId id = hasher.computeId(type, content);
         return new ObjectInfo(
                 id, number, content.remaining(), DeltaSource.NO_BASE, /* group= */ 0, /* deltaDepth= */ 0, type);
     }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.RequestCancellation;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.LeaseRecords;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolCells;
 import dev.packtable.store.pool.PoolMetadata;
@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * A renewed claim on one kind of maintenance of a pool. It only avoids wasted work: safety comes from the conditions of
  * each write, so it does not rest on clocks.
  */
-final class Lease implements AutoCloseable {
+public final class Lease implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Lease.class);
     private static final Duration DURATION = Duration.ofSeconds(15);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -124,7 +124,7 @@ final class Lease implements AutoCloseable {
     }
 
     /** Returns the segments of {@code current} that were published before this lease was acquired. */
-    List<SegmentEntry> listClaimedSegments(Pool current) {
+    List<SegmentEntry> listClaimedSegments(ObjectLoader current) {
         return current.getManifest().getSegments().stream()
                 .filter(segment -> segment.getMinRank() <= maxRank)
                 .toList();

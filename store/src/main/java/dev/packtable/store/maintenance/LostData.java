@@ -1,7 +1,7 @@
 package dev.packtable.store.maintenance;
 
 import dev.packtable.store.pool.DanglingReferenceException;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.table.DataLossException;
 import java.util.Optional;
@@ -10,13 +10,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Distinguishes permanent data loss from retryable failures, such as a chunk that compaction has replaced. */
-final class LostData {
+public final class LostData {
     private static final Logger LOG = LoggerFactory.getLogger(LostData.class);
 
     private LostData() {}
 
     /** Returns the result of {@code reader}, or nothing if it needs lost data. */
-    static <T> Optional<T> tryRead(Supplier<T> reader) {
+    public static <T> Optional<T> tryRead(Supplier<T> reader) {
         try {
             return Optional.of(reader.get());
         } catch (DataLossException | DanglingReferenceException e) {
@@ -25,7 +25,7 @@ final class LostData {
         }
     }
 
-    static boolean isLost(Pool pool, StoredValue value) {
-        return tryRead(() -> pool.getChunks().readValue(value)).isEmpty();
+    public static boolean isLost(ObjectLoader loader, StoredValue value) {
+        return tryRead(() -> loader.readValue(value)).isEmpty();
     }
 }

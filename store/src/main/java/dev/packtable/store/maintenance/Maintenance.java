@@ -1,18 +1,16 @@
 package dev.packtable.store.maintenance;
 
-import dev.packtable.store.Event;
 import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
-import dev.packtable.store.SalvageListener;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.MemberId;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCells;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.StagedRefs;
@@ -28,10 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Decides when maintenance runs, and runs it. Thread-safe. Pushes and deletes trigger it, and the sweep catches up. */
 public final class Maintenance {
@@ -47,11 +42,11 @@ public final class Maintenance {
     private static final Duration COMPACTION_DELAY = Duration.ofMillis(250);
 
     private final Tables tables;
-    private final Pools pools;
+    private final StoreServices services;
     private final StoreRuntime runtime;
     private final StoreOptions options;
     private final Consumer<PoolId> interruptedWorkResolver;
-    private final BiConsumer<RepositoryState, ProgressListener> detacher;
+
     private final BackgroundTasks tasks;
     private final Compactor compactor;
     private final Counter completedSweeps;
@@ -60,33 +55,34 @@ public final class Maintenance {
     /** The sweep passes each pool to {@code interruptedWorkResolver}, for the work that other packages do on it. */
     public Maintenance(
             Tables tables,
-            Pools pools,
+            StoreServices services,
             StoreRuntime runtime,
             StoreOptions options,
             MemoryBudget memory,
-            Consumer<PoolId> interruptedWorkResolver,
-            BiConsumer<RepositoryState, ProgressListener> detacher) {
-        this.detacher = detacher;
+            Consumer<PoolId> interruptedWorkResolver) {
         this.tables = tables;
         this.runtime = runtime;
         this.options = options;
-        this.pools = pools;
+        this.services = services;
         this.interruptedWorkResolver = interruptedWorkResolver;
         tasks = new BackgroundTasks(runtime);
         runtime.getMetrics().counter(ConsistencyCheck.FAILURE_METRIC);
         completedSweeps = runtime.getMetrics().counter("packtable.maintenance.sweeps");
         compactor = new Compactor(
-                memory, new DeletionQueue(tables.chunks(), options.gracePeriod(), tasks, runtime.getHeapBytes()));
+                services,
+                memory,
+                new DeletionQueue(
+                        services.metadata(), tables.chunks(), options.gracePeriod(), tasks, runtime.getHeapBytes()));
         if (options.isMaintenanceAutomatic()) {
             tasks.scheduleRecurring("sweep", getSweepCheckInterval(), this::sweepIfDue);
         }
     }
 
     /** Delays or refuses a push into a pool whose compaction is far behind. */
-    public void throttlePush(Pool pool) {
-        int segmentCount = pool.getManifest().getSegments().size();
+    public void throttlePush(ObjectLoader loader) {
+        int segmentCount = loader.getManifest().getSegments().size();
         if (runtime.exceeds(Threshold.UNTHROTTLED_SEGMENT_COUNT, segmentCount)) {
-            scheduleCompaction(pool);
+            scheduleCompaction(loader);
             if (segmentCount > MAX_SEGMENT_COUNT) {
                 throw new UnavailableException(
                         "the pool has over " + MAX_SEGMENT_COUNT + " segments that wait for compaction");
@@ -99,7 +95,7 @@ public final class Maintenance {
 
     /** {@code state} is the one that the push was applied to. */
     public void onPush(RepositoryState state, boolean hasDroppedHistory) {
-        scheduleCompaction(state.getPool());
+        scheduleCompaction(state.getLoader());
         MemberId id = state.getId();
         if (runtime.exceeds(Threshold.OVERLAY_REF_COUNT, state.getOverlaySize() + 1L)
                 || (hasDroppedHistory && state.hasSnapshots())) {
@@ -107,9 +103,10 @@ public final class Maintenance {
                     "merge ref overlay",
                     id,
                     Duration.ZERO,
-                    () -> RepositoryState.read(pools, id)
+                    () -> RepositoryState.read(services, id)
                             .filter(current -> current.getRecordVersion() == state.getRecordVersion())
-                            .ifPresent(current -> StagedRefs.write(current, List.of(), new Graph(current.getPool()))
+                            .ifPresent(current -> StagedRefs.write(
+                                            services, current, List.of(), new Graph(current.getLoader()))
                                     .addTo(current.startWrite())
                                     .tryCommit()));
         }
@@ -118,8 +115,8 @@ public final class Maintenance {
                     "archive ref log",
                     id,
                     LOG_ARCHIVE_DELAY,
-                    () -> RepositoryState.read(pools, id)
-                            .ifPresent(current -> RefLog.read(current).archiveCells()));
+                    () -> RepositoryState.read(services, id)
+                            .ifPresent(current -> RefLog.read(current).archiveCells(services)));
         }
         if (hasDroppedHistory) {
             scheduleGarbageCollection(id.pool());
@@ -131,47 +128,39 @@ public final class Maintenance {
         scheduleAutomatic("gc", pool, options.gracePeriod(), () -> collectIfDue(pool));
     }
 
-    /** Runs {@code requested}, except {@link MaintenanceTask#DETACH}, after any running maintenance of the pool. */
+    /** Runs the GC and compaction among {@code requested}, after any running maintenance of the pool. */
     public MaintenanceReport runTasks(PoolId pool, Set<MaintenanceTask> requested, ProgressListener progress) {
         PoolMaintenance maintenance = createPoolMaintenance(pool);
         boolean shouldCollect = requested.contains(MaintenanceTask.GC);
         boolean shouldCompact = requested.contains(MaintenanceTask.COMPACT);
-        if (requested.contains(MaintenanceTask.VERIFY)) {
-            return new PoolRepair(maintenance, detacher, progress).runTasks(shouldCollect, shouldCompact);
-        }
+
         long removedCount = maintenance.runOnRequest(shouldCollect, shouldCompact, progress);
         return new MaintenanceReport(removedCount, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
     }
 
-    /** Moves back or deletes each ref of {@code pool} whose history cannot be read in full, and removes that history. */
-    public void salvagePool(
-            PoolId pool, Supplier<Stream<Event>> eventReader, ProgressListener progress, SalvageListener listener) {
-        new PoolSalvage(createPoolMaintenance(pool), eventReader, progress, listener).salvage();
-    }
-
     /** Runs {@code task} under the lease for major work on {@code pool}. */
     public void runWithLease(PoolId pool, Runnable task) {
-        try (var _ = Lease.acquire(pools.getMetadata(), runtime, pool, Lease.Kind.MAJOR)) {
+        try (var _ = Lease.acquire(services.metadata(), runtime, pool, Lease.Kind.MAJOR)) {
             task.run();
         }
     }
 
     /** Returns whether a live process is doing major work on {@code pool}. */
     public boolean isLeased(PoolId pool) {
-        PoolCells read = pools.getMetadata().read(pool, RangeQuery.ofKey(Lease.Kind.MAJOR.getKey()));
+        PoolCells read = services.metadata().read(pool, RangeQuery.ofKey(Lease.Kind.MAJOR.getKey()));
         return Lease.findActive(runtime, read.listAll()).isPresent();
     }
 
-    private PoolMaintenance createPoolMaintenance(PoolId pool) {
-        return new PoolMaintenance(pools, runtime, pool, compactor);
+    public PoolMaintenance createPoolMaintenance(PoolId pool) {
+        return new PoolMaintenance(services, runtime, pool, compactor);
     }
 
-    private void scheduleCompaction(Pool pool) {
-        PoolId id = pool.getId();
+    private void scheduleCompaction(ObjectLoader loader) {
+        PoolId id = loader.getPoolId();
         // The policy takes time linear in the segment count, so it is evaluated last.
         if (!compactingPools.contains(id)
                 && !tasks.isPending(COMPACTION_TASK_KIND, id)
-                && createPoolMaintenance(id).isCompactionDue(pool)) {
+                && createPoolMaintenance(id).isCompactionDue(loader)) {
             scheduleAutomatic(COMPACTION_TASK_KIND, id, COMPACTION_DELAY, () -> compactIfDue(id));
         }
     }
@@ -204,7 +193,7 @@ public final class Maintenance {
     }
 
     private void sweepIfDue() {
-        Sweeper sweeper = new Sweeper(tables, pools, runtime);
+        Sweeper sweeper = new Sweeper(tables, services, runtime);
         if (sweeper.tryClaimPass(options.sweepInterval())) {
             runSweepStep(() -> startSweep(sweeper), SWEEP_CHECKS_PER_INTERVAL);
         }

@@ -3,11 +3,13 @@ package dev.packtable.store.maintenance;
 import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.layout.SpooledPack;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.pool.QuarantineProbe;
 import dev.packtable.store.proto.QuarantineRecord;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.VersionedCell;
@@ -25,9 +27,9 @@ final class OpenQuarantines {
 
     private OpenQuarantines() {}
 
-    static List<VersionedCell> listCells(Pool pool) {
-        long nowMillis = pool.getRuntime().getEpochMillis();
-        return pool.getMetadata().read(pool.getId(), PoolCell.QUARANTINE.createQuery()).listAll().stream()
+    static List<VersionedCell> listCells(StoreRuntime runtime, PoolMetadata metadata, ObjectLoader loader) {
+        long nowMillis = runtime.getEpochMillis();
+        return metadata.read(loader.getPoolId(), PoolCell.QUARANTINE.createQuery()).listAll().stream()
                 .filter(cell -> Math.abs(nowMillis - parseEpochMillis(cell)) < MAX_RETENTION.toMillis())
                 .toList();
     }
@@ -36,12 +38,17 @@ final class OpenQuarantines {
      * Returns the live objects outside {@code marked} that the quarantines borrow or have as delta bases. These can reach
      * further objects. With {@code needsConfirmation}, this waits until each is confirmed, closed or expired.
      */
-    static RoaringBitmap readRoots(Pool pool, RoaringBitmap marked, boolean needsConfirmation) {
+    static RoaringBitmap readRoots(
+            StoreRuntime runtime,
+            PoolMetadata metadata,
+            ObjectLoader loader,
+            RoaringBitmap marked,
+            boolean needsConfirmation) {
         RoaringBitmap roots = new RoaringBitmap();
-        for (VersionedCell cell : listCells(pool)) {
-            RoaringBitmap unmarked = RoaringBitmap.and(readCellRoots(pool, cell), pool.listLiveNumbers());
+        for (VersionedCell cell : listCells(runtime, metadata, loader)) {
+            RoaringBitmap unmarked = RoaringBitmap.and(readCellRoots(loader, cell), loader.listLiveNumbers());
             unmarked.andNot(marked);
-            if (!unmarked.isEmpty() && (!needsConfirmation || !isAbandoned(pool, cell))) {
+            if (!unmarked.isEmpty() && (!needsConfirmation || !isAbandoned(runtime, metadata, loader, cell))) {
                 roots.or(unmarked);
             }
         }
@@ -49,8 +56,8 @@ final class OpenQuarantines {
     }
 
     /** Returns the deletions of the cells that failed front ends have left, up to {@code maxVersion}. */
-    static List<Mutation> createCleanup(PoolRead read, long maxVersion) {
-        long maxEpochMillis = read.pool().getRuntime().getEpochMillis() - QuarantineProbe.MAX_CELL_AGE.toMillis();
+    static List<Mutation> createCleanup(StoreRuntime runtime, PoolRead read, long maxVersion) {
+        long maxEpochMillis = runtime.getEpochMillis() - QuarantineProbe.MAX_CELL_AGE.toMillis();
         return PoolCell.QUARANTINE_KINDS.stream()
                 .flatMap(kind -> read.cells().list(kind).stream())
                 .filter(cell -> cell.version() <= maxVersion && parseEpochMillis(cell) < maxEpochMillis)
@@ -59,11 +66,11 @@ final class OpenQuarantines {
                 .toList();
     }
 
-    private static RoaringBitmap readCellRoots(Pool pool, VersionedCell cell) {
+    private static RoaringBitmap readCellRoots(ObjectLoader loader, VersionedCell cell) {
         RoaringBitmap roots = new RoaringBitmap();
         try {
-            QuarantineRecord record = Codecs.parseRecord(
-                    QuarantineRecord.parser(), pool.getChunks().readValue(PoolCell.QUARANTINE.decode(cell)));
+            QuarantineRecord record =
+                    Codecs.parseRecord(QuarantineRecord.parser(), loader.readValue(PoolCell.QUARANTINE.decode(cell)));
             roots.or(Codecs.decodeBitmap(record.getBorrowed()));
             record.getEntriesList().stream()
                     .filter(entry -> entry.getBaseKey() < DeltaSource.NO_BASE)
@@ -75,9 +82,11 @@ final class OpenQuarantines {
     }
 
     /** A quarantine that closes meanwhile is not, since its push has yet to commit. */
-    private static boolean isAbandoned(Pool pool, VersionedCell cell) {
-        long ageMillis = Math.max(0, pool.getRuntime().getEpochMillis() - parseEpochMillis(cell));
-        return new QuarantineProbe(pool, cell.key()).awaitResult(MAX_RETENTION.minusMillis(ageMillis))
+    private static boolean isAbandoned(
+            StoreRuntime runtime, PoolMetadata metadata, ObjectLoader loader, VersionedCell cell) {
+        long ageMillis = Math.max(0, runtime.getEpochMillis() - parseEpochMillis(cell));
+        return new QuarantineProbe(metadata, runtime, loader.getPoolId(), cell.key())
+                        .awaitResult(MAX_RETENTION.minusMillis(ageMillis))
                 == QuarantineProbe.Result.TIMED_OUT;
     }
 

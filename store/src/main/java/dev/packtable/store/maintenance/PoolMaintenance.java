@@ -4,13 +4,13 @@ import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.maintenance.Compactor.Mode;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolRead;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.PoolTransaction;
 import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.LeaseRecord;
-import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.segment.Segment;
 import dev.packtable.table.Condition;
@@ -25,13 +25,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs compaction and GC on one pool, under its leases. Thread-safe. */
-record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compactor compactor) {
+public record PoolMaintenance(StoreServices services, StoreRuntime runtime, PoolId poolId, Compactor compactor) {
     private static final Logger LOG = LoggerFactory.getLogger(PoolMaintenance.class);
     private static final double AUTOMATIC_GARBAGE_FRACTION = 0.1;
 
-    boolean isCompactionDue(Pool pool) {
+    boolean isCompactionDue(ObjectLoader loader) {
         return !CompactionPolicy.selectDue(
-                        runtime, pool.getManifest().getSegments(), /* claimedRank= */ 0, compactor.getMaxObjectCount())
+                        runtime,
+                        loader.getManifest().getSegments(),
+                        /* claimedRank= */ 0,
+                        compactor.getMaxObjectCount())
                 .isEmpty();
     }
 
@@ -45,19 +48,19 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
         if (selectUnclaimedInputs(readWithMajorLease()).isEmpty()) {
             return;
         }
-        Lease.tryAcquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MINOR).ifPresent(lease -> {
+        Lease.tryAcquire(services.metadata(), runtime, poolId, Lease.Kind.MINOR).ifPresent(lease -> {
             try (lease) {
-                Pool pool;
+                ObjectLoader loader;
                 List<SegmentEntry> inputs;
                 boolean isMajor;
                 do {
                     PoolRead read = readWithMajorLease();
-                    pool = read.pool();
+                    loader = read.loader();
                     inputs = selectUnclaimedInputs(read);
                     isMajor = CompactionPolicy.isMajor(
-                            runtime, inputs, pool.getManifest().getSegments());
+                            runtime, inputs, loader.getManifest().getSegments());
                 } while (!(isMajor && tryRunMajor(lease, beforeMajor))
-                        && compactReadable(pool, inputs, isMajor ? Mode.NO_DELTA_SEARCH : Mode.DEFAULT));
+                        && compactReadable(loader, inputs, isMajor ? Mode.NO_DELTA_SEARCH : Mode.DEFAULT));
             }
         });
     }
@@ -68,24 +71,25 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
      */
     boolean collectIfDue() {
         RangeQuery anyMember = new RangeQuery(PoolCell.REPOSITORY.getRange(), 0, 1);
-        PoolRead read =
-                pools.read(poolId, anyMember, PoolCell.GARBAGE.createQuery()).orElse(null);
+        PoolRead read = services.readPool(poolId, anyMember, PoolCell.GARBAGE.createQuery())
+                .orElse(null);
         if (read == null) {
             return true;
         }
         if (read.cells().list(PoolCell.REPOSITORY).isEmpty()) {
             // A callback may still read the quarantine of a repository that was detached.
-            boolean isUnused = OpenQuarantines.listCells(read.pool()).isEmpty();
+            boolean isUnused = OpenQuarantines.listCells(runtime, services.metadata(), read.loader())
+                    .isEmpty();
             if (isUnused) {
-                deletePool(read.pool());
+                deletePool(read.loader());
             }
             return isUnused;
         }
         if (read.cells().list(PoolCell.GARBAGE).isEmpty()
-                && !read.pool().getManifest().getEpoch().hasCondemned()) {
+                && !read.loader().getManifest().getControl().hasGcCandidates()) {
             return true;
         }
-        return Lease.tryAcquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MAJOR)
+        return Lease.tryAcquire(services.metadata(), runtime, poolId, Lease.Kind.MAJOR)
                 .map(lease -> {
                     try (lease) {
                         collectGarbage(/* isRequested= */ false);
@@ -96,39 +100,39 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
     }
 
     /** Returns the number of objects that GC removed, which include those that only a retained source reached. */
-    int runOnRequest(boolean shouldCollect, boolean shouldCompact, ProgressListener progress) {
+    public int runOnRequest(boolean shouldCollect, boolean shouldCompact, ProgressListener progress) {
         if (!shouldCollect && !shouldCompact) {
             return 0;
         }
-        try (Lease lease = Lease.acquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MAJOR)) {
+        try (Lease lease = acquireMajorLease()) {
             if (shouldCollect) {
-                new RetainedSources(pools).discardAll(poolId);
+                new RetainedSources(services).discardAll(poolId);
             }
             int removedCount = shouldCollect ? collectGarbage(/* isRequested= */ true) : 0;
             if (shouldCompact) {
-                Backoff backoff = new Backoff(runtime, "the compaction");
-                while (!compactClaimed(lease, progress)) {
-                    backoff.awaitRetry();
-                }
+                PoolTransaction.run(runtime, "the compaction", _ -> compactClaimed(lease, progress));
             }
             if (shouldCollect) {
-                Backoff backoff = new Backoff(runtime, "GC");
-                while (!finishCollection(lease, Mode.ERASE, progress)) {
-                    backoff.awaitRetry();
-                }
+                PoolTransaction.run(runtime, "GC", _ -> finishCollection(lease, Mode.ERASE, progress));
             }
             return removedCount;
         }
     }
 
+    /** Waits until no other GC, detach or large compaction of the pool is running. */
+    public Lease acquireMajorLease() {
+        return Lease.acquire(services.metadata(), runtime, poolId, Lease.Kind.MAJOR);
+    }
+
     private int collectGarbage(boolean isRequested) {
-        for (Backoff backoff = new Backoff(runtime, "GC"); ; backoff.awaitRetry()) {
+        return PoolTransaction.call(runtime, "GC", _ -> {
             try {
-                return new GarbageCollector(readPool()).collect(isRequested);
+                return Optional.of(new GarbageCollector(services, readPool()).collect(isRequested));
             } catch (GarbageCollector.PreemptedException _) {
                 LOG.debug("other maintenance of pool {} preempted GC", poolId);
+                return Optional.empty();
             }
-        }
+        });
     }
 
     private List<SegmentEntry> selectUnclaimedInputs(PoolRead read) {
@@ -136,7 +140,7 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
                 .map(LeaseRecord::getMaxRank)
                 .orElse(0L);
         return CompactionPolicy.selectDue(
-                runtime, read.pool().getManifest().getSegments(), claimedRank, compactor.getMaxObjectCount());
+                runtime, read.loader().getManifest().getSegments(), claimedRank, compactor.getMaxObjectCount());
     }
 
     /**
@@ -144,17 +148,17 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
      * work. It uses this thread, since a task that waited for another one with the lease would block GC on request.
      */
     private boolean tryRunMajor(Lease minorLease, Runnable beforeMajor) {
-        Optional<Lease> majorLease = Lease.tryAcquire(pools.getMetadata(), runtime, poolId, Lease.Kind.MAJOR);
+        Optional<Lease> majorLease = Lease.tryAcquire(services.metadata(), runtime, poolId, Lease.Kind.MAJOR);
         majorLease.ifPresent(lease -> {
             try (lease) {
                 minorLease.close();
                 beforeMajor.run();
-                Pool pool = readPool();
+                ObjectLoader loader = readPool();
                 compactReadable(
-                        pool,
+                        loader,
                         CompactionPolicy.selectDue(
                                 runtime,
-                                lease.listClaimedSegments(pool),
+                                lease.listClaimedSegments(loader),
                                 /* claimedRank= */ 0,
                                 compactor.getMaxObjectCount()),
                         Mode.DEFAULT);
@@ -164,21 +168,21 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
     }
 
     /** Returns whether all {@code inputs} were compacted. If one has lost or invalid data, the newer ones are merged. */
-    private boolean compactReadable(Pool pool, List<SegmentEntry> inputs, Mode mode) {
+    private boolean compactReadable(ObjectLoader loader, List<SegmentEntry> inputs, Mode mode) {
         try {
-            return inputs.size() > 1 && compactor.compact(pool, inputs, mode, ProgressListener.NONE);
+            return inputs.size() > 1 && compactor.compact(loader, inputs, mode, ProgressListener.NONE);
         } catch (DataLossException | IllegalStateException | InvalidRequestException e) {
             LOG.error("cannot compact {} segments of pool {}; run verify: {}", inputs.size(), poolId, e.getMessage());
-            compactReadable(pool, inputs.subList(inputs.size() / 2, inputs.size()), mode);
+            compactReadable(loader, inputs.subList(inputs.size() / 2, inputs.size()), mode);
             return false;
         }
     }
 
     private boolean compactClaimed(Lease lease, ProgressListener progress) {
-        Pool pool = readPool();
-        List<SegmentEntry> inputs =
-                CompactionPolicy.selectLargestMergeable(lease.listClaimedSegments(pool), compactor.getMaxObjectCount());
-        return inputs.isEmpty() || compactor.compact(pool, inputs, progress);
+        ObjectLoader loader = readPool();
+        List<SegmentEntry> inputs = CompactionPolicy.selectLargestMergeable(
+                lease.listClaimedSegments(loader), compactor.getMaxObjectCount());
+        return inputs.isEmpty() || compactor.compact(loader, inputs, progress);
     }
 
     /**
@@ -191,33 +195,34 @@ record PoolMaintenance(Pools pools, StoreRuntime runtime, PoolId poolId, Compact
         List<SegmentEntry> entries =
                 mode == Mode.ERASE ? readPool().getManifest().getSegments() : lease.listClaimedSegments(readPool());
         for (SegmentEntry entry : entries.reversed()) {
-            Pool pool = readPool();
-            Segment segment = pool.getSegment(entry);
+            ObjectLoader loader = readPool();
+            Segment segment = loader.getSegment(entry);
             int deadCount = RoaringBitmap.andCardinality(
-                    pool.getDead(), RoaringBitmap.or(segment.getNumbers(), segment.getExternalBases()));
+                    loader.getDead(), RoaringBitmap.or(segment.getNumbers(), segment.getExternalBases()));
             if (deadCount > minFraction * entry.record().getObjectCount()
-                    && !(pool.getManifest().getSegments().contains(entry)
-                            && compactor.compact(pool, List.of(entry), mode, progress))) {
+                    && !(loader.getManifest().getSegments().contains(entry)
+                            && compactor.compact(loader, List.of(entry), mode, progress))) {
                 return false;
             }
         }
         Mutation clearFlag = new Mutation.Delete(PoolCell.GARBAGE.getRange(), lease.getStartVersion());
-        pools.getMetadata().write(poolId, List.of(), List.of(clearFlag));
+        services.metadata().write(poolId, List.of(), List.of(clearFlag));
         return true;
     }
 
     /** Only a tablet recovery can give a pool without members one again. The sweep deletes its index cells. */
-    private void deletePool(Pool pool) {
-        pools.getMetadata().checkSchema(poolId);
+    private void deletePool(ObjectLoader loader) {
+        services.metadata().checkSchema(poolId);
         Condition hasNoMember = new Condition.NoneNewer(PoolCell.REPOSITORY.getRange(), 0);
-        pools.getMetadata().write(pool.getId(), List.of(hasNoMember), List.of(Mutation.deleteRange(KeyRange.ALL)));
+        services.metadata()
+                .write(loader.getPoolId(), List.of(hasNoMember), List.of(Mutation.deleteRange(KeyRange.ALL)));
     }
 
-    private Pool readPool() {
-        return readWithMajorLease().pool();
+    private ObjectLoader readPool() {
+        return readWithMajorLease().loader();
     }
 
     private PoolRead readWithMajorLease() {
-        return pools.readOrThrow(poolId, RangeQuery.ofKey(Lease.Kind.MAJOR.getKey()));
+        return services.readPoolOrThrow(poolId, RangeQuery.ofKey(Lease.Kind.MAJOR.getKey()));
     }
 }

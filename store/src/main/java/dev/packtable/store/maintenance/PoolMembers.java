@@ -2,7 +2,7 @@ package dev.packtable.store.maintenance;
 
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.Threshold;
@@ -15,34 +15,34 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Reads the repositories of a pool in pages. Each repository is read at one instant, but not all at the same one. */
-public record PoolMembers(Pools pools, PoolId pool) {
+public record PoolMembers(StoreServices services, PoolId pool) {
 
     /** Returns the oldest member, which is upstream unless that was deleted. */
-    Optional<RepositoryState> findOldest() {
+    public Optional<RepositoryState> findOldest() {
         return readAll(1).findFirst();
     }
 
-    void forEach(Consumer<RepositoryState> visitor) {
+    public void forEach(Consumer<RepositoryState> visitor) {
         readAll().forEach(visitor);
     }
 
-    Stream<RepositoryState> readAll() {
-        return readAll(pools.getRuntime().getThreshold(Threshold.MEMBER_PAGE_SIZE));
+    public Stream<RepositoryState> readAll() {
+        return readAll(services.runtime().getThreshold(Threshold.MEMBER_PAGE_SIZE));
     }
 
     /** Like {@link #readAll}, with the {@linkplain RetainedSources retained sources} of detaches. */
     Stream<RepositoryState> readAllWithRetainedSources() {
-        return readRecords(PoolCell.REPOSITORY.getRange(), pools.getRuntime().getThreshold(Threshold.MEMBER_PAGE_SIZE))
+        return readRecords(PoolCell.REPOSITORY.getRange(), services.runtime().getThreshold(Threshold.MEMBER_PAGE_SIZE))
                 .filter(state -> !state.hasMoved() || state.getRecord().hasRetainedSource());
     }
 
     /** Like {@link #forEach}, but repeats a visit whose state was stale, unless that member has left the pool. */
-    void forEachRetrying(Consumer<RepositoryState> visitor) {
+    public void forEachRetrying(Consumer<RepositoryState> visitor) {
         forEach(member -> new Backoff(
-                        pools.getRuntime(), "reading " + member.getRecord().getName())
+                        services.runtime(), "reading " + member.getRecord().getName())
                 .retryWhileStale(
                         Optional.of(member),
-                        _ -> RepositoryState.read(pools, member.getId()).filter(state -> !state.hasMoved()),
+                        _ -> RepositoryState.read(services, member.getId()).filter(state -> !state.hasMoved()),
                         current -> {
                             current.ifPresent(visitor);
                             return current;
@@ -52,7 +52,7 @@ public record PoolMembers(Pools pools, PoolId pool) {
     /** Returns the first {@code limit} members that are newer than {@code member}. */
     public List<RepositoryState> listAfter(long member, int limit) {
         KeyRange range = PoolCell.REPOSITORY.getRange().startAfter(PoolCell.REPOSITORY.getKey(member));
-        return readRange(range, pools.getRuntime().getThreshold(Threshold.MEMBER_PAGE_SIZE))
+        return readRange(range, services.runtime().getThreshold(Threshold.MEMBER_PAGE_SIZE))
                 .limit(limit)
                 .toList();
     }
@@ -75,12 +75,12 @@ public record PoolMembers(Pools pools, PoolId pool) {
     }
 
     private List<VersionedCell> readCells(KeyRange range, int limit) {
-        return pools.getMetadata().read(pool, new RangeQuery(range, 0, limit)).listAll();
+        return services.metadata().read(pool, new RangeQuery(range, 0, limit)).listAll();
     }
 
     private List<RepositoryState> readStates(List<VersionedCell> cells) {
         return RepositoryState.readAll(
-                pools,
+                services,
                 pool,
                 cells.stream().map(cell -> PoolCell.parseMember(cell.key())).toList());
     }

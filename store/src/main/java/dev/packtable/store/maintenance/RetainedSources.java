@@ -5,15 +5,15 @@ import static dev.packtable.store.maintenance.LostData.tryRead;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.MemberId;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.PoolTransaction;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.SettingsChanges;
-import dev.packtable.store.runtime.Backoff;
 import dev.packtable.table.RepairReport;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * Decides what becomes of the source of a detach, whose pointer retains its settings, refs, ref log and objects. A copy that
  * is only on a quorum can be lost in a tablet recovery, which would lose all history from before the detach. Thread-safe.
  */
-public record RetainedSources(Pools pools) {
+public record RetainedSources(StoreServices services) {
     private static final int CHUNK_BATCH_SIZE = 16;
     private static final int REF_BATCH_SIZE = 1000;
 
@@ -35,16 +35,16 @@ public record RetainedSources(Pools pools) {
         }
         long copyVersion = pointer.getRecord().getRetainedSource().getCopyVersion();
         // A recovery invalidates the other results, so it is checked last.
-        return RepositoryState.read(pools, getCopyId(pointer)).stream()
+        return RepositoryState.read(services, getCopyId(pointer)).stream()
                         .allMatch(copy -> areChunksOnAllReplicas(copy)
-                                && pools.getMetadata()
+                                && services.metadata()
                                         .isOnAllReplicas(copy.getId().pool(), copyVersion))
                 && tryDiscard(pointer);
     }
 
     /** Like {@link #tryRelease} for all pointers of {@code pool}, whichever replicas have their copies. */
     void discardAll(PoolId pool) {
-        new PoolMembers(pools, pool)
+        new PoolMembers(services, pool)
                 .readAllWithRetainedSources()
                 .filter(RepositoryState::hasMoved)
                 .forEach(this::tryDiscard);
@@ -57,27 +57,28 @@ public record RetainedSources(Pools pools) {
 
     /** If a recovery has damaged the copy, makes the source {@code id} a repository again. Returns whether it did. */
     public boolean restoreIfCopyIsLost(MemberId id) {
-        for (Backoff backoff = new Backoff(pools.getRuntime(), "undoing a detach"); ; backoff.awaitRetry()) {
-            RepositoryState pointer = RepositoryState.read(pools, id)
+        return PoolTransaction.call(services.runtime(), "undoing a detach", _ -> {
+            RepositoryState pointer = RepositoryState.read(services, id)
                     .filter(state -> state.getRecord().hasRetainedSource())
                     .filter(this::wasRecovered)
                     .orElse(null);
             if (pointer == null) {
-                return false;
+                return Optional.of(false);
             }
             if (!isCopyLost(pointer)) {
                 pointer.tryDiscardRetainedSource();
-                return false;
+                return Optional.of(false);
             }
             // The copy may have had stricter settings, or have been deleted.
             RepositoryRecord record = RepositoryState.restrictSettings(pointer.getRecord().toBuilder()
                     .clearMovedTo()
                     .clearRetainedSource()
                     .build());
-            if (SettingsChanges.addChange(pointer.startWrite(), pointer, record).tryCommit()) {
-                return true;
-            }
-        }
+            return SettingsChanges.addChange(pointer.startWrite(), pointer, record)
+                            .tryCommit()
+                    ? Optional.of(true)
+                    : Optional.empty();
+        });
     }
 
     /** Without a recovery of its metadata, an absent copy was deleted or detached again. */
@@ -88,7 +89,7 @@ public record RetainedSources(Pools pools) {
     }
 
     private Optional<RepositoryState> findCopy(RepositoryState pointer) {
-        return RepositoryState.read(pools, getCopyId(pointer))
+        return RepositoryState.read(services, getCopyId(pointer))
                 .flatMap(copy -> copy.hasMoved() ? findCopy(copy) : Optional.of(copy));
     }
 
@@ -117,20 +118,20 @@ public record RetainedSources(Pools pools) {
 
     /** Repairs each batch only when the stream reaches it. */
     private Stream<RepairReport> repairChunks(RepositoryState copy) {
-        Pool pool = copy.getPool();
+        ObjectLoader loader = copy.getLoader();
         return Stream.concat(
-                        pool.getManifest().getSegments().stream()
-                                .flatMap(entry -> pool.getSegment(entry).listAllKeys().stream()),
+                        loader.getManifest().getSegments().stream()
+                                .flatMap(entry -> loader.getSegment(entry).listAllKeys().stream()),
                         Stream.concat(
                                         PoolCell.REPOSITORY.listReferences(copy.getRecord()),
                                         RefLog.read(copy).listStoredValues().stream())
                                 .flatMap(value -> ChunkAddress.listKeys(ChunkAddress.listParts(value)).stream()))
                 .gather(Gatherers.windowFixed(CHUNK_BATCH_SIZE))
-                .map(pools.getChunks()::repair);
+                .map(services.chunks()::repair);
     }
 
     private boolean wasMetadataRecovered(RepositoryState pointer) {
-        return pools.getMetadata()
+        return services.metadata()
                 .wasRecoveredSince(
                         getCopyId(pointer).pool(),
                         pointer.getRecord().getRetainedSource().getCopyVersion());
@@ -138,7 +139,7 @@ public record RetainedSources(Pools pools) {
 
     private boolean wasRecovered(RepositoryState pointer) {
         return wasMetadataRecovered(pointer)
-                || pools.getChunks().getGeneration()
+                || services.chunks().getGeneration()
                         > pointer.getRecord().getRetainedSource().getChunkGeneration();
     }
 

@@ -6,13 +6,13 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.index.IndexCell;
 import dev.packtable.store.pool.LeaseRecords;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.pool.PoolRead;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.Pools;
-import dev.packtable.store.proto.EpochRecord;
+import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.proto.LeaseRecord;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
@@ -53,7 +53,7 @@ final class Sweeper {
     private static final ByteString SWEEP_KEY = ByteString.copyFromUtf8("sweep");
 
     private final Tables tables;
-    private final Pools pools;
+    private final StoreServices services;
     private final StoreRuntime runtime;
     private final Set<WriteId> garbageWrites = new HashSet<>();
 
@@ -63,10 +63,10 @@ final class Sweeper {
     /** The version that each pool with garbage had before that was decided. Only cells of these pools are deleted. */
     private final Map<PoolId, Long> decisionVersions = new HashMap<>();
 
-    Sweeper(Tables tables, Pools pools, StoreRuntime runtime) {
+    Sweeper(Tables tables, StoreServices services, StoreRuntime runtime) {
         this.tables = tables;
         this.runtime = runtime;
-        this.pools = pools;
+        this.services = services;
     }
 
     /** Returns whether this pass should run: no other front end has started one within the sweep interval. */
@@ -127,55 +127,57 @@ final class Sweeper {
     }
 
     private void findGarbageWrites(PoolId poolId, Set<WriteId> writes) {
-        PoolMetadata metadata = pools.getMetadata();
+        PoolMetadata metadata = services.metadata();
         writes.removeAll(metadata.readReferencedWrites(poolId));
         if (writes.isEmpty()) {
             return;
         }
         metadata.checkSchema(poolId);
-        long version = metadata.read(poolId, PoolCell.EPOCH.createQuery()).getVersion();
+        long version = metadata.read(poolId, PoolCell.CONTROL.createQuery()).getVersion();
         // A detach stores a chunk before it creates its pool, so an absent pool can still gain later writes.
         long absentPoolFloor = version + 1;
-        pools.read(
+        services.readPool(
                         poolId,
                         PoolCell.SWEEP.createQuery(),
                         PoolCell.LEASE.createQuery(),
                         PoolCell.QUARANTINE.createQuery(),
                         PoolCell.QUARANTINE_PROBE.createQuery())
-                .ifPresent(Sweeper::raiseWriteFloor);
-        Optional<Pool> pool = pools.read(poolId).map(PoolRead::pool);
-        long floor = pool.map(found -> found.getManifest().getEpoch().getWriteFloor())
+                .ifPresent(this::raiseWriteFloor);
+        Optional<ObjectLoader> loader = services.readPool(poolId).map(PoolRead::loader);
+        long floor = loader.map(found -> found.getManifest().getControl().getWriteFloor())
                 .orElse(absentPoolFloor);
         // Read after the floor: a write below it that is unreferenced now stays so.
         writes.removeAll(metadata.readReferencedWrites(poolId));
         writes.removeIf(writeId -> writeId.startVersion() >= floor);
         if (!writes.isEmpty()) {
-            pool.ifPresent(found -> new PoolMembers(pools, poolId).forEach(new ConsistencyCheck(found)::checkMember));
-            RoaringBitmap live = pool.map(Pool::listLiveNumbers).orElseGet(RoaringBitmap::new);
+            loader.ifPresent(found ->
+                    new PoolMembers(services, poolId).forEach(new ConsistencyCheck(runtime, found)::checkMember));
+            RoaringBitmap live = loader.map(ObjectLoader::listLiveNumbers).orElseGet(RoaringBitmap::new);
             garbageIndexCells.put(
                     poolId,
                     cell -> cell.writeId().startVersion() < floor
                             && !live.contains(cell.object().number()));
             garbageWrites.addAll(writes);
             decisionVersions.put(poolId, version);
-            runtime.recordPath(pool.isPresent() ? RarePath.SWEEP_OF_LIVE_POOL : RarePath.SWEEP_OF_ABSENT_POOL);
+            runtime.recordPath(loader.isPresent() ? RarePath.SWEEP_OF_LIVE_POOL : RarePath.SWEEP_OF_ABSENT_POOL);
         }
     }
 
-    private static void raiseWriteFloor(PoolRead read) {
-        EpochRecord epoch = read.pool().getManifest().getEpoch();
-        PoolWrite write = new PoolWrite(read.pool()).put(PoolCell.SWEEP.getKey(), ByteString.EMPTY);
+    private void raiseWriteFloor(PoolRead read) {
+        ControlRecord control = read.loader().getManifest().getControl();
+        PoolWrite write =
+                new PoolWrite(services, read.loader().getSnapshot()).put(PoolCell.SWEEP.getKey(), ByteString.EMPTY);
         // Maintenance can take longer than the sweep interval, and would start again after each fence.
         long maxFloor = read.cells().list(PoolCell.LEASE).stream()
-                .flatMap(cell -> Lease.findActive(read.pool().getRuntime(), List.of(cell)).stream())
+                .flatMap(cell -> Lease.findActive(services.runtime(), List.of(cell)).stream())
                 .mapToLong(LeaseRecord::getMaxRank)
                 .min()
                 .orElse(Long.MAX_VALUE);
         for (VersionedCell previousSweep : read.cells().list(PoolCell.SWEEP)) {
-            long floor = Math.max(epoch.getWriteFloor(), Math.min(previousSweep.version(), maxFloor));
-            write.putEpoch(epoch.toBuilder().setWriteFloor(floor))
+            long floor = Math.max(control.getWriteFloor(), Math.min(previousSweep.version(), maxFloor));
+            write.putControl(control.toBuilder().setWriteFloor(floor))
                     .add(new Mutation.Delete(PoolCell.SEGMENT_FENCE.getRange(), floor));
-            OpenQuarantines.createCleanup(read, floor).forEach(write::add);
+            OpenQuarantines.createCleanup(services.runtime(), read, floor).forEach(write::add);
         }
         write.tryCommit();
     }
@@ -197,7 +199,7 @@ final class Sweeper {
     private void confirmDecision(PoolId pool) {
         Long version = decisionVersions.remove(pool);
         try {
-            if (version != null && !pools.getMetadata().wasRecoveredSince(pool, version)) {
+            if (version != null && !services.metadata().wasRecoveredSince(pool, version)) {
                 decisionVersions.put(pool, version);
             }
         } catch (UnavailableException e) {

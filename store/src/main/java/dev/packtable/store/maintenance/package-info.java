@@ -1,5 +1,5 @@
 /**
- * Compaction, GC, the sweep and verification, and when they run. Each takes effect by conditional writes, so a crash at
+ * Compaction, GC and the sweep, and when they run. Each takes effect by conditional writes, so a crash at
  * any step is safe. Depends on {@code layout} and {@code refs}.
  */
 @NullMarked

@@ -4,6 +4,7 @@ import static dev.packtable.store.format.DeltaSource.NO_BASE;
 
 import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.Payload;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectInfo;
@@ -30,6 +31,8 @@ final class ChunkSlicer {
     /** Without a size limit, many responses would compute deltas that save less than they cost. */
     private static final int MIN_BYTES_FOR_SIBLING_DELTA = 16 << 10;
 
+    private final StoreServices services;
+
     private final PackPlan plan;
     private final ChunkSelection selection;
     private final BitSet entries;
@@ -47,13 +50,14 @@ final class ChunkSlicer {
     private int runEnd;
     private byte @Nullable [] localIndex;
 
-    ChunkSlicer(PackPlan plan, ChunkSelection selection, DataChunk chunk, PackOutput output) {
+    ChunkSlicer(StoreServices services, PackPlan plan, ChunkSelection selection, DataChunk chunk, PackOutput output) {
+        this.services = services;
         this.plan = plan;
         this.selection = selection;
         this.chunk = chunk;
         this.output = output;
         entries = selection.entries();
-        candidates = new NewDeltaCandidates(plan, chunk);
+        candidates = new NewDeltaCandidates(services.runtime(), plan, chunk);
         outputOffsets = new long[entries.length()];
     }
 
@@ -179,7 +183,8 @@ final class ChunkSlicer {
             copyEntry(entry, baseOffset);
             return;
         }
-        var continuations = ContinuationReader.open(plan, chunk.getNumber(entry), selection.chunk());
+        var continuations = ContinuationReader.open(
+                services.runtime(), services.scratch(), plan, chunk.getNumber(entry), selection.chunk());
         copyEntry(entry, baseOffset);
         flushRun();
         continuations.copyTo(output);
@@ -207,7 +212,7 @@ final class ChunkSlicer {
     /** Writes a new delta if there is one of under {@code limitBytes}. */
     private boolean tryWriteNewDelta(int entry, int limitBytes) throws IOException {
         flushRun();
-        ThinDeltaEncoder.Delta delta = new ThinDeltaEncoder(plan).encode(readInfo(entry), this::isUsableBase);
+        ThinDeltaEncoder.Delta delta = new ThinDeltaEncoder(services, plan).encode(readInfo(entry), this::isUsableBase);
         if (delta == null || delta.entry().getSizeBytes() >= limitBytes) {
             return false;
         }
@@ -217,7 +222,7 @@ final class ChunkSlicer {
 
     private boolean tryWriteSiblingDelta(int entry, int sibling) throws IOException {
         ThinDeltaEncoder.Delta delta =
-                new ThinDeltaEncoder(plan).encodeAgainst(chunk.getNumber(entry), chunk.getNumber(sibling));
+                new ThinDeltaEncoder(services, plan).encodeAgainst(chunk.getNumber(entry), chunk.getNumber(sibling));
         if (delta == null) {
             return false;
         }
@@ -286,7 +291,7 @@ final class ChunkSlicer {
 
     private ObjectInfo readInfo(int entry) {
         if (localIndex == null) {
-            localIndex = plan.getPool().getChunks().read(selection.chunk().index());
+            localIndex = plan.getLoader().readChunk(selection.chunk().index());
         }
         return ObjectInfo.parse(localIndex, entry);
     }

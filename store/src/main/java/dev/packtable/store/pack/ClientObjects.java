@@ -4,7 +4,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.support.Codecs;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -22,7 +22,7 @@ import org.roaringbitmap.RoaringBitmap;
 final class ClientObjects {
     private static final int WALKED_OBJECTS_PER_UNDECIDED_OBJECT = 1000;
 
-    private final Pool pool;
+    private final ObjectLoader loader;
     private final Graph graph;
     private final ShallowClosure closure;
     private final List<NumberedObject> haves;
@@ -33,12 +33,12 @@ final class ClientObjects {
     /** The haves, and the client's commits at which the fetch has stopped. */
     private final RoaringBitmap edgeCommits;
 
-    ClientObjects(Pool pool, List<NumberedObject> haves, RoaringBitmap shallowCommits) {
-        this.pool = pool;
+    ClientObjects(ObjectLoader loader, List<NumberedObject> haves, RoaringBitmap shallowCommits) {
+        this.loader = loader;
         this.haves = haves;
         this.shallowCommits = shallowCommits;
-        graph = new Graph(pool);
-        closure = new ShallowClosure(pool);
+        graph = new Graph(loader);
+        closure = new ShallowClosure(loader);
         edgeCommits = RequestedObjects.filterCommits(haves);
         known = graph.computeReachable(haves);
         RoaringBitmap omittedParents = new RoaringBitmap();
@@ -89,7 +89,7 @@ final class ClientObjects {
         }
         RoaringBitmap introduced = new RoaringBitmap();
         RoaringBitmap parents = new RoaringBitmap();
-        graph.forEachNode(pool.filterGraphObjects(RoaringBitmap.andNot(candidates, known)), node -> {
+        graph.forEachNode(loader.filterGraphObjects(RoaringBitmap.andNot(candidates, known)), node -> {
             introduced.or(Codecs.decodeBitmap(node.getIntroduced()));
             node.getParentsList().forEach(parents::add);
         });

@@ -2,11 +2,12 @@ package dev.packtable.store.pack;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.ChunkAddress;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.runtime.Mutex;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.segment.DataChunkAddress;
+import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
@@ -27,30 +28,35 @@ import java.util.concurrent.CompletableFuture;
 final class ContinuationReader {
     private static final int WINDOW_CHUNK_COUNT = 6;
 
+    private final ScratchSpace scratch;
+
     private final PoolRefresher refresher;
     private final int number;
     private final StoreRuntime runtime;
     private final Mutex mutex;
     private final Queue<ByteBuffer> bufferedParts = new ArrayDeque<>();
-    private Pool pool;
+    private ObjectLoader loader;
     private List<ChunkAddress> chunks;
     private int readChunkCount;
 
-    private ContinuationReader(PackPlan plan, int number, List<ChunkAddress> chunks) {
+    private ContinuationReader(
+            StoreRuntime runtime, ScratchSpace scratch, PackPlan plan, int number, List<ChunkAddress> chunks) {
+        this.scratch = scratch;
         refresher = plan.getRefresher();
-        pool = plan.getPool();
+        loader = plan.getLoader();
         this.number = number;
         this.chunks = chunks;
-        runtime = pool.getRuntime();
+        this.runtime = runtime;
         mutex = new Mutex(runtime);
     }
 
     /** Starts to read the payload of object {@code number}. The caller must not have written the entry's header yet. */
-    static ContinuationReader open(PackPlan plan, int number, DataChunkAddress address) {
-        ContinuationReader reader = new ContinuationReader(plan, number, address.continuations());
+    static ContinuationReader open(
+            StoreRuntime runtime, ScratchSpace scratch, PackPlan plan, int number, DataChunkAddress address) {
+        ContinuationReader reader = new ContinuationReader(runtime, scratch, plan, number, address.continuations());
         reader.bufferWindow();
         if (reader.hasUnreadChunks()) {
-            reader.followCompactions(reader.refresher.getRecentPool());
+            reader.followCompactions(reader.refresher.getRecentLoader());
         }
         return reader;
     }
@@ -78,7 +84,7 @@ final class ContinuationReader {
                 try {
                     bufferWindow();
                 } catch (UnavailableException e) {
-                    if (!Relocation.locateAgain(pool, e, this::tryUseIdenticalCopy)) {
+                    if (!Relocation.locateAgain(runtime, loader, e, this::tryUseIdenticalCopy)) {
                         throw e;
                     }
                 }
@@ -91,7 +97,7 @@ final class ContinuationReader {
     private void watchCompactions(CompletableFuture<Boolean> completion) {
         while (!Tasks.awaitCompletion(runtime, completion, PoolRefresher.INTERVAL)) {
             try {
-                Pool current = refresher.getRecentPool();
+                ObjectLoader current = refresher.getRecentLoader();
                 mutex.callLocked(() -> {
                     followCompactions(current);
                     return true;
@@ -102,20 +108,20 @@ final class ContinuationReader {
         }
     }
 
-    private void followCompactions(Pool current) {
-        if (current.getManifest().getVersion() > pool.getManifest().getVersion()
+    private void followCompactions(ObjectLoader current) {
+        if (current.getManifest().getVersion() > loader.getManifest().getVersion()
                 && hasUnreadChunks()
                 && !tryUseIdenticalCopy(current)) {
             spoolUnreadChunks();
         }
     }
 
-    private boolean tryUseIdenticalCopy(Pool current) {
+    private boolean tryUseIdenticalCopy(ObjectLoader current) {
         List<ChunkAddress> copy =
                 current.isStored(number) ? current.locate(number).chunk().continuations() : List.of();
         boolean isIdentical = listChunkIds(copy).equals(listChunkIds(chunks));
         if (isIdentical) {
-            pool = current;
+            loader = current;
             chunks = copy;
         }
         return isIdentical;
@@ -132,11 +138,10 @@ final class ContinuationReader {
     }
 
     private void spoolUnreadChunks() {
-        ByteBuffer spool = pool.getScratch()
-                .allocate(chunks.stream()
-                        .skip(readChunkCount)
-                        .mapToInt(ChunkAddress::size)
-                        .sum());
+        ByteBuffer spool = scratch.allocate(chunks.stream()
+                .skip(readChunkCount)
+                .mapToInt(ChunkAddress::size)
+                .sum());
         for (int index = readChunkCount; index < chunks.size(); ) {
             List<byte[]> window = readWindow(index);
             window.forEach(spool::put);
@@ -149,7 +154,7 @@ final class ContinuationReader {
 
     private List<byte[]> readWindow(int start) {
         int end = Math.min(chunks.size(), start + WINDOW_CHUNK_COUNT);
-        return pool.getChunks().readAll(chunks.subList(start, end));
+        return loader.readChunks(chunks.subList(start, end));
     }
 
     private static List<ByteString> listChunkIds(List<ChunkAddress> chunks) {

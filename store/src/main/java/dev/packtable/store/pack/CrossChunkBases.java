@@ -1,10 +1,12 @@
 package dev.packtable.store.pack;
 
 import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.format.DeltaSource;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
@@ -20,7 +22,7 @@ import org.roaringbitmap.RoaringBitmap;
  * Finds the objects that are the base of a delta in another chunk. A response keeps the offsets of only these, because
  * those of 8 million objects would take 64 MB.
  */
-record CrossChunkBases(Pool pool) {
+record CrossChunkBases(StoreRuntime runtime, ChunkStore chunkStore, ObjectLoader loader) {
     /** Up to this many objects, keeping every offset costs less than scanning a segment. */
     private static final int MAX_UNSCANNED_COUNT = 500_000;
 
@@ -28,19 +30,19 @@ record CrossChunkBases(Pool pool) {
 
     /** Returns a subset of {@code selected} that has each of its objects that is such a base in {@code segments}. */
     RoaringBitmap findAmong(RoaringBitmap selected, Collection<SegmentEntry> segments) {
-        if (!pool.getRuntime().exceeds(Threshold.UNFILTERED_OFFSET_COUNT, selected.getCardinality())) {
+        if (!runtime.exceeds(Threshold.UNFILTERED_OFFSET_COUNT, selected.getCardinality())) {
             return selected;
         }
         RoaringBitmap bases = new RoaringBitmap();
         for (SegmentEntry entry : segments) {
-            Segment segment = pool.getSegment(entry);
+            Segment segment = loader.getSegment(entry);
             RoaringBitmap listed = segment.getCrossChunkBases();
             if (listed != null) {
                 bases.or(listed);
             } else if (selected.getCardinality() <= MAX_UNSCANNED_COUNT) {
                 return selected;
             } else {
-                bases.or(pool.getCaches().derived().get(new ScanKey(entry), () -> scanSegment(segment)));
+                bases.or(loader.computeIfAbsent(new ScanKey(entry), () -> scanSegment(segment)));
             }
         }
         bases.and(selected);
@@ -51,7 +53,7 @@ record CrossChunkBases(Pool pool) {
     RoaringBitmap scanSegment(Segment segment) {
         List<ChunkSelection> chunks = segment.selectEntries(segment.getNumbers());
         RoaringBitmap bases = new RoaringBitmap();
-        Parallel.forEachBatch(pool.getRuntime(), chunks.size(), SCAN_BATCH_SIZE, (start, end) -> {
+        Parallel.forEachBatch(runtime, chunks.size(), SCAN_BATCH_SIZE, (start, end) -> {
             for (ChunkSelection selection : chunks.subList(start, end)) {
                 int[] numbers = scanChunk(selection.chunk().data());
                 synchronized (bases) {
@@ -65,7 +67,7 @@ record CrossChunkBases(Pool pool) {
     private int[] scanChunk(ChunkAddress address) {
         try {
             DataChunk chunk =
-                    new DataChunk(pool.getChunks().readOnce(List.of(address)).getFirst());
+                    new DataChunk(chunkStore.readOnce(List.of(address)).getFirst());
             return IntStream.range(0, chunk.getEntryCount())
                     .filter(entry -> chunk.getLocalBase(entry) < 0)
                     .map(chunk::getBaseNumber)

@@ -14,7 +14,8 @@ import dev.packtable.store.ShallowUpdate;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
@@ -28,25 +29,28 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Plans one fetch response. Not thread-safe. Only shallow requests and {@code tree:N} filters walk trees. */
 public final class FetchPlanner {
+
+    private final StoreServices services;
     private final RepositoryState state;
     private final FetchRequest request;
-    private final Pool pool;
+    private final ObjectLoader loader;
     private final Graph graph;
     private final RequestedObjects objects;
     private final List<NumberedObject> wants;
     private final RoaringBitmap clientShallows;
     private final ShallowBoundary shallow;
 
-    public FetchPlanner(RepositoryState state, FetchRequest request) {
-        this(state, state.getPool(), request);
+    public FetchPlanner(StoreServices services, RepositoryState state, FetchRequest request) {
+        this(services, state, state.getLoader(), request);
     }
 
-    /** Reads the objects from {@code pool}, which can be newer than {@code state}. */
-    public FetchPlanner(RepositoryState state, Pool pool, FetchRequest request) {
+    /** Reads the objects from {@code loader}, which can be newer than {@code state}. */
+    public FetchPlanner(StoreServices services, RepositoryState state, ObjectLoader loader, FetchRequest request) {
+        this.services = services;
         this.state = state;
         this.request = request;
-        this.pool = pool;
-        graph = new Graph(pool);
+        this.loader = loader;
+        graph = new Graph(loader);
         List<ObjectId> otherIds = new ArrayList<>(request.haves());
         otherIds.addAll(request.shallowIds());
         if (request.deepen() instanceof Deepen.ByRevisions revisions) {
@@ -71,8 +75,8 @@ public final class FetchPlanner {
             haves.add(new NumberedObject(commit.getNumber(), OBJ_COMMIT));
             commit.getParentsList().forEach(parent -> tips.add(new NumberedObject(parent, OBJ_COMMIT)));
         }
-        ClientObjects client = new ClientObjects(pool, haves, clientShallows);
-        RoaringBitmap reachable = new ShallowClosure(pool)
+        ClientObjects client = new ClientObjects(loader, haves, clientShallows);
+        RoaringBitmap reachable = new ShallowClosure(loader)
                 .compute(tips, RoaringBitmap.or(clientShallows, shallow.boundary()), client::tryAddEdge);
         RoaringBitmap common = request.mayOmitShallowIds()
                 ? client.computeKnownWithoutBoundary(reachable)
@@ -80,8 +84,15 @@ public final class FetchPlanner {
         RoaringBitmap selected = RoaringBitmap.andNot(reachable, common);
         boolean isFiltered = !request.filter().equals(ObjectFilter.NONE);
         if (isFiltered) {
-            selected =
-                    applyFilter(selected, new PartialCloneFilter(pool, request.filter(), common, findShallowEdges()));
+            selected = applyFilter(
+                    selected,
+                    new PartialCloneFilter(
+                            services.runtime(),
+                            services.chunks(),
+                            loader,
+                            request.filter(),
+                            common,
+                            findShallowEdges()));
         }
         // A partial clone can lack a tree or blob that its commits reach.
         wants.stream()
@@ -92,11 +103,16 @@ public final class FetchPlanner {
             addFollowedTags(selected);
         }
         ClientBases clientBases = request.isThin() && !isFiltered && !request.mayOmitShallowIds()
-                ? new ClientBases(pool, selected, RoaringBitmap.andNot(common, selected), findClosestHave(reachable))
-                : new ClientBases(pool, selected, new RoaringBitmap(), DeltaSource.NO_BASE);
-        PackPlan plan = new PackPlan(pool, selected, clientBases, request.useOffsetDeltas());
-        new ThinPackPrefetch(plan).run();
-        return new PackStreamer(plan, getShallowUpdate(), trailers);
+                ? new ClientBases(
+                        services.runtime(),
+                        loader,
+                        selected,
+                        RoaringBitmap.andNot(common, selected),
+                        findClosestHave(reachable))
+                : new ClientBases(services.runtime(), loader, selected, new RoaringBitmap(), DeltaSource.NO_BASE);
+        PackPlan plan = new PackPlan(services, loader, selected, clientBases, request.useOffsetDeltas());
+        new ThinPackPrefetch(services, plan).run();
+        return new PackStreamer(services, plan, getShallowUpdate(), trailers);
     }
 
     /** Returns the newest have that the wants reach, or else the newest one. */
@@ -159,7 +175,7 @@ public final class FetchPlanner {
     private RoaringBitmap applyFilter(RoaringBitmap selected, PartialCloneFilter filter) {
         RoaringBitmap exempt = new RoaringBitmap();
         peelWants().stream().filter(FetchPlanner::isTreeOrBlob).forEach(want -> exempt.add(want.number()));
-        RoaringBitmap wantedTrees = pool.filterByType(exempt, type -> type == OBJ_TREE);
+        RoaringBitmap wantedTrees = loader.filterByType(exempt, type -> type == OBJ_TREE);
         return RoaringBitmap.or(exempt, filter.apply(selected, wantedTrees));
     }
 

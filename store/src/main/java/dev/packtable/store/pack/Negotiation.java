@@ -17,7 +17,7 @@ public final class Negotiation {
 
     /** Returns those of {@code haves} that the repository reaches, and prefetches what the rest of the fetch needs. */
     public static Set<ObjectId> findCommon(RepositoryState state, Collection<ObjectId> haves) {
-        return new ColdPoolPrefetch(state).findReachable(haves).keySet();
+        return state.startTransfer(haves).keySet();
     }
 
     /** Returns whether each wanted commit reaches a have. That a have reaches a want is not enough, because the client may be shallow. */
@@ -28,11 +28,11 @@ public final class Negotiation {
         if (bases.isEmpty()) {
             return false;
         }
-        return state.getPool()
-                .callRelocating(pool -> objects.findAll(wants).stream()
-                        .map(want -> new Graph(pool).peel(want, _ -> {}))
+        return state.getLoader()
+                .callRelocating(loader -> objects.findAll(wants).stream()
+                        .map(want -> new Graph(loader).peel(want, _ -> {}))
                         .filter(want -> want.type() == OBJ_COMMIT)
-                        .allMatch(want -> reachesAny(new Graph(pool), want, bases)));
+                        .allMatch(want -> reachesAny(new Graph(loader), want, bases)));
     }
 
     private static boolean reachesAny(Graph graph, NumberedObject commit, RoaringBitmap numbers) {

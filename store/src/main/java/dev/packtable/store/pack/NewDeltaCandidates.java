@@ -1,8 +1,9 @@
 package dev.packtable.store.pack;
 
 import dev.packtable.store.format.DeltaSource;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectInfo;
@@ -17,25 +18,27 @@ import org.jspecify.annotations.Nullable;
  * is from a client that sends no thin packs, such as JGit.
  */
 final class NewDeltaCandidates {
+
+    private final StoreRuntime runtime;
     private final PackPlan plan;
     private final DataChunk chunk;
     private @Nullable BitSet basesOfClientObjects;
 
-    NewDeltaCandidates(PackPlan plan, DataChunk chunk) {
+    NewDeltaCandidates(StoreRuntime runtime, PackPlan plan, DataChunk chunk) {
+        this.runtime = runtime;
         this.plan = plan;
         this.chunk = chunk;
     }
 
     /** {@code object} describes {@code entry}, whose size must pass {@link PackPlan#qualifiesForNewDelta}. */
     boolean contains(int entry, ObjectInfo object) {
-        Pool pool = plan.getPool();
-        SegmentEntry segment = pool.getSegmentOrThrow(object.number());
+        ObjectLoader loader = plan.getLoader();
+        SegmentEntry segment = loader.getSegmentOrThrow(object.number());
         return (object.baseHint() != DeltaSource.NO_BASE && object.baseHint() != chunk.getBaseNumber(entry))
-                || pool.getRuntime()
-                        .exceeds(
-                                Threshold.INCREMENTAL_PUSH_OBJECT_COUNT,
-                                segment.record().getObjectCount())
-                || pool.getSegment(segment).getExternalBases().isEmpty()
+                || runtime.exceeds(
+                        Threshold.INCREMENTAL_PUSH_OBJECT_COUNT,
+                        segment.record().getObjectCount())
+                || loader.getSegment(segment).getExternalBases().isEmpty()
                 || getBasesOfClientObjects().get(entry);
     }
 

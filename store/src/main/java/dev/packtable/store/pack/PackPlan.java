@@ -1,8 +1,9 @@
 package dev.packtable.store.pack;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunkAddress;
 import dev.packtable.store.support.Codecs;
@@ -28,7 +29,9 @@ final class PackPlan {
     private static final int MIN_BYTES_FOR_NEW_DELTA = 2 << 10;
     private static final int PACK_BYTES_PER_NEW_DELTA_BYTE = 1024;
 
-    private final Pool pool;
+    private final StoreServices services;
+
+    private final ObjectLoader loader;
     private final PoolRefresher refresher;
     private final RoaringBitmap selected;
     private final ClientBases clientBases;
@@ -42,13 +45,19 @@ final class PackPlan {
     private final long estimatedBytes;
     private final long minBytesForNewDelta;
 
-    PackPlan(Pool pool, RoaringBitmap selected, ClientBases clientBases, boolean useOffsetDeltas) {
-        this.pool = pool;
-        refresher = new PoolRefresher(pool);
+    PackPlan(
+            StoreServices services,
+            ObjectLoader loader,
+            RoaringBitmap selected,
+            ClientBases clientBases,
+            boolean useOffsetDeltas) {
+        this.services = services;
+        this.loader = loader;
+        refresher = new PoolRefresher(services.runtime(), loader);
         this.selected = selected;
         this.clientBases = clientBases;
         this.useOffsetDeltas = useOffsetDeltas;
-        selections = pool.selectEntriesBySegment(selected);
+        selections = loader.selectEntriesBySegment(selected);
         estimatedBytes = selections.values().stream()
                 .mapToLong(ChunkSelection::estimateTotalBytes)
                 .sum();
@@ -61,12 +70,12 @@ final class PackPlan {
     }
 
     /** Returns the plan for {@code subset} of the selected objects in {@code current}, a later state of the pool. */
-    PackPlan planSubset(Pool current, RoaringBitmap subset) {
-        return new PackPlan(current, subset, clientBases.forSubset(current, subset), useOffsetDeltas);
+    PackPlan planSubset(ObjectLoader current, RoaringBitmap subset) {
+        return new PackPlan(services, current, subset, clientBases.forSubset(current, subset), useOffsetDeltas);
     }
 
-    Pool getPool() {
-        return pool;
+    ObjectLoader getLoader() {
+        return loader;
     }
 
     PoolRefresher getRefresher() {
@@ -86,11 +95,14 @@ final class PackPlan {
     }
 
     PackOffsets createOffsets() {
-        return new PackOffsets(selected, new CrossChunkBases(pool).findAmong(selected, selections.keySet()));
+        return new PackOffsets(
+                selected,
+                new CrossChunkBases(services.runtime(), services.chunks(), loader)
+                        .findAmong(selected, selections.keySet()));
     }
 
     WholeObjectEncoder createEncoder(DataChunkAddress chunk) {
-        return new WholeObjectEncoder(pool, recentChunks.contains(chunk) ? maxUncompressedBytes : 0);
+        return new WholeObjectEncoder(services, loader, recentChunks.contains(chunk) ? maxUncompressedBytes : 0);
     }
 
     boolean isThin() {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.ShallowUpdate;
 import dev.packtable.store.format.PackHeader;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import java.io.IOException;
@@ -12,11 +13,14 @@ import java.security.MessageDigest;
 
 /** Streams a planned pack: its header, its entries and its trailer. Not thread-safe. */
 final class PackStreamer implements PackResponse {
+
+    private final StoreServices services;
     private final PackPlan plan;
     private final TrailerCache trailers;
     private final ShallowUpdate shallowUpdate;
 
-    PackStreamer(PackPlan plan, ShallowUpdate shallowUpdate, TrailerCache trailers) {
+    PackStreamer(StoreServices services, PackPlan plan, ShallowUpdate shallowUpdate, TrailerCache trailers) {
+        this.services = services;
         this.plan = plan;
         this.shallowUpdate = shallowUpdate;
         this.trailers = trailers;
@@ -42,7 +46,7 @@ final class PackStreamer implements PackResponse {
         MessageDigest digest = Codecs.createDigest("SHA-1");
         OutputStream hashedOutput = new HashingOutputStream(output, digest);
         hashedOutput.write(PackHeader.of(getObjectCount()).encode());
-        SectionWriter entries = new SectionWriter(plan);
+        SectionWriter entries = new SectionWriter(services, plan);
         ByteString trailer = !trailers.runtime().exceeds(Threshold.UNCACHED_TRAILER_OBJECT_COUNT, getObjectCount())
                 ? TrailerCache.writeAndHash(digest, entries, output)
                 : trailers.writeLastSection(plan.computeFingerprint(), getEstimatedBytes(), digest, entries, output);

@@ -7,9 +7,10 @@ import dev.packtable.store.ObjectFilter;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.graph.TreeWalker;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.ObjectInfo;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -24,7 +25,13 @@ import org.roaringbitmap.RoaringBitmap;
  * @param common the objects that the client's haves reach
  * @param shallowEdges commits of a shallow client whose trees are subtracted although no selected commit is their child
  */
-record PartialCloneFilter(Pool pool, ObjectFilter filter, RoaringBitmap common, RoaringBitmap shallowEdges) {
+record PartialCloneFilter(
+        StoreRuntime runtime,
+        ChunkStore chunkStore,
+        ObjectLoader loader,
+        ObjectFilter filter,
+        RoaringBitmap common,
+        RoaringBitmap shallowEdges) {
     private static final int INDEX_BATCH_SIZE = 16;
 
     /** As in stock git, the children of {@code wantedTrees} count as depth 0. */
@@ -34,7 +41,7 @@ record PartialCloneFilter(Pool pool, ObjectFilter filter, RoaringBitmap common, 
             result = applyTreeDepthLimit(result, wantedTrees);
         }
         if (filter.blobSizeLimit() != Long.MAX_VALUE) {
-            RoaringBitmap nonBlobs = pool.filterByType(result, type -> type != OBJ_BLOB);
+            RoaringBitmap nonBlobs = loader.filterByType(result, type -> type != OBJ_BLOB);
             if (filter.blobSizeLimit() > 0) {
                 nonBlobs.or(findSmallBlobs(RoaringBitmap.andNot(result, nonBlobs)));
             }
@@ -44,17 +51,17 @@ record PartialCloneFilter(Pool pool, ObjectFilter filter, RoaringBitmap common, 
     }
 
     private RoaringBitmap applyTreeDepthLimit(RoaringBitmap selected, RoaringBitmap wantedTrees) {
-        RoaringBitmap result = pool.filterGraphObjects(selected);
+        RoaringBitmap result = loader.filterGraphObjects(selected);
         if (filter.treeDepthLimit() > 0) {
             RoaringBitmap rootTrees = new RoaringBitmap();
             RoaringBitmap edgeCommits = shallowEdges.clone();
-            Graph graph = new Graph(pool);
+            Graph graph = new Graph(loader);
 
-            graph.forEachNode(pool.filterByType(result, type -> type == OBJ_COMMIT), node -> {
+            graph.forEachNode(loader.filterByType(result, type -> type == OBJ_COMMIT), node -> {
                 rootTrees.add(node.getRoot());
                 node.getParentsList().stream().filter(common::contains).forEach(edgeCommits::add);
             });
-            TreeWalker trees = new TreeWalker(pool);
+            TreeWalker trees = new TreeWalker(loader);
             result.or(trees.walk(rootTrees, filter.treeDepthLimit()));
             result.or(trees.walk(wantedTrees, filter.treeDepthLimit() + 1));
             // The client lacks an object that its history has only below the limit. Like stock git, subtract
@@ -67,10 +74,10 @@ record PartialCloneFilter(Pool pool, ObjectFilter filter, RoaringBitmap common, 
     }
 
     private RoaringBitmap findSmallBlobs(RoaringBitmap blobs) {
-        ChunkStore chunks = pool.getChunks();
-        List<ChunkSelection> selections = pool.selectEntries(blobs);
+        ChunkStore chunks = chunkStore;
+        List<ChunkSelection> selections = loader.selectEntries(blobs);
         IntList numbers = IntLists.synchronize(new IntArrayList());
-        Parallel.forEachBatch(pool.getRuntime(), selections.size(), INDEX_BATCH_SIZE, (start, end) -> {
+        Parallel.forEachBatch(runtime, selections.size(), INDEX_BATCH_SIZE, (start, end) -> {
             for (ChunkSelection selection : selections.subList(start, end)) {
                 byte[] localIndex = chunks.read(selection.chunk().index());
                 numbers.addAll(IntArrayList.toList(selection.entries().stream()

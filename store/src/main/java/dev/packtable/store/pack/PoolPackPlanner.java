@@ -6,7 +6,8 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.DanglingReferenceException;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.StoreServices;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -18,15 +19,15 @@ import org.roaringbitmap.RoaringBitmap;
  * Plans a pack from all objects of a pool, as {@link dev.packtable.store.PoolReader#planPoolPack} describes. An object that
  * no ref reaches can be live and yet have lost its ancestors, if it was pushed while GC was marking.
  */
-public record PoolPackPlanner(Pool pool, TrailerCache trailers) {
+public record PoolPackPlanner(StoreServices services, ObjectLoader loader, TrailerCache trailers) {
     public Optional<PackResponse> planPack(Collection<ObjectId> wants, Collection<ObjectId> haves) {
-        RoaringBitmap live = pool.listLiveNumbers();
-        Map<ObjectId, NumberedObject> tips = pool.getIndex().find(pool.getId(), wants, live::contains);
+        RoaringBitmap live = loader.listLiveNumbers();
+        Map<ObjectId, NumberedObject> tips = loader.findNumbers(wants, live::contains);
         if (!tips.keySet().containsAll(wants)) {
             return Optional.empty();
         }
-        RoaringBitmap common = computeCommon(List.copyOf(
-                pool.getIndex().find(pool.getId(), haves, live::contains).values()));
+        RoaringBitmap common = computeCommon(
+                List.copyOf(loader.findNumbers(haves, live::contains).values()));
         RoaringBitmap selected = common.clone();
         if (!tryAddReachable(selected, tips.values())) {
             return Optional.empty();
@@ -40,9 +41,9 @@ public record PoolPackPlanner(Pool pool, TrailerCache trailers) {
 
     /** Plans a pack of the stored objects {@code selected}, whose deltas may need {@code clientObjects}. */
     public PackResponse planObjects(RoaringBitmap selected, RoaringBitmap clientObjects) {
-        ClientBases bases = new ClientBases(pool, selected, clientObjects, DeltaSource.NO_BASE);
-        PackPlan plan = new PackPlan(pool, selected, bases, /* useOffsetDeltas= */ true);
-        return new PackStreamer(plan, new ShallowUpdate(List.of(), List.of()), trailers);
+        ClientBases bases = new ClientBases(services.runtime(), loader, selected, clientObjects, DeltaSource.NO_BASE);
+        PackPlan plan = new PackPlan(services, loader, selected, bases, /* useOffsetDeltas= */ true);
+        return new PackStreamer(services, plan, new ShallowUpdate(List.of(), List.of()), trailers);
     }
 
     private RoaringBitmap computeCommon(List<NumberedObject> haves) {
@@ -56,7 +57,7 @@ public record PoolPackPlanner(Pool pool, TrailerCache trailers) {
     /** After a failure, {@code closure} has gained only some of what {@code tips} reach. */
     private boolean tryAddReachable(RoaringBitmap closure, Collection<NumberedObject> tips) {
         try {
-            new Graph(pool).addReachable(closure, tips);
+            new Graph(loader).addReachable(closure, tips);
             return true;
         } catch (DanglingReferenceException e) {
             return false;

@@ -1,6 +1,7 @@
 package dev.packtable.store.pack;
 
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.table.UnavailableException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -10,7 +11,9 @@ final class PoolRefresher {
     /** Far below the grace period, within which a response must notice a compaction. */
     static final Duration INTERVAL = Duration.ofSeconds(1);
 
-    private volatile Pool pool;
+    private final StoreRuntime runtime;
+
+    private volatile ObjectLoader loader;
     private volatile long expiryNanos;
 
     /** Whether the last read failed, which delays its caller by the table's timeout. */
@@ -18,28 +21,29 @@ final class PoolRefresher {
 
     private final AtomicBoolean isReading = new AtomicBoolean();
 
-    /** {@code pool} must have just been read. */
-    PoolRefresher(Pool pool) {
-        this.pool = pool;
+    /** {@code loader} must have just been read. */
+    PoolRefresher(StoreRuntime runtime, ObjectLoader loader) {
+        this.runtime = runtime;
+        this.loader = loader;
         resetExpiry();
     }
 
     /** Returns the pool as of at most {@link #INTERVAL} ago, or the last state that could be read. */
-    Pool getRecentPool() {
-        if (pool.getRuntime().getMonotonicNanos() - expiryNanos >= 0 && isReading.compareAndSet(false, true)) {
+    ObjectLoader getRecentLoader() {
+        if (runtime.getMonotonicNanos() - expiryNanos >= 0 && isReading.compareAndSet(false, true)) {
             if (hasReadFailed) {
-                pool.getRuntime().startIoTask(this::readPool);
+                runtime.startIoTask(this::readPool);
             } else {
                 readPool();
             }
         }
-        return pool;
+        return loader;
     }
 
     private void readPool() {
         try {
             resetExpiry();
-            pool = pool.refresh();
+            loader = loader.refresh();
             hasReadFailed = false;
         } catch (UnavailableException _) {
             // A running response needs neither a metadata quorum nor its repository.
@@ -50,6 +54,6 @@ final class PoolRefresher {
     }
 
     private void resetExpiry() {
-        expiryNanos = pool.getRuntime().getMonotonicNanos() + INTERVAL.toNanos();
+        expiryNanos = runtime.getMonotonicNanos() + INTERVAL.toNanos();
     }
 }

@@ -1,6 +1,7 @@
 package dev.packtable.store.pack;
 
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.table.UnavailableException;
 import java.util.function.Function;
 
@@ -12,17 +13,23 @@ final class Relocation {
     private Relocation() {}
 
     /** Plans the objects that {@code output} lacks, or throws {@code failure} if maintenance cannot have caused it. */
-    static PackPlan planRemainder(PackPlan plan, PackOutput output, UnavailableException failure) {
+    static PackPlan planRemainder(
+            StoreRuntime runtime, PackPlan plan, PackOutput output, UnavailableException failure) {
         if (!output.isAtEntryBoundary()) {
             throw failure;
         }
-        return locateAgain(plan.getPool(), failure, current -> plan.planSubset(current, output.listUnwritten()));
+        return locateAgain(
+                runtime, plan.getLoader(), failure, current -> plan.planSubset(current, output.listUnwritten()));
     }
 
-    /** Applies {@code locator} to the current state of {@code pool}, or throws {@code failure} if nothing was replaced. */
-    static <T> T locateAgain(Pool pool, UnavailableException failure, Function<Pool, T> locator) {
-        Pool current = pool.findSuccessor().orElseThrow(() -> failure);
-        current.getRuntime().getMetrics().counter("packtable.fetch.relocations").increment();
+    /** Applies {@code locator} to the current state of {@code loader}, or throws {@code failure} if nothing was replaced. */
+    static <T> T locateAgain(
+            StoreRuntime runtime,
+            ObjectLoader loader,
+            UnavailableException failure,
+            Function<ObjectLoader, T> locator) {
+        ObjectLoader current = loader.findSuccessor().orElseThrow(() -> failure);
+        runtime.getMetrics().counter("packtable.fetch.relocations").increment();
         return current.callAsSuccessor(locator);
     }
 }

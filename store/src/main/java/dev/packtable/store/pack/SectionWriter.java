@@ -3,7 +3,8 @@ package dev.packtable.store.pack;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.StoreCaches;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.segment.ChunkSelection;
@@ -20,7 +21,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Streams the entries of a pack with a bounded parallel prefetch. Thread-safe. Reads O(chunks) cells. */
-record SectionWriter(PackPlan plan) implements TrailerCache.Section {
+record SectionWriter(StoreServices services, PackPlan plan) implements TrailerCache.Section {
     private static final int MIN_BATCH_BYTES = 512 << 10;
 
     private static final int MAX_PREFETCHED_BATCH_COUNT = 6;
@@ -47,14 +48,14 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
         long lastFailurePosition = -1;
         while (true) {
             try {
-                new SectionWriter(currentPlan).writeEntries(pack);
+                new SectionWriter(services, currentPlan).writeEntries(pack);
                 return;
             } catch (UnavailableException e) {
                 if (pack.getPosition() == lastFailurePosition) {
                     throw e;
                 }
                 lastFailurePosition = pack.getPosition();
-                currentPlan = Relocation.planRemainder(currentPlan, pack, e);
+                currentPlan = Relocation.planRemainder(services.runtime(), currentPlan, pack, e);
                 pack.replacePlan(currentPlan);
             }
         }
@@ -67,7 +68,7 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
             remaining = writePass(remaining, output);
             if (output.getPosition() == startPosition) {
                 throw new IllegalStateException(
-                        "the stored deltas of pool " + plan.getPool().getId() + " have a cycle");
+                        "the stored deltas of pool " + plan.getLoader().getPoolId() + " have a cycle");
             }
         }
     }
@@ -100,7 +101,7 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
 
     /** Without a larger cache off the heap, only a pack that far exceeds the heap's cache bypasses it. */
     private boolean bypassesHeapCache() {
-        StoreCaches caches = plan.getPool().getCaches();
+        StoreCaches caches = services.caches();
         long maxPackBytes = caches.offHeapBytes() >= caches.heapBytes()
                 ? caches.heapBytes() / HEAP_CACHE_BYTES_PER_PACK_BYTE
                 : 2 * caches.heapBytes();
@@ -109,18 +110,19 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
 
     /** The cache admits by frequency, so the once popular chunks of a compacted segment would keep the new ones out. */
     private void evictReplacedSegments() {
-        Pool pool = plan.getPool();
-        if (!bypassesHeapCache() || !pool.getChunks().isOffHeapCacheFull()) {
+        ObjectLoader loader = plan.getLoader();
+        if (!bypassesHeapCache() || !services.chunks().isOffHeapCacheFull()) {
             return;
         }
         long uncachedBytes = plan.listSelections().stream()
                 .map(selection -> selection.chunk().data())
-                .filter(address -> !pool.getChunks().isCached(address))
+                .filter(address -> !services.chunks().isCached(address))
                 .mapToLong(ChunkAddress::size)
                 .sum();
         if (uncachedBytes * SCANNED_CACHE_BYTES_PER_UNCACHED_BYTE
-                > pool.getCaches().offHeapBytes()) {
-            pool.getChunks().evictOtherWrites(pool.getId(), pool.getManifest().listWriteIds());
+                > services.caches().offHeapBytes()) {
+            services.chunks()
+                    .evictOtherWrites(loader.getPoolId(), loader.getManifest().listWriteIds());
         }
     }
 
@@ -130,9 +132,8 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
             throws IOException {
         for (ChunkSelection selection : batch) {
             ChunkAddress address = selection.chunk().data();
-            DataChunk chunk =
-                    new DataChunk(plan.getPool().getChunks().readForStreaming(address, buffer), address.size());
-            writeChunks(List.of(new ChunkSlicer(plan, selection, chunk, output)), deferred);
+            DataChunk chunk = new DataChunk(services.chunks().readForStreaming(address, buffer), address.size());
+            writeChunks(List.of(new ChunkSlicer(services, plan, selection, chunk, output)), deferred);
         }
     }
 
@@ -163,11 +164,11 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
     private boolean isCached(List<ChunkSelection> batch) {
         return batch.stream()
                 .allMatch(selection ->
-                        plan.getPool().getChunks().isCached(selection.chunk().data()));
+                        services.chunks().isCached(selection.chunk().data()));
     }
 
     private List<ChunkSlicer> loadChunks(List<ChunkSelection> batch, boolean isStreamed, PackOutput output) {
-        ChunkStore store = plan.getPool().getChunks();
+        ChunkStore store = services.chunks();
         List<ChunkAddress> addresses = new ArrayList<>();
         batch.forEach(selection -> addresses.add(selection.chunk().data()));
         if (plan.isThin()) {
@@ -178,12 +179,12 @@ record SectionWriter(PackPlan plan) implements TrailerCache.Section {
         }
         List<byte[]> chunks = isStreamed ? store.readAllForStreaming(addresses) : store.readAll(addresses);
         return IntStream.range(0, batch.size())
-                .mapToObj(i -> new ChunkSlicer(plan, batch.get(i), new DataChunk(chunks.get(i)), output))
+                .mapToObj(i -> new ChunkSlicer(services, plan, batch.get(i), new DataChunk(chunks.get(i)), output))
                 .toList();
     }
 
     private StoreRuntime getRuntime() {
-        return plan.getPool().getRuntime();
+        return services.runtime();
     }
 
     private Supplier<List<ChunkSlicer>> startPrefetch(Supplier<List<ChunkSlicer>> loader) {

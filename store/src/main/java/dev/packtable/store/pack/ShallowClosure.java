@@ -5,7 +5,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.graph.TreeWalker;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.support.Codecs;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -18,12 +18,12 @@ final class ShallowClosure {
     /** Up to this many trees, each one's cached closure is cheaper than a joint walk. */
     private static final int MAX_CACHED_TREE_COUNT = 4;
 
-    private final Pool pool;
+    private final ObjectLoader loader;
     private final Graph graph;
 
-    ShallowClosure(Pool pool) {
-        this.pool = pool;
-        graph = new Graph(pool);
+    ShallowClosure(ObjectLoader loader) {
+        this.loader = loader;
+        graph = new Graph(loader);
     }
 
     /**
@@ -61,7 +61,7 @@ final class ShallowClosure {
             partial.or(Codecs.decodeBitmap(node.getIntroduced()));
             return true;
         });
-        TreeWalker trees = new TreeWalker(pool);
+        TreeWalker trees = new TreeWalker(loader);
         if (wholeTrees.getCardinality() <= MAX_CACHED_TREE_COUNT) {
             wholeTrees.stream().forEach(tree -> partial.or(trees.getClosure(tree)));
         } else {

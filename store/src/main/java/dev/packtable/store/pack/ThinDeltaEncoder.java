@@ -8,8 +8,8 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.Payload;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.ScratchSpace;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An object is stored whole if it is in the tip tree or would make a chain too long, and a stored delta's base can be years
  * old or on another branch. Such objects would be most of an incremental fetch: see journal/thin-pack-deltas.md.
  */
-record ThinDeltaEncoder(PackPlan plan) {
+record ThinDeltaEncoder(StoreServices services, PackPlan plan) {
     /** A {@code REF_DELTA} entry. */
     record Delta(int baseNumber, EncodedEntry entry) {}
 
@@ -46,22 +46,22 @@ record ThinDeltaEncoder(PackPlan plan) {
     /** Returns null if {@code base} gives no small delta. */
     @Nullable
     Delta encodeAgainst(int number, int base) {
-        Pool pool = plan.getPool();
+        ObjectLoader loader = plan.getLoader();
         // A small pack is streamed on a virtual thread, which must not compute for long.
-        Supplier<Optional<EncodedEntry>> loader = () ->
-                Tasks.getResult(pool.getRuntime(), Tasks.start(pool.getRuntime(), () -> createEntry(number, base)));
-        return pool.getCaches()
+        Supplier<Optional<EncodedEntry>> encoder = () ->
+                Tasks.getResult(services.runtime(), Tasks.start(services.runtime(), () -> createEntry(number, base)));
+        return services.caches()
                 .bulk()
-                .get(new DeltaKey(pool.getId(), number, base), loader)
+                .get(new DeltaKey(loader.getPoolId(), number, base), encoder)
                 .map(entry -> new Delta(base, entry))
                 .orElse(null);
     }
 
     private Optional<EncodedEntry> createEntry(int number, int baseNumber) {
-        PoolObjects objects = new PoolObjects(plan.getPool());
-        ObjectInfo base = objects.readInfo(baseNumber);
-        ScratchSpace scratch = plan.getPool().getScratch();
-        ContentReader reader = objects.createReader();
+        ObjectLoader loader = plan.getLoader();
+        ObjectInfo base = loader.readInfo(baseNumber);
+        ScratchSpace scratch = services.scratch();
+        ContentReader reader = loader.createReader();
         ByteBuffer delta = Deltas.create(reader.read(baseNumber), reader.read(number), scratch);
         if (delta == null) {
             return Optional.empty();

@@ -2,6 +2,7 @@ package dev.packtable.store.pack;
 
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
  * Fills the caches for a small thin pack: it reads all chunks in one batch, and re-encodes entries in parallel. The writer
  * would otherwise wait for the delta chain of each such entry in turn. The pack's bytes do not depend on this.
  */
-record ThinPackPrefetch(PackPlan plan) {
+record ThinPackPrefetch(StoreServices services, PackPlan plan) {
     private static final int MAX_CHUNK_BYTES = 8 << 20;
     private static final int MAX_OBJECT_BYTES = 256 << 10;
     private static final int MAX_ENTRY_COUNT = 256;
@@ -35,13 +36,13 @@ record ThinPackPrefetch(PackPlan plan) {
         if (addresses.stream().mapToLong(ChunkAddress::size).sum() > MAX_CHUNK_BYTES) {
             return;
         }
-        Iterator<byte[]> chunks = plan.getPool().getChunks().readAll(addresses).iterator();
+        Iterator<byte[]> chunks = plan.getLoader().readChunks(addresses).iterator();
         List<Entry> entries = new ArrayList<>();
         for (ChunkSelection selection : selections) {
             addReencodedEntries(selection, new DataChunk(chunks.next()), chunks.next(), entries);
         }
         Parallel.forEachBatch(
-                plan.getPool().getRuntime(),
+                services.runtime(),
                 Math.min(entries.size(), MAX_ENTRY_COUNT),
                 1,
                 (i, _) -> encodeEntry(entries.get(i)));
@@ -49,7 +50,7 @@ record ThinPackPrefetch(PackPlan plan) {
 
     private void addReencodedEntries(
             ChunkSelection selection, DataChunk chunk, byte[] localIndex, List<Entry> entries) {
-        NewDeltaCandidates candidates = new NewDeltaCandidates(plan, chunk);
+        NewDeltaCandidates candidates = new NewDeltaCandidates(services.runtime(), plan, chunk);
         selection.entries().stream().forEach(entry -> {
             int base = chunk.getBaseNumber(entry);
             boolean isCopyable = base == DeltaSource.NO_BASE || isAvailable(base);
@@ -63,8 +64,9 @@ record ThinPackPrefetch(PackPlan plan) {
     }
 
     private void encodeEntry(Entry entry) {
-        if (new ThinDeltaEncoder(plan).encode(entry.object(), this::isAvailable) == null && !entry.isCopyable()) {
-            StoreRuntime runtime = plan.getPool().getRuntime();
+        if (new ThinDeltaEncoder(services, plan).encode(entry.object(), this::isAvailable) == null
+                && !entry.isCopyable()) {
+            StoreRuntime runtime = services.runtime();
             Tasks.getResult(
                     runtime,
                     Tasks.start(

@@ -7,8 +7,8 @@ import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.Payload;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.DataChunkAddress;
 import dev.packtable.store.segment.ObjectLocation;
@@ -24,19 +24,22 @@ import org.jspecify.annotations.Nullable;
  * encoding.
  */
 final class WholeObjectEncoder {
-    private final Pool pool;
+
+    private final StoreServices services;
+    private final ObjectLoader loader;
     private final long maxUncompressedBytes;
 
     /** Objects of up to {@code maxUncompressedBytes} are encoded as zlib's stored blocks. */
-    WholeObjectEncoder(Pool pool, long maxUncompressedBytes) {
-        this.pool = pool;
+    WholeObjectEncoder(StoreServices services, ObjectLoader loader, long maxUncompressedBytes) {
+        this.services = services;
+        this.loader = loader;
         this.maxUncompressedBytes = maxUncompressedBytes;
     }
 
     /** Returns the parts of the entry, which the caller must not modify. They do not depend on what is cached. */
     List<ByteBuffer> encode(DataChunkAddress address, DataChunk chunk, int chunkEntry) {
-        EntryKey key = new EntryKey(pool.getId(), chunk.getNumber(chunkEntry));
-        SharedCache cache = pool.getCaches().bulk();
+        EntryKey key = new EntryKey(loader.getPoolId(), chunk.getNumber(chunkEntry));
+        SharedCache cache = services.caches().bulk();
         CachedEntry entry = cache.get(key, () -> createEntry(address, chunk, chunkEntry));
         if (entry.level() != selectLevel(entry.encoded().inflatedSize())) {
             entry = createEntry(address, chunk, chunkEntry);
@@ -46,11 +49,11 @@ final class WholeObjectEncoder {
     }
 
     private CachedEntry createEntry(DataChunkAddress address, DataChunk chunk, int chunkEntry) {
-        pool.getRuntime().getMetrics().counter("packtable.reencoded.objects").increment();
+        services.runtime().getMetrics().counter("packtable.reencoded.objects").increment();
         DeltaChain chain = new DeltaChain(address, chunk, chunkEntry);
-        ByteBuffer content = new ContentReader(chain, pool.getScratch()).read(chunk.getNumber(chunkEntry));
+        ByteBuffer content = new ContentReader(chain, services.scratch()).read(chunk.getNumber(chunkEntry));
         int level = selectLevel(content.remaining());
-        Payload payload = Payload.deflate(content, level, pool.getScratch());
+        Payload payload = Payload.deflate(content, level, services.scratch());
         return new CachedEntry(
                 EncodedEntry.of(EntryHeader.ofWholeObject(chain.objectType, payload.inflatedSize()), payload), level);
     }
@@ -60,7 +63,7 @@ final class WholeObjectEncoder {
     }
 
     private @Nullable CachedEntry findCachedEntry(int number) {
-        return pool.getCaches().bulk().getIfPresent(new EntryKey(pool.getId(), number));
+        return services.caches().bulk().getIfPresent(new EntryKey(loader.getPoolId(), number));
     }
 
     /**
@@ -97,23 +100,24 @@ final class WholeObjectEncoder {
             }
 
             return new Entry(
-                    chunk.getBaseNumber(entry), address.readPayload(chunk, entry, pool.getChunks(), pool.getScratch()));
+                    chunk.getBaseNumber(entry),
+                    address.readPayload(chunk, entry, services.chunks(), services.scratch()));
         }
 
         @Override
         public @Nullable ByteBuffer findContent(int number) {
-            ByteBuffer content = new PoolObjects(pool).findContent(number);
+            ByteBuffer content = loader.findContent(number);
             if (content != null) {
-                objectType = pool.locate(number).type();
+                objectType = loader.locate(number).type();
             }
             return content;
         }
 
         /** Moves to the chunk of {@code number}, and returns the index of its entry. */
         private int seekObject(int number) {
-            ObjectLocation location = pool.locate(number);
+            ObjectLocation location = loader.locate(number);
             address = location.chunk();
-            chunk = new DataChunk(pool.getChunks().read(address.data()));
+            chunk = new DataChunk(loader.readChunk(address.data()));
             return location.entry();
         }
     }

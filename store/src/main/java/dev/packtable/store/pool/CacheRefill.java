@@ -35,12 +35,12 @@ public final class CacheRefill implements AutoCloseable {
     private static final Duration SAVE_INTERVAL = Duration.ofMinutes(5);
     private static final int BATCH_SIZE = 16;
 
-    private final Pools pools;
+    private final StoreServices services;
     private final Path file;
     private volatile boolean hasEnded;
 
-    public CacheRefill(Pools pools, Path directory) {
-        this.pools = pools;
+    public CacheRefill(StoreServices services, Path directory) {
+        this.services = services;
         file = directory.resolve("cached-chunks-v1.gz");
     }
 
@@ -49,14 +49,17 @@ public final class CacheRefill implements AutoCloseable {
         try {
             List<ChunkAddress.Stored> addresses = readAddresses();
             Map<PoolId, Set<ByteString>> writeIdsByPool = new ConcurrentHashMap<>();
-            Parallel.forEachBatch(pools.runtime, addresses.size(), BATCH_SIZE, (start, end) -> {
-                if (!pools.chunks.isOffHeapCacheFull()) {
-                    pools.chunks.readAllForStreaming(List.copyOf(addresses.subList(start, end).stream()
-                            .filter(address -> isLive(address, writeIdsByPool))
-                            .toList()));
+            Parallel.forEachBatch(services.runtime(), addresses.size(), BATCH_SIZE, (start, end) -> {
+                if (!services.chunks().isOffHeapCacheFull()) {
+                    services.chunks()
+                            .readAllForStreaming(List.copyOf(addresses.subList(start, end).stream()
+                                    .filter(address -> isLive(address, writeIdsByPool))
+                                    .toList()));
                 }
             });
-            LOG.info("refilled the cache with {} MiB", pools.caches.offHeap().getUsedBytes() >> 20);
+            LOG.info(
+                    "refilled the cache with {} MiB",
+                    services.caches().offHeap().getUsedBytes() >> 20);
         } catch (NoSuchFileException _) {
             LOG.debug("{} does not exist, so the cache starts empty", file);
         } catch (IOException | RuntimeException e) {
@@ -77,8 +80,8 @@ public final class CacheRefill implements AutoCloseable {
     private boolean isLive(ChunkAddress.Stored address, Map<PoolId, Set<ByteString>> writeIdsByPool) {
         Set<ByteString> writeIds = writeIdsByPool.get(address.getPool());
         if (writeIds == null) {
-            writeIds = pools.read(address.getPool())
-                    .map(read -> read.pool().getManifest().listWriteIds())
+            writeIds = services.readPool(address.getPool())
+                    .map(read -> read.loader().getManifest().listWriteIds())
                     .orElse(Set.of());
             writeIdsByPool.put(address.getPool(), writeIds);
         }
@@ -86,7 +89,7 @@ public final class CacheRefill implements AutoCloseable {
     }
 
     private void scheduleSave() {
-        pools.runtime.schedule(SAVE_INTERVAL, () -> {
+        services.runtime().schedule(SAVE_INTERVAL, () -> {
             saveAddresses();
             scheduleSave();
         });
@@ -98,7 +101,7 @@ public final class CacheRefill implements AutoCloseable {
         try {
             try (var output = new DataOutputStream(
                     new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(newFile))))) {
-                for (ChunkAddress.Stored address : pools.caches.offHeap().listAddresses()) {
+                for (ChunkAddress.Stored address : services.caches().offHeap().listAddresses()) {
                     for (ByteString part :
                             List.of(address.key().row(), address.key().column())) {
                         output.writeByte(part.size());

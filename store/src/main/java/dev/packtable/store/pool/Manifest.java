@@ -1,7 +1,7 @@
 package dev.packtable.store.pool;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.proto.EpochRecord;
+import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.support.Search;
 import dev.packtable.table.VersionedCell;
 import java.util.ArrayList;
@@ -10,36 +10,37 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** A pool's epoch and live segments at one version of its metadata. Immutable. */
+/** A pool's control cell and live segments at one version of its metadata. Immutable. */
 public final class Manifest {
     public static final int FORMAT_VERSION = 1;
 
     static final Manifest EMPTY =
-            new Manifest(0, 0, EpochRecord.getDefaultInstance(), new Segments(List.of(), List.of(), List.of()));
+            new Manifest(0, 0, ControlRecord.getDefaultInstance(), new Segments(List.of(), List.of(), List.of()));
 
     private final long version;
-    private final long epochVersion;
-    private final EpochRecord epoch;
+    private final long controlVersion;
+    private final ControlRecord control;
     private final Segments segments;
 
-    private Manifest(long version, long epochVersion, EpochRecord epoch, Segments segments) {
+    private Manifest(long version, long controlVersion, ControlRecord control, Segments segments) {
         this.version = version;
-        this.epochVersion = epochVersion;
-        this.epoch = epoch;
+        this.controlVersion = controlVersion;
+        this.control = control;
         this.segments = segments;
     }
 
     /** Returns the manifest at {@code newVersion}, given the segment cells that were put since this one. */
-    Manifest advance(long newVersion, VersionedCell epochCell, List<VersionedCell> newSegmentCells) {
-        EpochRecord newEpoch = epochCell.version() == epochVersion ? epoch : PoolCell.EPOCH.decode(epochCell);
-        if (newEpoch.getFormatVersion() != FORMAT_VERSION) {
-            throw new IllegalStateException("the pool has format version " + newEpoch.getFormatVersion()
+    Manifest advance(long newVersion, VersionedCell controlCell, List<VersionedCell> newSegmentCells) {
+        ControlRecord newControl =
+                controlCell.version() == controlVersion ? control : PoolCell.CONTROL.decode(controlCell);
+        if (newControl.getFormatVersion() != FORMAT_VERSION) {
+            throw new IllegalStateException("the pool has format version " + newControl.getFormatVersion()
                     + ", and this release reads version " + FORMAT_VERSION);
         }
         return new Manifest(
                 newVersion,
-                epochCell.version(),
-                newEpoch,
+                controlCell.version(),
+                newControl,
                 newSegmentCells.isEmpty() ? segments : segments.add(newSegmentCells));
     }
 
@@ -47,12 +48,12 @@ public final class Manifest {
         return version;
     }
 
-    public long getEpochVersion() {
-        return epochVersion;
+    public long getControlVersion() {
+        return controlVersion;
     }
 
-    public EpochRecord getEpoch() {
-        return epoch;
+    public ControlRecord getControl() {
+        return control;
     }
 
     /** Returns the live segments by ascending rank. */

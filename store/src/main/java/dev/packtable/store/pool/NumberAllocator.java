@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.chunk.PoolId;
-import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.Mutex;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
@@ -16,6 +15,7 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.UnknownOutcomeException;
 import dev.packtable.table.VersionedCell;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.roaringbitmap.RoaringBitmap;
@@ -35,14 +35,20 @@ public final class NumberAllocator {
     /** Covers the numbers that are reserved but have no index cell: unused blocks, and those of running pushes. */
     private static final int RECOVERY_GAP = 1 << 25;
 
+    private final StoreServices services;
+
     private final Cache<PoolId, Block> blocks = Caffeine.newBuilder()
             .maximumSize(MAX_POOL_COUNT)
             .executor(Runnable::run)
             .build();
 
+    public NumberAllocator(StoreServices services) {
+        this.services = services;
+    }
+
     /** Returns the first of {@code count} consecutive numbers. */
-    public int allocate(Pool pool, int count) {
-        Block block = blocks.get(pool.getId(), _ -> new Block(pool.getRuntime()));
+    public int allocate(PoolId pool, int count) {
+        Block block = blocks.get(pool, _ -> new Block(services.runtime()));
         int failureCount = block.failureCount.get();
         // Without a quorum, each holder of the mutex would wait for its own timeout in turn.
         return block.mutex
@@ -52,7 +58,7 @@ public final class NumberAllocator {
                 .orElseGet(() -> reserveBlock(pool, count));
     }
 
-    private static int takeNumbers(Pool pool, Block block, int count) {
+    private int takeNumbers(PoolId pool, Block block, int count) {
         if (block.end - block.next < count) {
             int size = count + block.nextSize;
             try {
@@ -68,36 +74,36 @@ public final class NumberAllocator {
         return block.next - count;
     }
 
-    private static int reserveBlock(Pool pool, int size) {
-        for (Backoff backoff = new Backoff(pool.getRuntime(), "allocating object numbers"); ; backoff.awaitRetry()) {
-            PoolCells read = pool.getMetadata().read(pool.getId(), PoolCell.NEXT_NUMBER.createQuery());
+    private int reserveBlock(PoolId pool, int size) {
+        return PoolTransaction.call(services.runtime(), "allocating object numbers", _ -> {
+            PoolCells read = services.metadata().read(pool, PoolCell.NEXT_NUMBER.createQuery());
             VersionedCell cell = read.find(PoolCell.NEXT_NUMBER)
-                    .orElseThrow(() -> new StaleSnapshotException("pool " + pool.getId() + " was deleted"));
+                    .orElseThrow(() -> new StaleSnapshotException("pool " + pool + " was deleted"));
             long start = PoolCell.NEXT_NUMBER.decode(cell);
             if (MetadataTable.getGeneration(cell.version()) != MetadataTable.getGeneration(read.getVersion())) {
                 // The table may have lost reservations whose numbers are still in index cells and caches.
                 start = Math.max(start, findMaxIndexedNumber(pool)) + RECOVERY_GAP;
             }
             if (start + size > MAX_NUMBER) {
-                throw new InvalidRequestException("pool " + pool.getId() + " has used its " + MAX_NUMBER
-                        + " object numbers; detach the repository");
+                throw new InvalidRequestException(
+                        "pool " + pool + " has used its " + MAX_NUMBER + " object numbers; detach the repository");
             }
             Mutation update = PoolCell.NEXT_NUMBER.createPut(start + size);
             try {
-                if (pool.getMetadata()
-                        .write(pool.getId(), List.of(Condition.requireUnchanged(cell)), List.of(update))
-                        .isApplied()) {
-                    return (int) start;
-                }
+                return services.metadata()
+                                .write(pool, List.of(Condition.requireUnchanged(cell)), List.of(update))
+                                .isApplied()
+                        ? Optional.of((int) start)
+                        : Optional.empty();
             } catch (UnknownOutcomeException e) {
                 // At worst the block is wasted. The push itself has certainly not been applied.
                 throw new UnavailableException("cannot allocate object numbers", e);
             }
-        }
+        });
     }
 
-    private static int findMaxIndexedNumber(Pool pool) {
-        RoaringBitmap numbers = pool.getIndex().scanNumbers(pool.getId());
+    private int findMaxIndexedNumber(PoolId pool) {
+        RoaringBitmap numbers = services.index().scanNumbers(pool);
         return numbers.isEmpty() ? 0 : numbers.last();
     }
 

@@ -3,7 +3,7 @@ package dev.packtable.store.pool;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
-import dev.packtable.store.proto.EpochRecord;
+import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.proto.LeaseRecord;
 import dev.packtable.store.proto.RefLogArchive;
 import dev.packtable.store.proto.RefLogRecord;
@@ -35,8 +35,8 @@ public final class PoolCell<T> {
     private static final SortedMap<Byte, PoolCell<?>> KINDS_BY_PREFIX = new TreeMap<>();
 
     /** Every write that publishes content or adds a reference is conditional on this cell. */
-    public static final PoolCell<EpochRecord> EPOCH =
-            defineRecord('e', EpochRecord.parser(), epoch -> Stream.of(epoch.getDead(), epoch.getCondemned()));
+    public static final PoolCell<ControlRecord> CONTROL = defineRecord(
+            'e', ControlRecord.parser(), control -> Stream.of(control.getDead(), control.getGcCandidates()));
 
     /** The next unallocated object number. */
     public static final PoolCell<Long> NEXT_NUMBER =
@@ -93,8 +93,9 @@ public final class PoolCell<T> {
     /** By the suffix of a {@link #QUARANTINE}, then 0 or 1: a request to its front end, or the last version that it confirmed. */
     public static final PoolCell<ByteString> QUARANTINE_PROBE = define('k', bytes -> bytes, bytes -> bytes, null);
 
-    /** By nonce: condemned objects that a push or fork needs. */
-    public static final PoolCell<RoaringBitmap> RESCUE = define('u', Codecs::decodeBitmap, Codecs::encodeBitmap, null);
+    /** By nonce: GC candidates that a push or fork needs. */
+    public static final PoolCell<RoaringBitmap> GC_EXCLUSION =
+            define('u', Codecs::decodeBitmap, Codecs::encodeBitmap, null);
 
     /** Present if a ref has lost history since the last GC. */
     public static final PoolCell<ByteString> GARBAGE = define('g', bytes -> bytes, bytes -> bytes, null);

@@ -30,9 +30,13 @@ public final class PoolMetadata {
         this(table, true);
     }
 
-    PoolMetadata(MetadataTable table, boolean hasEvents) {
+    private PoolMetadata(MetadataTable table, boolean hasEvents) {
         this.table = table;
         this.hasEvents = hasEvents;
+    }
+
+    PoolMetadata withoutEvents() {
+        return new PoolMetadata(table, false);
     }
 
     /** Returns whether a change commits with its mark for the event feed. Once true, it stays so. */
@@ -67,7 +71,7 @@ public final class PoolMetadata {
      */
     public boolean wasRecoveredSince(PoolId pool, long version) {
         return MetadataTable.getGeneration(
-                        read(pool, PoolCell.EPOCH.createQuery()).getVersion())
+                        read(pool, PoolCell.CONTROL.createQuery()).getVersion())
                 != MetadataTable.getGeneration(version);
     }
 

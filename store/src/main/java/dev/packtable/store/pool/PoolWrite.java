@@ -1,7 +1,7 @@
 package dev.packtable.store.pool;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.proto.EpochRecord;
+import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.table.Condition;
 import dev.packtable.table.KeyRange;
@@ -13,15 +13,17 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Collects one conditional write to a pool's metadata partition. Not thread-safe. */
 public final class PoolWrite {
-    private final Pool pool;
+    final StoreServices services;
+    final PoolSnapshot snapshot;
     private final List<Condition> conditions = new ArrayList<>();
     private final List<Mutation> mutations = new ArrayList<>();
 
-    /** Starts a write that applies only if the epoch is still that of {@code pool}. */
-    public PoolWrite(Pool pool) {
-        this.pool = pool;
+    /** Starts a write that applies only if the control cell is still that of {@code snapshot}. */
+    public PoolWrite(StoreServices services, PoolSnapshot snapshot) {
+        this.services = services;
+        this.snapshot = snapshot;
         conditions.add(new Condition.VersionEquals(
-                PoolCell.EPOCH.getKey(), pool.getManifest().getEpochVersion()));
+                PoolCell.CONTROL.getKey(), snapshot.manifest().getControlVersion()));
     }
 
     public PoolWrite require(Condition condition) {
@@ -31,15 +33,15 @@ public final class PoolWrite {
 
     /** Requires that no cell of {@code range} was put since the pool was read. */
     public PoolWrite requireNoneNewer(KeyRange range) {
-        return require(new Condition.NoneNewer(range, pool.getManifest().getVersion()));
+        return require(new Condition.NoneNewer(range, snapshot.manifest().getVersion()));
     }
 
     public PoolWrite put(ByteString key, ByteString value) {
         return add(new Mutation.Put(key, value));
     }
 
-    public PoolWrite putEpoch(EpochRecord.Builder epoch) {
-        return add(PoolCell.EPOCH.createPut(epoch.build()));
+    public PoolWrite putControl(ControlRecord.Builder control) {
+        return add(PoolCell.CONTROL.createPut(control.build()));
     }
 
     public PoolWrite add(Mutation mutation) {
@@ -47,24 +49,34 @@ public final class PoolWrite {
         return this;
     }
 
-    /** Keeps a running GC from removing the objects that this write makes reachable. */
-    public PoolWrite rescue(Supplier<RoaringBitmap> reachable) {
-        if (pool.getManifest().getEpoch().hasCondemned()) {
-            RoaringBitmap rescued = RoaringBitmap.and(
-                    reachable.get(),
-                    pool.readBitmap(pool.getManifest().getEpoch().getCondemned()));
-            if (!rescued.isEmpty()) {
-                pool.getRuntime().recordPath(RarePath.RESCUE_FROM_GC);
-                add(PoolCell.RESCUE.createPut(
-                        rescued, pool.getRuntime().getRandom().nextLong()));
+    /** Keeps a running GC from removing {@code reachable}, the objects  that this write makes reachable. */
+    public PoolWrite excludeFromGc(Supplier<RoaringBitmap> reachable) {
+        ControlRecord control = snapshot.manifest().getControl();
+        if (control.hasGcCandidates()) {
+            RoaringBitmap excluded = RoaringBitmap.and(
+                    reachable.get(), new ObjectLoader(services, snapshot).readBitmap(control.getGcCandidates()));
+            if (!excluded.isEmpty()) {
+                services.runtime().recordPath(RarePath.EXCLUSION_FROM_GC);
+                add(PoolCell.GC_EXCLUSION.createPut(
+                        excluded, services.runtime().getRandom().nextLong()));
             }
         }
         return this;
     }
 
+    /** Returns whether a change in this write needs its mark for the event feed. */
+    public boolean writesEventMarks() {
+        return services.metadata().writesEventMarks();
+    }
+
+    /** Returns the time to record in this write. */
+    public long getEpochMillis() {
+        return services.runtime().getEpochMillis();
+    }
+
     /** Returns whether the write was applied. */
     public boolean tryCommit() {
 
-        return pool.getMetadata().write(pool.getId(), conditions, mutations).isApplied();
+        return services.metadata().write(snapshot.id(), conditions, mutations).isApplied();
     }
 }

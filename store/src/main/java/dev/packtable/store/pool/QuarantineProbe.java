@@ -2,6 +2,7 @@ package dev.packtable.store.pool;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.RequestCancellation;
+import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.support.Codecs;
@@ -24,7 +25,7 @@ import java.util.function.BooleanSupplier;
  *
  * @param quarantineKey the key of the {@link PoolCell#QUARANTINE} cell in {@code pool}
  */
-public record QuarantineProbe(Pool pool, ByteString quarantineKey) {
+public record QuarantineProbe(PoolMetadata metadata, StoreRuntime runtime, PoolId pool, ByteString quarantineKey) {
 
     /** The age from which the cells of a quarantine are deleted, since its front end has failed. */
     public static final Duration MAX_CELL_AGE = Duration.ofMinutes(10);
@@ -46,7 +47,7 @@ public record QuarantineProbe(Pool pool, ByteString quarantineKey) {
 
     /** Unless {@code mayRequest}, this writes nothing, and only waits for the quarantine to be closed. */
     public Result awaitResult(Duration timeout, boolean mayRequest) {
-        StoreRuntime runtime = pool.getRuntime();
+
         long startNanos = runtime.getMonotonicNanos();
         long requestVersion = 0;
         while (true) {
@@ -72,7 +73,7 @@ public record QuarantineProbe(Pool pool, ByteString quarantineKey) {
 
     /** Waits until the owner confirms or closes the quarantine. Before {@link ClusterVersion#V3}, none confirms. */
     public Result awaitResult(Duration timeout) {
-        return awaitResult(timeout, pool.getMetadata().isEnabled(ClusterVersion.V3));
+        return awaitResult(timeout, metadata.isEnabled(ClusterVersion.V3));
     }
 
     /** Confirms the requests so far if {@code isOpen} holds after they were read. Returns whether there were any. */
@@ -90,9 +91,8 @@ public record QuarantineProbe(Pool pool, ByteString quarantineKey) {
 
     /** Returns nothing if the quarantine is closed. */
     private Optional<Cells> readCells() {
-        ReadResult result = pool.getMetadata()
-                .read(
-                        pool.getId(),
+        ReadResult result = metadata.read(
+                        pool,
                         RangeQuery.ofKey(quarantineKey),
                         RangeQuery.ofKey(getKey(REQUEST_SUFFIX)),
                         RangeQuery.ofKey(getKey(CONFIRMATION_SUFFIX)))
@@ -109,11 +109,10 @@ public record QuarantineProbe(Pool pool, ByteString quarantineKey) {
     /** Returns the version of the write, or 0 unless it is known to be applied. A closed quarantine gets no cell. */
     private long tryPut(Cells cells, long suffix, ByteString value) {
         try {
-            WriteResult result = pool.getMetadata()
-                    .write(
-                            pool.getId(),
-                            List.of(Condition.requireUnchanged(cells.quarantine())),
-                            List.of(new Mutation.Put(getKey(suffix), value)));
+            WriteResult result = metadata.write(
+                    pool,
+                    List.of(Condition.requireUnchanged(cells.quarantine())),
+                    List.of(new Mutation.Put(getKey(suffix), value)));
             return result instanceof WriteResult.Applied applied ? applied.version() : 0;
         } catch (UnknownOutcomeException _) {
             return 0;

@@ -11,10 +11,10 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Finds by ID those of {@code reachable} that GC has removed since {@code pool} was read. The sweep may have deleted their
- * index cells, so a lookup that misses one would contradict the refs that were read with {@code pool}.
+ * Finds by ID those of {@code reachable} that GC has removed since {@code loader} was read. The sweep may have deleted their
+ * index cells, so a lookup that misses one would contradict the refs that were read with {@code loader}.
  */
-public record RemovedObjects(Pool pool, RoaringBitmap reachable) {
+public record RemovedObjects(ObjectLoader loader, RoaringBitmap reachable) {
     /** Adds to {@code found}, the result of an index lookup of {@code ids}, what the index no longer has. */
     public void completeLookup(Collection<ObjectId> ids, Map<ObjectId, NumberedObject> found) {
         Set<ObjectId> missingIds =
@@ -29,8 +29,8 @@ public record RemovedObjects(Pool pool, RoaringBitmap reachable) {
         RoaringBitmap removed = readNumbers();
         return removed.isEmpty()
                 ? Map.of()
-                : pool.callRelocating(current -> current.selectEntries(removed).stream()
-                        .flatMap(selection -> new PoolObjects(current).readInfos(selection).stream())
+                : loader.callRelocating(current -> current.selectEntries(removed).stream()
+                        .flatMap(selection -> current.readInfos(selection).stream())
                         .filter(object -> isMatch.test(object.id()))
                         .collect(Collectors.toMap(
                                 ObjectInfo::id,
@@ -39,10 +39,8 @@ public record RemovedObjects(Pool pool, RoaringBitmap reachable) {
     }
 
     private RoaringBitmap readNumbers() {
-        return pool.getPools()
-                .read(pool.getId())
-                .map(PoolRead::pool)
-                .map(current -> current.hasSameDead(pool)
+        return loader.tryRefresh()
+                .map(current -> current.getSnapshot().hasSameDead(loader.getSnapshot())
                         ? new RoaringBitmap()
                         : RoaringBitmap.and(reachable, current.getDead()))
                 .orElse(reachable);

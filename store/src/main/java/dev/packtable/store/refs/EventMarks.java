@@ -3,7 +3,7 @@ package dev.packtable.store.refs;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.EventMark;
 import dev.packtable.store.proto.EventSource;
 import dev.packtable.store.proto.RepositoryRecord;
@@ -18,25 +18,27 @@ public final class EventMarks {
     private EventMarks() {}
 
     /** Returns the mark for the write that first stores {@code record}, unless the cluster version is too low. */
-    public static Optional<Mutation> markCreation(Pools pools, MemberId id, RepositoryRecord record) {
-        return createPut(pools, describeSource(id, record), /* isDeleted= */ false);
+    public static Optional<Mutation> markCreation(StoreServices services, MemberId id, RepositoryRecord record) {
+        return services.metadata().writesEventMarks()
+                ? Optional.of(createPut(
+                        describeSource(id, record), services.runtime().getEpochMillis(), /* isDeleted= */ false))
+                : Optional.empty();
     }
 
     /** For the write that leaves a pointer to {@code copyId}. The mark then leads there without the pointer. */
     public static void markDetach(PoolWrite write, RepositoryState source, MemberId copyId) {
         addMark(
                 write,
-                source,
                 describeSource(source).toBuilder().setMemberId(copyId.toBytes()).build(),
                 /* isDeleted= */ false);
     }
 
     public static void markDeletion(PoolWrite write, RepositoryState state) {
-        addMark(write, state, describeSource(state), /* isDeleted= */ true);
+        addMark(write, describeSource(state), /* isDeleted= */ true);
     }
 
     static void markChange(PoolWrite write, RepositoryState state) {
-        addMark(write, state, describeSource(state), /* isDeleted= */ false);
+        addMark(write, describeSource(state), /* isDeleted= */ false);
     }
 
     /** Returns the start of the keys of all repositories that have had {@code repositoryId}. */
@@ -57,20 +59,19 @@ public final class EventMarks {
                 .build();
     }
 
-    private static void addMark(PoolWrite write, RepositoryState state, EventSource source, boolean isDeleted) {
-        createPut(state.getPool().getPools(), source, isDeleted).ifPresent(write::add);
+    private static void addMark(PoolWrite write, EventSource source, boolean isDeleted) {
+        if (write.writesEventMarks()) {
+            write.add(createPut(source, write.getEpochMillis(), isDeleted));
+        }
     }
 
-    private static Optional<Mutation> createPut(Pools pools, EventSource source, boolean isDeleted) {
-        if (!pools.getMetadata().writesEventMarks()) {
-            return Optional.empty();
-        }
+    private static Mutation createPut(EventSource source, long epochMillis, boolean isDeleted) {
         EventMark mark = EventMark.newBuilder()
                 .setSource(source)
-                .setEpochMillis(pools.getRuntime().getEpochMillis())
+                .setEpochMillis(epochMillis)
                 .setIsDeleted(isDeleted)
                 .build();
-        return Optional.of(new Mutation.PutInOutbox(
-                getKeyPrefix(source.getRepositoryId()).concat(source.getCreatedAs()), mark.toByteString()));
+        return new Mutation.PutInOutbox(
+                getKeyPrefix(source.getRepositoryId()).concat(source.getCreatedAs()), mark.toByteString());
     }
 }

@@ -5,8 +5,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import dev.packtable.store.Ref;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.support.Codecs;
 import java.util.function.Function;
@@ -32,13 +31,13 @@ public record RefEntry(String name, RefRecord record) {
         return record.build();
     }
 
-    /** Returns the value of a ref to {@code target}, which {@code pool} has published. */
-    public static RefRecord createRecord(ObjectId id, NumberedObject target, Pool pool) {
+    /** Returns the value of a ref to {@code target}, which {@code loader} has published. */
+    public static RefRecord createRecord(ObjectId id, NumberedObject target, ObjectLoader loader) {
         return createRecord(
                 id,
                 target,
-                new Graph(pool),
-                peeled -> new PoolObjects(pool).readInfo(peeled.number()).id());
+                new Graph(loader),
+                peeled -> loader.readInfo(peeled.number()).id());
     }
 
     public boolean isDeletion() {

@@ -6,7 +6,7 @@ import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.PagedValue;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.BitmapCacheKey;
@@ -69,12 +69,12 @@ final class RefLayer {
         return new RefLayer(builder.build());
     }
 
-    static RefLayer read(Pool pool, StoredValue value) {
-        SharedCache cache = pool.getCaches().derived();
-        return cache.get(
+    static RefLayer read(ObjectLoader loader, StoredValue value) {
+
+        return loader.computeIfAbsent(
                 new Key(value),
                 () -> new RefLayer(
-                        PagedValue.open(pool.getChunks(), value), scan -> cache.get(new TagTargetsKey(value), scan)));
+                        loader.openValue(value), scan -> loader.computeIfAbsent(new TagTargetsKey(value), scan)));
     }
 
     /** Returns the whole layer, without a copy if {@link #create} made it. */

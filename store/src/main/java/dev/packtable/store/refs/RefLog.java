@@ -5,11 +5,11 @@ import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.chunk.ChunkAddress;
-import dev.packtable.store.chunk.ChunkStore;
-import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolCells;
+import dev.packtable.store.pool.PoolSnapshot;
 import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RefLogArchive;
 import dev.packtable.store.proto.RefLogPage;
 import dev.packtable.store.proto.RefLogRecord;
@@ -42,7 +42,7 @@ public final class RefLog {
     private static final int MAX_LISTED_UPDATE_COUNT = 10_000;
 
     private final RepositoryState state;
-    private final ChunkStore chunks;
+
     private final long readVersion;
     private final long archiveVersion;
     private final RefLogArchive archive;
@@ -54,7 +54,7 @@ public final class RefLog {
     private RefLog(RepositoryState state, PoolCells read) {
         long member = state.getId().member();
         this.state = state;
-        chunks = state.getPool().getChunks();
+
         readVersion = read.getVersion();
         Optional<VersionedCell> archiveCell = read.find(PoolCell.REF_LOG_ARCHIVE, member);
         archiveVersion = archiveCell.map(VersionedCell::version).orElse(0L);
@@ -72,18 +72,16 @@ public final class RefLog {
         long member = state.getId().member();
         return new RefLog(
                 state,
-                state.getPool()
-                        .getMetadata()
-                        .read(
-                                state.getId().pool(),
-                                PoolCell.REF_LOG_ARCHIVE.createQuery(member),
-                                PoolCell.REF_LOG.createQuery(member),
-                                PoolCell.LARGE_REF_LOG.createQuery(member)));
+                state.readCells(
+                        PoolCell.REF_LOG_ARCHIVE.createQuery(member),
+                        PoolCell.REF_LOG.createQuery(member),
+                        PoolCell.LARGE_REF_LOG.createQuery(member)));
     }
 
     /** Adds a record of {@code commands}, and the mark for its event, to {@code write}. */
-    public static void append(PoolWrite write, RepositoryState state, List<RefCommand> commands, String subject) {
-        StoreRuntime runtime = state.getPool().getRuntime();
+    public static void append(
+            StoreServices services, PoolWrite write, RepositoryState state, List<RefCommand> commands, String subject) {
+        StoreRuntime runtime = services.runtime();
         RefLogRecord.Builder record = RefLogRecord.newBuilder()
                 .setIsForEventFeed(true)
                 .setEpochMillis(runtime.getEpochMillis())
@@ -100,7 +98,8 @@ public final class RefLog {
         long[] suffix = {state.getId().member(), runtime.getRandom().nextLong()};
         write.add(
                 runtime.exceeds(Threshold.REF_LOG_CELL_BYTES, value.getSerializedSize())
-                        ? PoolCell.LARGE_REF_LOG.createPut(state.getPool().writeValue(value.toByteString()), suffix)
+                        ? PoolCell.LARGE_REF_LOG.createPut(
+                                services.writeValue(state.getLoader().getSnapshot(), value.toByteString()), suffix)
                         : PoolCell.REF_LOG.createPut(value, suffix));
         EventMarks.markChange(write, state);
     }
@@ -166,13 +165,14 @@ public final class RefLog {
     }
 
     /** Moves the cells into pages. Does nothing if another writer does so first. */
-    public void archiveCells() {
+    public void archiveCells(StoreServices services) {
         if (recentCells.isEmpty()) {
             return;
         }
         long member = state.getId().member();
         ByteString key = PoolCell.REF_LOG_ARCHIVE.getKey(member);
-        RefLogArchive newArchive = appendRecentPages(state.getPool(), new ArrayList<>(archive.getPagesList()));
+        RefLogArchive newArchive =
+                appendRecentPages(services, state.getLoader().getSnapshot(), new ArrayList<>(archive.getPagesList()));
         state.startWrite()
                 .require(new Condition.VersionEquals(key, archiveVersion))
                 .put(key, newArchive.toByteString())
@@ -182,26 +182,29 @@ public final class RefLog {
     }
 
     /** Stores the whole log in {@code target}, and returns its archive record. */
-    public RefLogArchive copyTo(Pool target) {
+    public RefLogArchive copyTo(StoreServices services, PoolSnapshot target) {
         List<RefLogArchive.Page> pages = new ArrayList<>();
         for (RefLogArchive.Page page : archive.getPagesList()) {
             pages.add(page.toBuilder()
-                    .setRecords(target.writeValue(chunks.readValue(page.getRecords())))
+                    .setRecords(services.writeValue(target, state.getLoader().readValue(page.getRecords())))
                     .build());
         }
-        return appendRecentPages(target, pages);
+        return appendRecentPages(services, target, pages);
     }
 
     /** A page ends with the record that fills it, so no reader needs memory for two large records. */
-    private RefLogArchive appendRecentPages(Pool target, List<RefLogArchive.Page> pages) {
+    private RefLogArchive appendRecentPages(
+            StoreServices services, PoolSnapshot target, List<RefLogArchive.Page> pages) {
         // Concatenated messages parse as one, with their repeated fields joined.
         ByteString content = ByteString.EMPTY;
         for (Iterator<RecentCell> remaining = recentCells.iterator(); remaining.hasNext(); ) {
             RefLogRecord record = readRecord(remaining.next(), _ -> {});
             content = content.concat(
                     RefLogPage.newBuilder().addRecords(record).build().toByteString());
-            if (target.getRuntime().exceeds(Threshold.REF_LOG_PAGE_BYTES, content.size()) || !remaining.hasNext()) {
-                StoredValue records = target.writeValue(mergeSmallPages(pages, content));
+            if (services.runtime().exceeds(Threshold.REF_LOG_PAGE_BYTES, content.size()) || !remaining.hasNext()) {
+                StoredValue records = services.writeValue(
+                        target,
+                        mergeSmallPages(pages, content, services.runtime().getThreshold(Threshold.REF_LOG_PAGE_BYTES)));
                 pages.add(RefLogArchive.Page.newBuilder()
                         .setLastSequence(record.getSequence())
                         .setRecords(records)
@@ -213,14 +216,13 @@ public final class RefLog {
     }
 
     /** Removes the small pages at the end of {@code pages}, and returns their content followed by {@code newContent}. */
-    private ByteString mergeSmallPages(List<RefLogArchive.Page> pages, ByteString newContent) {
+    private ByteString mergeSmallPages(List<RefLogArchive.Page> pages, ByteString newContent, int maxPageBytes) {
         ByteString content = newContent;
         while (!pages.isEmpty()
                 && ChunkAddress.getSizeBytes(pages.getLast().getRecords())
-                        <= Math.min(
-                                state.getPool().getRuntime().getThreshold(Threshold.REF_LOG_PAGE_BYTES),
-                                2 * content.size())) {
-            content = chunks.readValue(pages.removeLast().getRecords()).concat(content);
+                        <= Math.min(maxPageBytes, 2 * content.size())) {
+            content =
+                    state.getLoader().readValue(pages.removeLast().getRecords()).concat(content);
         }
         return content;
     }
@@ -235,7 +237,7 @@ public final class RefLog {
 
     private ByteString readValue(StoredValue value, IntConsumer memoryReserver) {
         memoryReserver.accept(ChunkAddress.getSizeBytes(value));
-        return chunks.readValue(value);
+        return state.getLoader().readValue(value);
     }
 
     private long toSequence(long version) {

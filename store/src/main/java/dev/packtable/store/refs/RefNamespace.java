@@ -2,7 +2,7 @@ package dev.packtable.store.refs;
 
 import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.graph.Graph;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.RefSnapshot;
 import dev.packtable.store.support.Codecs;
 import java.util.ArrayList;
@@ -14,12 +14,12 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param changes sorted by name
  */
-record RefNamespace(Pool pool, RefSnapshot snapshot, List<RefEntry> changes) {
+record RefNamespace(ObjectLoader loader, RefSnapshot snapshot, List<RefEntry> changes) {
     private static final int LAYER_SIZE_RATIO = 2;
 
     List<RefLayer> readSnapshotLayers() {
         return snapshot.getLayersList().stream()
-                .map(layer -> RefLayer.read(pool, layer))
+                .map(layer -> RefLayer.read(loader, layer))
                 .toList();
     }
 
@@ -43,7 +43,7 @@ record RefNamespace(Pool pool, RefSnapshot snapshot, List<RefEntry> changes) {
                 .flatMap(change -> snapshotRefs.find(change.name()).stream())
                 .allMatch(replaced -> reachable.contains(replaced.record().getNumber()));
         if (isSnapshotReachable) {
-            reachable.or(pool.readBitmap(snapshot.getReachable()));
+            reachable.or(loader.readBitmap(snapshot.getReachable()));
         } else {
             graph.addReachable(
                     reachable,

@@ -2,9 +2,10 @@ package dev.packtable.store.refs;
 
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.DanglingReferenceException;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RefSnapshot;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.support.Codecs;
@@ -21,7 +22,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public record RefRenumbering(RepositoryState base, RepositoryRecord record, List<RefEntry> overlayUpdates) {
     /** {@code updates} are existing refs with their current IDs, sorted by name. */
-    public static RefRenumbering write(RepositoryState base, List<RefEntry> updates) {
+    public static RefRenumbering write(StoreServices services, RepositoryState base, List<RefEntry> updates) {
         Set<String> overlayNames =
                 base.listOverlay(0).stream().map(RefEntry::name).collect(Collectors.toSet());
         List<RefEntry> overlayUpdates = new ArrayList<>();
@@ -36,10 +37,10 @@ public record RefRenumbering(RepositoryState base, RepositoryRecord record, List
         }
         RepositoryRecord.Builder record = base.getRecord().toBuilder();
         if (record.getSharedRefs().hasReachable()) {
-            record.setSharedRefs(writeSnapshot(base.getPool(), record.getSharedRefs(), sharedUpdates));
+            record.setSharedRefs(writeSnapshot(services, base.getLoader(), record.getSharedRefs(), sharedUpdates));
         }
         if (record.getPrivateRefs().hasReachable()) {
-            record.setPrivateRefs(writeSnapshot(base.getPool(), record.getPrivateRefs(), privateUpdates));
+            record.setPrivateRefs(writeSnapshot(services, base.getLoader(), record.getPrivateRefs(), privateUpdates));
         }
         return new RefRenumbering(base, record.build(), overlayUpdates);
     }
@@ -62,14 +63,17 @@ public record RefRenumbering(RepositoryState base, RepositoryRecord record, List
     }
 
     /** Adds {@code updates} as a new layer, so that forks go on sharing the older ones. */
-    private static RefSnapshot writeSnapshot(Pool pool, RefSnapshot snapshot, List<RefEntry> updates) {
-        List<RefLayer> layers = new RefNamespace(pool, snapshot, updates).readLayers();
+    private static RefSnapshot writeSnapshot(
+            StoreServices services, ObjectLoader loader, RefSnapshot snapshot, List<RefEntry> updates) {
+        List<RefLayer> layers = new RefNamespace(loader, snapshot, updates).readLayers();
         RefSnapshot.Builder result = snapshot.toBuilder();
         if (!updates.isEmpty()) {
-            result.addLayers(0, pool.writeValue(layers.getFirst().getBytes()));
+            result.addLayers(
+                    0,
+                    services.writeValue(loader.getSnapshot(), layers.getFirst().getBytes()));
         }
-        Graph graph = new Graph(pool);
-        RoaringBitmap oldReachable = pool.readBitmap(snapshot.getReachable());
+        Graph graph = new Graph(loader);
+        RoaringBitmap oldReachable = loader.readBitmap(snapshot.getReachable());
         RoaringBitmap reachable;
         try {
             reachable = graph.computeReachable(
@@ -81,7 +85,7 @@ public record RefRenumbering(RepositoryState base, RepositoryRecord record, List
             reachable.or(oldReachable);
         }
         if (!reachable.equals(oldReachable)) {
-            result.setReachable(pool.writeValue(Codecs.encodeBitmap(reachable)));
+            result.setReachable(services.writeValue(loader.getSnapshot(), Codecs.encodeBitmap(reachable)));
         }
         return result.build();
     }

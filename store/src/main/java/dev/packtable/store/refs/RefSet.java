@@ -3,7 +3,7 @@ package dev.packtable.store.refs;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.StoredValue;
 import java.util.List;
 import java.util.Optional;
@@ -19,9 +19,9 @@ public final class RefSet {
         layers = layersNewestFirst;
     }
 
-    public static RefSet read(Pool pool, List<StoredValue> layersNewestFirst) {
+    public static RefSet read(ObjectLoader loader, List<StoredValue> layersNewestFirst) {
         return new RefSet(layersNewestFirst.stream()
-                .map(layer -> RefLayer.read(pool, layer))
+                .map(layer -> RefLayer.read(loader, layer))
                 .toList());
     }
 

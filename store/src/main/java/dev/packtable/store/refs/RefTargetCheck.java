@@ -5,8 +5,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.DanglingReferenceException;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.support.Codecs;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -30,7 +29,7 @@ public final class RefTargetCheck {
      * @param stagedIds returns, by number, the IDs of those given objects that the same write publishes
      */
     public static void checkTargets(
-            Pool pool, List<RefEntry> refs, Function<RoaringBitmap, Int2ObjectMap<ObjectId>> stagedIds) {
+            ObjectLoader loader, List<RefEntry> refs, Function<RoaringBitmap, Int2ObjectMap<ObjectId>> stagedIds) {
         RoaringBitmap numbers = new RoaringBitmap();
         RoaringBitmap nodeNumbers = new RoaringBitmap();
         for (RefEntry ref : refs) {
@@ -41,23 +40,22 @@ public final class RefTargetCheck {
         }
         Int2ObjectMap<ObjectId> ids = new Int2ObjectOpenHashMap<>(stagedIds.apply(numbers));
         ids.keySet().forEach(numbers::remove);
-        pool.checkLive(numbers);
+        loader.checkLive(numbers);
         // Graph nodes are usually cached by now, and local indexes are not.
         nodeNumbers.and(numbers);
         nodeNumbers.stream()
                 .boxed()
                 .gather(Gatherers.windowFixed(NODE_BATCH_SIZE))
-                .flatMap(batch -> new Graph(pool).getNodes(new IntArrayList(batch)).stream())
+                .flatMap(batch -> new Graph(loader).getNodes(new IntArrayList(batch)).stream())
                 .forEach(node -> ids.put(node.getNumber(), Codecs.decodeId(node.getId())));
-        new PoolObjects(pool)
-                .readInfos(RoaringBitmap.andNot(numbers, nodeNumbers))
+        loader.readInfos(RoaringBitmap.andNot(numbers, nodeNumbers))
                 .values()
                 .forEach(object -> ids.put(object.number(), object.id()));
         for (RefEntry ref : refs) {
             forEachTarget(ref, (id, number) -> {
                 if (!id.equals(ids.get(number))) {
                     throw new DanglingReferenceException("a ref to " + id.name() + " has object number " + number
-                            + ", which is another object of pool " + pool.getId());
+                            + ", which is another object of pool " + loader.getPoolId());
                 }
             });
         }

@@ -2,10 +2,10 @@ package dev.packtable.store.refs;
 
 import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.MemberId;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.SizeCheckpoint;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.ObjectInfo;
@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * Computes the total uncompressed size of what a repository reaches. It starts from a checkpoint, a set of objects with
  * a known size, so it reads only the sizes of the objects that differ. Thread-safe.
  */
-public record RepositorySize(RepositoryState state) {
+public record RepositorySize(StoreServices services, RepositoryState state) {
     private static final Logger LOG = LoggerFactory.getLogger(RepositorySize.class);
 
     private static final long ALL_REFS_SCOPE = 0;
@@ -47,14 +47,13 @@ public record RepositorySize(RepositoryState state) {
 
     /** Returns the total size of stored objects. */
     public long sumSizes(RoaringBitmap numbers) {
-        Pool pool = state.getPool();
-        return pool.selectEntries(numbers).stream()
-                .gather(Gatherers.windowFixed(PoolObjects.MAX_PREFETCH_COUNT))
+        ObjectLoader loader = state.getLoader();
+        return loader.selectEntries(numbers).stream()
+                .gather(Gatherers.windowFixed(ObjectLoader.BATCH_SIZE))
                 .mapToLong(selections -> {
-                    List<byte[]> localIndexes = pool.getChunks()
-                            .readAll(selections.stream()
-                                    .map(selection -> selection.chunk().index())
-                                    .toList());
+                    List<byte[]> localIndexes = loader.readChunks(selections.stream()
+                            .map(selection -> selection.chunk().index())
+                            .toList());
                     return IntStream.range(0, selections.size())
                             .mapToLong(i -> selections.get(i).entries().stream()
                                     .mapToLong(entry -> ObjectInfo.parse(localIndexes.get(i), entry)
@@ -78,20 +77,20 @@ public record RepositorySize(RepositoryState state) {
     }
 
     private long computeSize(long scope, RoaringBitmap objects) {
-        Pool pool = state.getPool();
+        ObjectLoader loader = state.getLoader();
         CheckpointKey key = new CheckpointKey(state.getId(), scope);
-        Checkpoint base = Optional.ofNullable(pool.getCaches().derived().getIfPresent(key))
+        Checkpoint base = Optional.ofNullable(services.caches().derived().getIfPresent(key))
                 .filter(cached -> isUsable(cached, objects))
                 .orElseGet(() -> readNearestCheckpoint(scope, objects));
         long sizeBytes = base.sizeBytes()
                 + sumSizes(RoaringBitmap.andNot(objects, base.objects()))
                 - sumSizes(RoaringBitmap.andNot(base.objects(), objects));
         int unsavedCount = base.unsavedCount() + RoaringBitmap.xorCardinality(objects, base.objects());
-        if (pool.getRuntime().exceeds(Threshold.SIZE_CHECKPOINT_OBJECT_COUNT, unsavedCount)
+        if (services.runtime().exceeds(Threshold.SIZE_CHECKPOINT_OBJECT_COUNT, unsavedCount)
                 && trySave(scope, objects, sizeBytes)) {
             unsavedCount = 0;
         }
-        pool.getCaches().derived().put(key, new Checkpoint(objects, sizeBytes, unsavedCount));
+        services.caches().derived().put(key, new Checkpoint(objects, sizeBytes, unsavedCount));
         return sizeBytes;
     }
 
@@ -100,7 +99,7 @@ public record RepositorySize(RepositoryState state) {
         for (VersionedCell cell : objects.isEmpty() ? List.<VersionedCell>of() : readCells()) {
             SizeCheckpoint stored = PoolCell.SIZE.decode(cell);
             try {
-                RoaringBitmap bitmap = state.getPool().readBitmap(stored.getObjects());
+                RoaringBitmap bitmap = state.getLoader().readBitmap(stored.getObjects());
                 boolean hasSameScope =
                         cell.key().equals(PoolCell.SIZE.getKey(state.getId().member(), scope));
                 candidates.add(
@@ -118,13 +117,14 @@ public record RepositorySize(RepositoryState state) {
 
     /** The objects to subtract can be gone after a GC, or be newer than this state's manifest. */
     private boolean isUsable(Checkpoint checkpoint, RoaringBitmap objects) {
-        return RoaringBitmap.andNot(checkpoint.objects(), objects).stream().allMatch(state.getPool()::isLive);
+        return RoaringBitmap.andNot(checkpoint.objects(), objects).stream().allMatch(state.getLoader()::isLive);
     }
 
     private boolean trySave(long scope, RoaringBitmap objects, long sizeBytes) {
         try {
             SizeCheckpoint checkpoint = SizeCheckpoint.newBuilder()
-                    .setObjects(state.getPool().writeValue(Codecs.encodeBitmap(objects.clone())))
+                    .setObjects(
+                            services.writeValue(state.getLoader().getSnapshot(), Codecs.encodeBitmap(objects.clone())))
                     .setSizeBytes(sizeBytes)
                     .build();
             return state.startWrite()
@@ -139,10 +139,7 @@ public record RepositorySize(RepositoryState state) {
     private List<VersionedCell> readCells(long... scope) {
         long[] suffix = LongStream.concat(LongStream.of(state.getId().member()), Arrays.stream(scope))
                 .toArray();
-        return state.getPool()
-                .getMetadata()
-                .read(state.getId().pool(), PoolCell.SIZE.createQuery(suffix))
-                .listAll();
+        return state.readCells(PoolCell.SIZE.createQuery(suffix)).listAll();
     }
 
     private record CheckpointKey(MemberId member, long scope) implements SharedCache.Key<Checkpoint> {

@@ -8,26 +8,34 @@ import dev.packtable.store.RepositoryVersion;
 import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.format.Limits;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.MemberId;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolCells;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.PushPause;
 import dev.packtable.store.pool.RemovedObjects;
+import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.RevokedSettings;
+import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
+import dev.packtable.table.DataLossException;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
+import dev.packtable.table.UnavailableException;
 import dev.packtable.table.VersionedCell;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +49,12 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** A repository's record and refs, and its pool, as one read returned them. Immutable and thread-safe. */
 public final class RepositoryState {
-    private final Pool pool;
+    /** Applies to the oldest segments, which are the largest, and again to the newest. */
+    private static final int MAX_INITIAL_HEADER_COUNT = 32;
+
+    private final StoreServices services;
+
+    private final ObjectLoader loader;
     private final MemberId id;
     private final VersionedCell cell;
     private final RepositoryRecord record;
@@ -50,18 +63,27 @@ public final class RepositoryState {
     private volatile @Nullable RefSet refs;
     private volatile @Nullable RoaringBitmap reachable;
 
-    public RepositoryState(Pool pool, VersionedCell cell, List<VersionedCell> overlayCells) {
-        this(pool, cell, overlayCells, /* isPushPaused= */ false);
+    public RepositoryState(
+            StoreServices services, ObjectLoader loader, VersionedCell cell, List<VersionedCell> overlayCells) {
+        this(services, loader, cell, overlayCells, /* isPushPaused= */ false);
     }
 
-    private RepositoryState(Pool pool, VersionedCell cell, List<VersionedCell> overlayCells, boolean isPushPaused) {
+    private RepositoryState(
+            StoreServices services,
+            ObjectLoader loader,
+            VersionedCell cell,
+            List<VersionedCell> overlayCells,
+            boolean isPushPaused) {
+        this.services = services;
         this.isPushPaused = isPushPaused;
-        this.pool = pool;
+        this.loader = loader;
         this.cell = cell;
         this.overlayCells = overlayCells;
-        id = new MemberId(pool.getId(), PoolCell.parseMember(cell.key()));
+        id = new MemberId(loader.getPoolId(), PoolCell.parseMember(cell.key()));
         RepositoryRecord stored = PoolCell.REPOSITORY.decode(cell);
-        record = MetadataTable.mayBeReverted(cell, pool.getManifest().getVersion()) ? restrictSettings(stored) : stored;
+        record = MetadataTable.mayBeReverted(cell, loader.getManifest().getVersion())
+                ? restrictSettings(stored)
+                : stored;
     }
 
     /** Every writer starts from the result, so only a change of settings lifts these restrictions. */
@@ -78,12 +100,12 @@ public final class RepositoryState {
     }
 
     /** Reads a repository with one linearizable read. */
-    public static Optional<RepositoryState> read(Pools pools, MemberId id) {
-        return readAll(pools, id.pool(), List.of(id.member())).stream().findFirst();
+    public static Optional<RepositoryState> read(StoreServices services, MemberId id) {
+        return readAll(services, id.pool(), List.of(id.member())).stream().findFirst();
     }
 
     /** Reads those of {@code members} that exist, at one instant. */
-    public static List<RepositoryState> readAll(Pools pools, PoolId poolId, List<Long> members) {
+    public static List<RepositoryState> readAll(StoreServices services, PoolId poolId, List<Long> members) {
         RangeQuery[] queries = new RangeQuery[3 * members.size() + 1];
         queries[3 * members.size()] = PushPause.createPoolQuery();
         for (int i = 0; i < members.size(); i++) {
@@ -92,14 +114,15 @@ public final class RepositoryState {
             queries[3 * i + 2] = PushPause.createQuery(members.get(i));
         }
         List<RepositoryState> states = new ArrayList<>();
-        pools.read(poolId, queries).ifPresent(read -> {
+        services.readPool(poolId, queries).ifPresent(read -> {
             for (long member : members) {
                 for (VersionedCell repositoryCell : read.cells().list(PoolCell.REPOSITORY, member)) {
                     states.add(new RepositoryState(
-                            read.pool(),
+                            services,
+                            read.loader(),
                             repositoryCell,
                             read.cells().list(PoolCell.REF, member),
-                            PushPause.isActive(pools.getRuntime(), read.cells(), member)));
+                            PushPause.isActive(services.runtime(), read.cells(), member)));
                 }
             }
         });
@@ -112,7 +135,12 @@ public final class RepositoryState {
 
     /** Reads the current state of this repository, which must still have its name: access is granted by name. */
     public RepositoryState refresh() {
-        return selectCurrent(readAll(pool.getPools(), id.pool(), List.of(id.member())));
+        return selectCurrent(readMembers(List.of(id.member())));
+    }
+
+    /** Reads the current state of those of {@code members} that this repository's pool has, at one instant. */
+    public List<RepositoryState> readMembers(List<Long> members) {
+        return readAll(services, id.pool(), members);
     }
 
     /** Like {@link #refresh}, but takes the state from {@code members}, which the caller has just read. */
@@ -130,6 +158,11 @@ public final class RepositoryState {
                 && record.getNameEpochMillis() == earlier.record.getNameEpochMillis();
     }
 
+    /** Reads the current values of further cells of this repository. */
+    public PoolCells readCells(RangeQuery... queries) {
+        return services.metadata().read(id.pool(), queries);
+    }
+
     /** Throws unless {@code source} is a member of this repository's pool. */
     public void checkSamePool(RepositoryState source) {
         if (!source.id.pool().equals(id.pool())) {
@@ -138,8 +171,8 @@ public final class RepositoryState {
         }
     }
 
-    public Pool getPool() {
-        return pool;
+    public ObjectLoader getLoader() {
+        return loader;
     }
 
     public MemberId getId() {
@@ -175,7 +208,8 @@ public final class RepositoryState {
         return record;
     }
 
-    boolean isPushPaused() {
+    /** Returns whether a {@link PushPause} was active when this state was read. */
+    public boolean isPushPaused() {
         return isPushPaused;
     }
 
@@ -231,6 +265,11 @@ public final class RepositoryState {
                 .sum();
     }
 
+    /** Returns the limit of {@link #getSnapshotBytes} in this process. */
+    public long getMaxSnapshotBytes() {
+        return Limits.getMaxRefBytes(services.runtime().getHeapBytes());
+    }
+
     public int getOverlaySize() {
         return overlayCells.size();
     }
@@ -250,11 +289,9 @@ public final class RepositoryState {
     public RoaringBitmap getReachable() {
         RoaringBitmap result = reachable;
         if (result == null) {
-            result = pool.getCaches()
-                    .derived()
-                    .get(
-                            new ReachableKey(getVersion()),
-                            () -> pool.callRelocating(current -> computeReachable(List.of(), new Graph(current))));
+            result = loader.computeIfAbsent(
+                    new ReachableKey(getVersion()),
+                    () -> loader.callRelocating(current -> computeReachable(List.of(), new Graph(current))));
             reachable = result;
         }
         return result;
@@ -263,16 +300,14 @@ public final class RepositoryState {
     /** Like {@link #getReachable}, without the hidden refs. */
     public RoaringBitmap getVisibleReachable() {
         RepositorySettings settings = getSettings();
-        return pool.getCaches()
-                .derived()
-                .get(
-                        new VisibleReachableKey(getVersion()),
-                        () -> pool.callRelocating(current -> new Graph(current)
-                                .computeReachable(getRefs()
-                                        .listAll()
-                                        .filter(ref -> !settings.isHidden(ref.name()))
-                                        .map(RefEntry::getTarget)
-                                        .toList())));
+        return loader.computeIfAbsent(
+                new VisibleReachableKey(getVersion()),
+                () -> loader.callRelocating(current -> new Graph(current)
+                        .computeReachable(getRefs()
+                                .listAll()
+                                .filter(ref -> !settings.isHidden(ref.name()))
+                                .map(RefEntry::getTarget)
+                                .toList())));
     }
 
     /** Returns the objects among {@code ids} that the refs reach. */
@@ -280,20 +315,60 @@ public final class RepositoryState {
         if (ids.isEmpty()) {
             return Map.of();
         }
-        Map<ObjectId, NumberedObject> found = pool.getIndex().find(id.pool(), ids, getReachable()::contains);
+        Map<ObjectId, NumberedObject> found = loader.findNumbers(ids, getReachable()::contains);
         getRemovedObjects().completeLookup(ids, found);
         return found;
     }
 
-    public RemovedObjects getRemovedObjects() {
-        return new RemovedObjects(pool, getReachable());
+    /**
+     * Like {@link #findReachable}, as the first read of a fetch or push. If this process holds nothing of the pool, the same round
+     * trip loads the refs, the stored bitmaps and the segment headers. See journal/cold-fetches.md.
+     */
+    public Map<ObjectId, NumberedObject> startTransfer(Collection<ObjectId> ids) {
+        if (!loader.isCold()) {
+            return findReachable(ids);
+        }
+        List<SegmentEntry> segments = loader.getManifest().getSegments();
+        Map<ObjectId, NumberedObject> found = new HashMap<>();
+        Parallel.runAll(
+                services.runtime(),
+                () -> found.putAll(
+                        loader.findNumbers(ids, number -> getReachable().contains(number))),
+                this::getRefs,
+                ignoreReadFailure(() -> loader.readBitmap(record.getSharedRefs().getReachable())),
+                ignoreReadFailure(
+                        () -> loader.readBitmap(record.getPrivateRefs().getReachable())),
+                ignoreReadFailure(loader::getDead),
+                ignoreReadFailure(() -> loader.loadSegments(Stream.of(segments, segments.reversed())
+                        .flatMap(ordered -> ordered.stream().limit(MAX_INITIAL_HEADER_COUNT))
+                        .distinct()
+                        .toList())));
+        if (!ids.isEmpty()) {
+            getRemovedObjects().completeLookup(ids, found);
+        }
+        return found;
     }
 
-    /** Starts a write that applies only if the epoch and this record are unchanged, and no recovery has intervened. */
+    private static Runnable ignoreReadFailure(Runnable read) {
+        return () -> {
+            try {
+                read.run();
+            } catch (DataLossException | UnavailableException _) {
+                // The request may not need this data. If it does, its own read fails.
+            }
+        };
+    }
+
+    public RemovedObjects getRemovedObjects() {
+        return new RemovedObjects(loader, getReachable());
+    }
+
+    /** Starts a write that applies only if the control cell and this record are unchanged, and no recovery has intervened. */
     public PoolWrite startWrite() {
-        PoolWrite write = new PoolWrite(pool).require(Condition.requireUnchanged(cell));
-        return pool.getMetadata().isEnabled(ClusterVersion.V3)
-                ? write.require(new Condition.SameGeneration(pool.getManifest().getVersion()))
+        PoolWrite write = new PoolWrite(services, loader.getSnapshot()).require(Condition.requireUnchanged(cell));
+        return services.metadata().isEnabled(ClusterVersion.V3)
+                ? write.require(
+                        new Condition.SameGeneration(loader.getManifest().getVersion()))
                 : write;
     }
 
@@ -318,14 +393,14 @@ public final class RepositoryState {
                 .setName(record.getName())
                 .setMovedTo(record.getMovedTo())
                 .build()));
-        return pool.getMetadata()
+        return services.metadata()
                 .write(id.pool(), List.of(Condition.requireUnchanged(cell)), mutations)
                 .isApplied();
     }
 
     private List<Mutation> listDeletions() {
         List<Mutation> mutations =
-                new ArrayList<>(List.of(PoolCell.GARBAGE.createPut(ByteString.EMPTY), PushPause.createDeletion(this)));
+                new ArrayList<>(List.of(PoolCell.GARBAGE.createPut(ByteString.EMPTY), PushPause.createDeletion(id)));
         for (PoolCell<?> kind : PoolCell.MEMBER_KINDS) {
             mutations.add(Mutation.deleteRange(kind.getRange(id.member())));
         }
@@ -357,7 +432,7 @@ public final class RepositoryState {
             }
         }
         return new RefNamespace(
-                pool, isShared ? record.getSharedRefs() : record.getPrivateRefs(), List.copyOf(changes.values()));
+                loader, isShared ? record.getSharedRefs() : record.getPrivateRefs(), List.copyOf(changes.values()));
     }
 
     /** Returns what the refs would reach after {@code updates}. */
@@ -369,7 +444,7 @@ public final class RepositoryState {
 
     /** Returns what a new fork would reach. */
     public RoaringBitmap computeInheritedReachable() {
-        return getSharedNamespace(List.of()).computeReachable(new Graph(pool));
+        return getSharedNamespace(List.of()).computeReachable(new Graph(loader));
     }
 
     private record ReachableKey(RepositoryVersion version) implements BitmapCacheKey {}

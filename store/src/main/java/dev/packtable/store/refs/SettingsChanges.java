@@ -3,6 +3,7 @@ package dev.packtable.store.refs;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolMetadata;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.SettingsChangeRecord;
@@ -25,10 +26,9 @@ public final class SettingsChanges {
     /** Makes {@code write} replace the record of {@code state} with {@code newRecord}, and returns {@code write}. */
     public static PoolWrite addChange(PoolWrite write, RepositoryState state, RepositoryRecord newRecord) {
         ByteString formerDigest = digestSettings(state.getRecord());
-        if (!formerDigest.equals(digestSettings(newRecord))
-                && state.getPool().getMetadata().writesEventMarks()) {
+        if (!formerDigest.equals(digestSettings(newRecord)) && write.writesEventMarks()) {
             SettingsChangeRecord change = SettingsChangeRecord.newBuilder()
-                    .setEpochMillis(state.getPool().getRuntime().getEpochMillis())
+                    .setEpochMillis(write.getEpochMillis())
                     .setFormerName(state.getRecord().getName())
                     .setFormerDigest(formerDigest)
                     .build();
@@ -53,13 +53,13 @@ public final class SettingsChanges {
     }
 
     /** Deletes the changes up to {@code publishedSequence}. */
-    public static void removeChanges(RepositoryState state, long publishedSequence) {
+    public static void removeChanges(PoolMetadata metadata, RepositoryState state, long publishedSequence) {
         List<Mutation> deletions = readCells(state).stream()
                 .filter(cell -> decodeChange(state, cell).getSequence() <= publishedSequence)
                 .<Mutation>map(cell -> Mutation.deleteKey(cell.key()))
                 .toList();
         if (!deletions.isEmpty()) {
-            state.getPool().getMetadata().write(state.getId().pool(), List.of(), deletions);
+            metadata.write(state.getId().pool(), List.of(), deletions);
         }
     }
 
@@ -89,9 +89,7 @@ public final class SettingsChanges {
 
     private static List<VersionedCell> readCells(RepositoryState state) {
         MemberId id = state.getId();
-        return state.getPool()
-                .getMetadata()
-                .read(id.pool(), PoolCell.SETTINGS_CHANGE.createQuery(id.member()))
+        return state.readCells(PoolCell.SETTINGS_CHANGE.createQuery(id.member()))
                 .listAll();
     }
 

@@ -4,6 +4,7 @@ import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.table.Mutation;
 import java.util.List;
@@ -17,8 +18,8 @@ import org.roaringbitmap.RoaringBitmap;
 public record StagedRefs(RepositoryState base, RepositoryRecord record, List<RefEntry> updates) {
 
     /** {@code graph} must hold the targets of {@code updates}. */
-    public static StagedRefs write(RepositoryState base, List<RefEntry> updates, Graph graph) {
-        ChunkWriter writer = base.getPool().createChunkWriter();
+    public static StagedRefs write(StoreServices services, RepositoryState base, List<RefEntry> updates, Graph graph) {
+        ChunkWriter writer = services.createChunkWriter(base.getLoader().getSnapshot());
         RepositoryRecord record = base.getRecord().toBuilder()
                 .setSharedRefs(base.getSharedNamespace(updates).writeSnapshot(graph, writer))
                 .setPrivateRefs(base.getPrivateNamespace(updates).writeSnapshot(graph, writer))
@@ -35,8 +36,8 @@ public record StagedRefs(RepositoryState base, RepositoryRecord record, List<Ref
         Set<String> updatedNames = updates.stream().map(RefEntry::name).collect(Collectors.toSet());
         return updates.equals(newUpdates)
                 && current.getRecordVersion() == base.getRecordVersion()
-                && current.getPool().getManifest().getEpochVersion()
-                        == base.getPool().getManifest().getEpochVersion()
+                && current.getLoader().getManifest().getControlVersion()
+                        == base.getLoader().getManifest().getControlVersion()
                 && current.listOverlay(getBaseVersion()).stream()
                         .noneMatch(entry -> updatedNames.contains(entry.name()));
     }
@@ -50,11 +51,11 @@ public record StagedRefs(RepositoryState base, RepositoryRecord record, List<Ref
     /** Reads back the stored bitmaps of what the refs reach. */
     public RoaringBitmap readReachable() {
         return RoaringBitmap.or(
-                base.getPool().readBitmap(record.getSharedRefs().getReachable()),
-                base.getPool().readBitmap(record.getPrivateRefs().getReachable()));
+                base.getLoader().readBitmap(record.getSharedRefs().getReachable()),
+                base.getLoader().readBitmap(record.getPrivateRefs().getReachable()));
     }
 
     private long getBaseVersion() {
-        return base.getPool().getManifest().getVersion();
+        return base.getLoader().getManifest().getVersion();
     }
 }

@@ -8,18 +8,17 @@ import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.maintenance.RetainedSources;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.MemberId;
-import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolSnapshot;
+import dev.packtable.store.pool.PoolTransaction;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.RetainedSource;
 import dev.packtable.store.refs.EventMarks;
-import dev.packtable.store.refs.PushPause;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.SettingsChanges;
-import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.RarePath;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.MemoryBudget;
@@ -46,7 +45,7 @@ import org.slf4j.LoggerFactory;
  * source} until every replica has the copy.
  */
 record Detacher(
-        Pools pools,
+        StoreServices services,
         StoreRuntime runtime,
         MemoryBudget memory,
         PushProcessor pushes,
@@ -56,17 +55,17 @@ record Detacher(
         Maintenance maintenance) {
     private static final Logger LOG = LoggerFactory.getLogger(Detacher.class);
 
-    static Optional<VersionedCell> readMarker(Pools pools, PoolId pool) {
-        return pools.getMetadata()
+    static Optional<VersionedCell> readMarker(StoreServices services, PoolId pool) {
+        return services.metadata()
                 .read(pool, PoolCell.DETACH_SOURCE.createQuery())
                 .find(PoolCell.DETACH_SOURCE);
     }
 
     /** Returns the new pool. */
     PoolId detach(RepositoryState source, ProgressListener progress) {
-        pools.getMetadata().checkSchema(source.getId().pool());
+        services.metadata().checkSchema(source.getId().pool());
         MemberId copyId = MemberId.createFirst(runtime);
-        pools.announceToSweep(copyId.pool());
+        services.announceToSweep(copyId.pool());
         maintenance.runWithLease(copyId.pool(), () -> {
             try {
                 moveRepository(source, copyId, progress);
@@ -79,41 +78,44 @@ record Detacher(
 
     /** Finishes the detaches into and out of {@code pool} whose front ends have died. */
     void resolveIfInterrupted(PoolId pool) {
-        if (readMarker(pools, pool).isPresent() && !maintenance.isLeased(pool)) {
+        if (readMarker(services, pool).isPresent() && !maintenance.isLeased(pool)) {
             tryResolveOutcome(pool);
         }
         // While the copy has its marker, the pointer is the only proof that the move took effect.
         names.listMembers(pool, record -> !record.getMovedTo().isEmpty()).stream()
-                .flatMap(id -> RepositoryState.read(pools, id).stream())
+                .flatMap(id -> RepositoryState.read(services, id).stream())
                 .filter(pointer -> readMarker(
-                                pools,
+                                services,
                                 MemberId.parse(pointer.getRecord().getMovedTo()).pool())
                         .isEmpty())
                 .forEach(this::removePointer);
     }
 
-    private void moveRepository(RepositoryState initialSource, MemberId copyId, ProgressListener progress) {
-        RepositoryState source = initialSource;
-        long chunkGeneration = pools.getChunks().getGeneration();
+    private void moveRepository(RepositoryState source, MemberId copyId, ProgressListener progress) {
+        long chunkGeneration = services.chunks().getGeneration();
         RepositoryRecord unrestricted = RepositoryRecord.newBuilder()
                 .setName(source.getRecord().getName())
                 .setDefaultBranch(source.getRecord().getDefaultBranch())
                 .setAllowForcePush(true)
                 .build();
-        List<Mutation> cells = new ArrayList<>(Pool.listInitialCells());
+        List<Mutation> cells = new ArrayList<>(PoolSnapshot.listInitialCells());
         cells.add(PoolCell.REPOSITORY.createPut(unrestricted, copyId.member()));
         cells.add(new Mutation.Put(
                 PoolCell.DETACH_SOURCE.getKey(), source.getId().toBytes().concat(copyId.toBytes())));
-        var creation = (WriteResult.Applied) pools.getMetadata().write(copyId.pool(), List.of(), cells);
+        var creation = (WriteResult.Applied) services.metadata().write(copyId.pool(), List.of(), cells);
         Condition unfenced = new Condition.VersionEquals(PoolCell.DETACH_SOURCE.getKey(), creation.version());
-        try (PushPause pause = new PushPause()) {
-            for (Backoff backoff = new Backoff(runtime, "detaching");
-                    !tryMove(source, copyId, chunkGeneration, unfenced, pause, progress);
-                    backoff.awaitRetry()) {
+        PoolTransaction.run(runtime, "detaching", transaction -> {
+            if (transaction.isRetry()) {
                 runtime.recordPath(RarePath.DETACH_COPIES_AGAIN);
-                source = source.refresh();
             }
-        }
+            return tryMove(
+                    transaction.isRetry() ? source.refresh() : source,
+                    copyId,
+                    chunkGeneration,
+                    unfenced,
+                    transaction,
+                    progress);
+        });
     }
 
     private boolean tryMove(
@@ -121,9 +123,10 @@ record Detacher(
             MemberId copyId,
             long chunkGeneration,
             Condition unfenced,
-            PushPause pause,
+            PoolTransaction transaction,
             ProgressListener progress) {
         RepositoryState copy = new RefCopier(
+                        services,
                         source,
                         () -> readCopy(copyId),
                         pushes.forStoredPacks(),
@@ -136,7 +139,7 @@ record Detacher(
                 .setSharedRefs(copy.getRecord().getSharedRefs())
                 .setPrivateRefs(copy.getRecord().getPrivateRefs())
                 .setSequenceOffset(source.getRecord().getSequenceOffset()
-                        + source.getPool().getManifest().getVersion())
+                        + source.getLoader().getManifest().getVersion())
                 .build();
         boolean isCopied = SettingsChanges.copyChanges(copy.startWrite(), source, copyId)
                 .require(unfenced)
@@ -145,16 +148,18 @@ record Detacher(
                 .add(Mutation.deleteRange(PoolCell.LARGE_REF_LOG.getRange()))
                 .put(
                         PoolCell.REF_LOG_ARCHIVE.getKey(copyId.member()),
-                        RefLog.read(source).copyTo(copy.getPool()).toByteString())
+                        RefLog.read(source)
+                                .copyTo(services, copy.getLoader().getSnapshot())
+                                .toByteString())
                 .tryCommit();
-        if (isCopied && pause.tryCommit(createMove(source, copy, chunkGeneration), source)) {
+        if (isCopied && transaction.tryCommitPausingPushes(createMove(source, copy, chunkGeneration), source.getId())) {
             RequestCancellation.recordCommit();
             return true;
         }
         // The next round pushes into the copy, which must not refuse that because of the source's settings.
         Mutation removeRestrictions = copy.replaceRecord(
                 copy.getRecord().toBuilder().clearDefaultBranch().build());
-        if (!pools.getMetadata()
+        if (!services.metadata()
                 .write(copyId.pool(), List.of(unfenced), List.of(removeRestrictions))
                 .isApplied()) {
             throw createFencedError();
@@ -165,8 +170,8 @@ record Detacher(
     /** {@code copy} is the state that the write which completed the copy has replaced. */
     private PoolWrite createMove(RepositoryState source, RepositoryState copy, long chunkGeneration) {
         // The sweep would never find the pointer in a pool without chunks.
-        boolean isRetained = pools.getMetadata().isEnabled(ClusterVersion.V3)
-                && !copy.getPool().getManifest().getSegments().isEmpty();
+        boolean isRetained = services.metadata().isEnabled(ClusterVersion.V3)
+                && !copy.getLoader().getManifest().getSegments().isEmpty();
         RepositoryRecord.Builder pointer = isRetained
                 ? source.getRecord().toBuilder()
                         .setRetainedSource(RetainedSource.newBuilder()
@@ -184,9 +189,9 @@ record Detacher(
     /** A recovery since {@code copy} was read may have undone its completion, which the result must not hide. */
     private long readCopyVersion(RepositoryState copy) {
         long version = readCopy(copy.getId()).getRecordVersion();
-        if (pools.getMetadata()
+        if (services.metadata()
                 .wasRecoveredSince(
-                        copy.getId().pool(), copy.getPool().getManifest().getVersion())) {
+                        copy.getId().pool(), copy.getLoader().getManifest().getVersion())) {
             throw new UnavailableException("the tablet of the new pool was recovered during the detach");
         }
         return version;
@@ -194,7 +199,7 @@ record Detacher(
 
     private void tryResolveOutcome(PoolId copyPool) {
         try {
-            readMarker(pools, copyPool).ifPresent(this::resolveOutcome);
+            readMarker(services, copyPool).ifPresent(this::resolveOutcome);
         } catch (UnavailableException | UnknownOutcomeException e) {
             LOG.info("the sweep will resolve the detach into pool {}: {}", copyPool, e.getMessage());
         }
@@ -210,21 +215,21 @@ record Detacher(
                 MemberId.parse(marker.value().substring(sourceId.toBytes().size()));
         PoolId copyPool = copyId.pool();
         Mutation rewriteMarker = new Mutation.Put(marker.key(), marker.value());
-        if (!(pools.getMetadata().write(copyPool, List.of(Condition.requireUnchanged(marker)), List.of(rewriteMarker))
+        if (!(services.metadata().write(copyPool, List.of(Condition.requireUnchanged(marker)), List.of(rewriteMarker))
                 instanceof WriteResult.Applied fence)) {
             return;
         }
-        Optional<RepositoryState> source = RepositoryState.read(pools, sourceId);
+        Optional<RepositoryState> source = RepositoryState.read(services, sourceId);
         Optional<RepositoryState> pointer =
                 source.filter(state -> state.getRecord().getMovedTo().equals(copyId.toBytes()));
         if (pointer.isPresent() || isInUse(copyId)) {
-            pools.getMetadata().write(copyPool, List.of(), List.of(Mutation.deleteKey(marker.key())));
+            services.metadata().write(copyPool, List.of(), List.of(Mutation.deleteKey(marker.key())));
             pointer.ifPresent(this::removePointer);
         } else if (source.stream()
                 .allMatch(state -> state.startWrite()
                         .add(state.replaceRecord(state.getRecord()))
                         .tryCommit())) {
-            pools.getMetadata()
+            services.metadata()
                     .write(
                             copyPool,
                             List.of(new Condition.VersionEquals(marker.key(), fence.version())),
@@ -235,7 +240,7 @@ record Detacher(
     /** A copy without a pointer can be in use if the table has lost the deletion of its marker. */
     private boolean isInUse(MemberId copyId) {
         return names.listMembers(copyId.pool()).stream().anyMatch(member -> !member.equals(copyId))
-                || RepositoryState.read(pools, copyId)
+                || RepositoryState.read(services, copyId)
                         .filter(copy -> copy.hasMoved() || names.isNamed(copy))
                         .isPresent();
     }
@@ -245,8 +250,8 @@ record Detacher(
         MemberId sourceId = pointer.getId();
         if (names.tryRedirect(pointer.getSettings().name())
                 && ids.tryRedirect(pointer)
-                && new RetainedSources(pools).tryRelease(pointer)) {
-            pools.getMetadata()
+                && new RetainedSources(services).tryRelease(pointer)) {
+            services.metadata()
                     .write(
                             sourceId.pool(),
                             List.of(),
@@ -255,7 +260,7 @@ record Detacher(
     }
 
     private RepositoryState readCopy(MemberId copyId) {
-        return RepositoryState.read(pools.withoutEvents(), copyId).orElseThrow(Detacher::createFencedError);
+        return RepositoryState.read(services.withoutEvents(), copyId).orElseThrow(Detacher::createFencedError);
     }
 
     private static UnavailableException createFencedError() {

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.NameTakenException;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.NameReservation;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An ID is the {@link MemberId} of its repository until a restore or a detach, which store a reservation for it. As in
  * {@link NameRegistry}, that is only a pointer, and is fenced in its pool before it is replaced.
  */
-record IdRegistry(Pools pools, MetadataTable metadata, NameRegistry names) {
+record IdRegistry(StoreServices services, MetadataTable metadata, NameRegistry names) {
     private static final int PARTITION_COUNT = 16;
     private static final int BACKFILL_PAGE_SIZE = 500;
 
@@ -68,7 +68,7 @@ record IdRegistry(Pools pools, MetadataTable metadata, NameRegistry names) {
             List<RepositoryState> page = names.list(
                     "", cell.map(found -> found.value().toStringUtf8()).orElse(""), BACKFILL_PAGE_SIZE);
             var _ = Parallel.map(
-                    pools.getRuntime(),
+                    services.runtime(),
                     page.stream().filter(RepositoryState::hasForeignId).toList(),
                     this::registerId);
             String lastName = page.isEmpty() ? "" : page.getLast().getRecord().getName();
@@ -81,7 +81,7 @@ record IdRegistry(Pools pools, MetadataTable metadata, NameRegistry names) {
     }
 
     private List<Condition> replaceReservation(String restoredId, MemberId member) {
-        for (Backoff backoff = new Backoff(pools.getRuntime(), "reserving the ID " + restoredId);
+        for (Backoff backoff = new Backoff(services.runtime(), "reserving the ID " + restoredId);
                 ;
                 backoff.awaitRetry()) {
             Optional<VersionedCell> cell = readCell(restoredId);
@@ -94,10 +94,10 @@ record IdRegistry(Pools pools, MetadataTable metadata, NameRegistry names) {
             if (previous.isPresent()) {
                 Mutation fence = PoolCell.NAME_FENCE.createPut(
                         ByteString.EMPTY, previous.get().getNonce());
-                pools.getMetadata().write(holder.pool(), List.of(), List.of(fence));
+                services.metadata().write(holder.pool(), List.of(), List.of(fence));
                 checkUnused(restoredId, holder);
             }
-            long nonce = pools.getRuntime().getRandom().nextLong();
+            long nonce = services.runtime().getRandom().nextLong();
             if (tryReplace(restoredId, cell, member, nonce)) {
                 return List.of(Condition.requireAbsent(PoolCell.NAME_FENCE.getKey(nonce)));
             }
@@ -141,7 +141,7 @@ record IdRegistry(Pools pools, MetadataTable metadata, NameRegistry names) {
     }
 
     private Optional<RepositoryState> findRepository(MemberId member) {
-        return RepositoryState.read(pools, member)
+        return RepositoryState.read(services, member)
                 .flatMap(state -> state.hasMoved()
                         ? findRepository(MemberId.parse(state.getRecord().getMovedTo()))
                         : Optional.of(state));

@@ -9,7 +9,7 @@ import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.NameReservation;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.refs.RepositoryState;
@@ -51,14 +51,14 @@ final class NameRegistry {
     private static final int PARTITION_COUNT = 16;
     private static final int ATTEMPTS_BEFORE_FENCING = 15;
 
-    private final Pools pools;
+    private final StoreServices services;
     private final MetadataTable metadata;
     private final ContentTable chunks;
     private final SharedCache cache;
     private final StoreRuntime runtime;
 
-    NameRegistry(Pools pools, Tables tables, SharedCache cache, StoreRuntime runtime) {
-        this.pools = pools;
+    NameRegistry(StoreServices services, Tables tables, SharedCache cache, StoreRuntime runtime) {
+        this.services = services;
         metadata = tables.metadata();
         chunks = tables.chunks();
         this.cache = cache;
@@ -147,7 +147,7 @@ final class NameRegistry {
     }
 
     boolean isFenced(Reservation reservation) {
-        return pools.getMetadata()
+        return services.metadata()
                 .read(reservation.id().pool(), PoolCell.NAME_FENCE.createQuery(reservation.nonce()))
                 .find(PoolCell.NAME_FENCE, reservation.nonce())
                 .isPresent();
@@ -230,7 +230,7 @@ final class NameRegistry {
     }
 
     List<MemberId> listMembers(PoolId pool, Predicate<RepositoryRecord> isSelected) {
-        return pools.getMetadata().read(pool, PoolCell.REPOSITORY.createQuery()).listAll().stream()
+        return services.metadata().read(pool, PoolCell.REPOSITORY.createQuery()).listAll().stream()
                 .filter(cell -> isSelected.test(PoolCell.REPOSITORY.decode(cell)))
                 .map(cell -> new MemberId(pool, PoolCell.parseMember(cell.key())))
                 .toList();
@@ -255,7 +255,7 @@ final class NameRegistry {
 
     /** Returns whether {@code reservation} is now void. Its writer may be alive, so callers first give it time. */
     private boolean tryFence(Reservation reservation, boolean isOverdue) {
-        Optional<RepositoryState> state = RepositoryState.read(pools, reservation.id());
+        Optional<RepositoryState> state = RepositoryState.read(services, reservation.id());
         if (state.flatMap(found -> followMoves(reservation.name(), found)).isPresent()) {
             throw new NameTakenException(reservation.name());
         }
@@ -264,13 +264,13 @@ final class NameRegistry {
                 state.map(RepositoryState::getRecordVersion).orElse(0L));
         Mutation fence = new Mutation.Put(PoolCell.NAME_FENCE.getKey(reservation.nonce()), ByteString.EMPTY);
         return isOverdue
-                && pools.getMetadata()
+                && services.metadata()
                         .write(reservation.id().pool(), List.of(unchanged), List.of(fence))
                         .isApplied();
     }
 
     private Optional<RepositoryState> findRepository(RepositoryName name, MemberId id) {
-        return RepositoryState.read(pools, id).flatMap(state -> followMoves(name, state));
+        return RepositoryState.read(services, id).flatMap(state -> followMoves(name, state));
     }
 
     private Optional<RepositoryState> followMoves(RepositoryName name, RepositoryState state) {
@@ -318,8 +318,8 @@ final class NameRegistry {
         }
     }
 
-    /** {@code recoveryEpoch} rises with each recovery of a metadata tablet. */
-    private record NameKey(RepositoryName name, long recoveryEpoch) implements SharedCache.Key<MemberId> {
+    /** {@code deletionFence} rises with each recovery of a metadata tablet. */
+    private record NameKey(RepositoryName name, long deletionFence) implements SharedCache.Key<MemberId> {
         @Override
         public int getSizeBytes(MemberId value) {
             return 100 + name.value().length();

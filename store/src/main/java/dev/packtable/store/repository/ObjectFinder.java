@@ -9,6 +9,7 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.index.ObjectIndex;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.BitmapCacheKey;
@@ -29,12 +30,25 @@ import org.roaringbitmap.RoaringBitmap;
 record ObjectFinder(RepositoryState state, NameRegistry names) {
     Map<ObjectId, GitObject> findObjects(Collection<ObjectId> ids) {
         try {
-            Map<ObjectId, GitObject> found = StoredObject.createAll(state.getPool(), ids, state.findReachable(ids));
+            Map<ObjectId, GitObject> found = openObjects(state.getLoader(), ids, state.findReachable(ids));
             found.replaceAll((id, object) -> new MovableObject(this, id, object));
             return found;
         } catch (StaleSnapshotException e) {
             return findCopies(ids, e);
         }
+    }
+
+    /** Returns those of {@code ids} that {@code numbers} has. They are loaded in the order of {@code ids}. */
+    static Map<ObjectId, GitObject> openObjects(
+            ObjectLoader loader, Collection<ObjectId> ids, Map<ObjectId, NumberedObject> numbers) {
+        List<ObjectId> foundIds = ids.stream().filter(numbers::containsKey).toList();
+        List<GitObject> objects = loader.openObjects(
+                foundIds.stream().map(id -> requireNonNull(numbers.get(id))).toList());
+        Map<ObjectId, GitObject> found = new HashMap<>();
+        for (int i = 0; i < foundIds.size(); i++) {
+            found.put(foundIds.get(i), objects.get(i));
+        }
+        return found;
     }
 
     /** Throws {@code failure} unless the repository has moved, and still reaches all that {@code state} does. */
@@ -43,14 +57,12 @@ record ObjectFinder(RepositoryState state, NameRegistry names) {
             RepositoryState current = names.refreshState(state);
             PoolId pool = current.getId().pool();
             if (!pool.equals(state.getId().pool())) {
-                RoaringBitmap reachable = current.getPool()
-                        .getCaches()
-                        .derived()
-                        .get(new ReachableKey(state.getVersion(), pool), () -> computeReachableIn(current));
+                RoaringBitmap reachable = current.getLoader()
+                        .computeIfAbsent(new ReachableKey(state.getVersion(), pool), () -> computeReachableIn(current));
                 if (current.getReachable().contains(reachable)) {
                     Map<ObjectId, NumberedObject> found = new HashMap<>(current.findReachable(ids));
                     found.values().removeIf(object -> !reachable.contains(object.number()));
-                    return StoredObject.createAll(current.getPool(), ids, found);
+                    return openObjects(current.getLoader(), ids, found);
                 }
             }
         } catch (StaleSnapshotException e) {
@@ -62,7 +74,7 @@ record ObjectFinder(RepositoryState state, NameRegistry names) {
     /** Returns what the refs of {@code state} reach, by the numbers of the pool of {@code current}. */
     private RoaringBitmap computeReachableIn(RepositoryState current) {
         RoaringBitmap reachable = new RoaringBitmap();
-        Graph graph = new Graph(current.getPool());
+        Graph graph = new Graph(current.getLoader());
         state.getRefs()
                 .listAll()
                 .map(RefEntry::getId)

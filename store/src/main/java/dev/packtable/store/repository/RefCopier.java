@@ -17,13 +17,14 @@ import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.ingest.PushOutcome;
 import dev.packtable.store.ingest.PushProcessor;
-import dev.packtable.store.maintenance.RepairClosure;
 import dev.packtable.store.pack.FetchPlanner;
 import dev.packtable.store.pack.PoolPackPlanner;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.DanglingReferenceException;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.RefRecord;
+import dev.packtable.store.recovery.RepairClosure;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefSet;
 import dev.packtable.store.refs.RepositoryState;
@@ -48,6 +49,8 @@ import org.roaringbitmap.RoaringBitmap;
  * too large for one push is copied from its oldest commits on, under temporary refs. Not thread-safe.
  */
 final class RefCopier {
+
+    private final StoreServices services;
     private final RepositoryState source;
     private final Supplier<RepositoryState> copyReader;
     private final PushProcessor pushes;
@@ -63,19 +66,21 @@ final class RefCopier {
     private RepositoryState copy;
 
     RefCopier(
+            StoreServices services,
             RepositoryState source,
             Supplier<RepositoryState> copyReader,
             PushProcessor pushes,
             TrailerCache trailers,
             int maxRefCount,
             ProgressListener progress) {
+        this.services = services;
         this.source = source;
         this.copyReader = copyReader;
         this.pushes = pushes;
         this.trailers = trailers;
         this.maxRefCount = maxRefCount;
         this.progress = progress;
-        graph = new Graph(source.getPool());
+        graph = new Graph(source.getLoader());
         copy = copyReader.get();
         temporaryPrefix = "refs/detach-" + copy.getId().pool() + "/";
     }
@@ -125,7 +130,7 @@ final class RefCopier {
     /** Returns temporary refs for about half of the commits that {@code updates} need, other than their targets. */
     private List<RefEntry> selectOlderHalf(List<RefEntry> updates) {
         List<NumberedObject> targets = listTargets(updates);
-        RoaringBitmap commits = source.getPool()
+        RoaringBitmap commits = source.getLoader()
                 .filterByType(
                         RoaringBitmap.andNot(graph.computeReachable(targets), stagedObjects),
                         type -> type == OBJ_COMMIT);
@@ -184,7 +189,7 @@ final class RefCopier {
                 false);
         PushRequest request = new PushRequest(
                 commands, true, /* isAdmin= */ true, PushPolicy.ALLOW_ALL, "", Set.of(), /* isImport= */ true);
-        try (FileChannel pack = source.getPool().getScratch().createFile()) {
+        try (FileChannel pack = services.scratch().createFile()) {
             OutputStream output = new BufferedOutputStream(Channels.newOutputStream(pack));
             planPack(fetch).writeTo(output);
             output.flush();
@@ -201,11 +206,12 @@ final class RefCopier {
     /** If the source has wrong object numbers, this finds its objects by ID, and ignores the haves. */
     private PackResponse planPack(FetchRequest fetch) {
         try {
-            return new FetchPlanner(source, fetch).planPack(trailers);
+            return new FetchPlanner(services, source, fetch).planPack(trailers);
         } catch (DanglingReferenceException e) {
             RoaringBitmap objects =
-                    RepairClosure.findObjects(source.getPool(), fetch.wants()).orElseThrow(() -> e);
-            return new PoolPackPlanner(source.getPool(), trailers).planObjects(objects, new RoaringBitmap());
+                    RepairClosure.findObjects(source.getLoader(), fetch.wants()).orElseThrow(() -> e);
+            return new PoolPackPlanner(services, source.getLoader(), trailers)
+                    .planObjects(objects, new RoaringBitmap());
         }
     }
 }

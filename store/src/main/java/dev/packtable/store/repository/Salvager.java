@@ -9,18 +9,18 @@ import dev.packtable.store.SalvagedRepository.Loss;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.events.EventFeed;
-import dev.packtable.store.maintenance.LostPoolPack;
-import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.maintenance.RetainedSources;
 import dev.packtable.store.pool.MemberId;
+import dev.packtable.store.pool.PoolTransaction;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.RevokedSettings;
+import dev.packtable.store.recovery.LostPoolPack;
+import dev.packtable.store.recovery.Recovery;
 import dev.packtable.store.refs.EventMarks;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.refs.SettingsChanges;
-import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.KeyScan;
 import dev.packtable.table.CellKey;
@@ -45,28 +45,28 @@ import java.util.stream.Stream;
 public final class Salvager {
     private static final int NAME_PAGE_SIZE = 1000;
 
-    private final Pools pools;
+    private final StoreServices services;
     private final ContentTable chunks;
     private final StoreRuntime runtime;
     private final NameRegistry names;
     private final IdRegistry ids;
-    private final Maintenance maintenance;
+    private final Recovery recovery;
     private final EventFeed events;
 
     Salvager(
-            Pools pools,
+            StoreServices services,
             ContentTable chunks,
             StoreRuntime runtime,
             NameRegistry names,
             IdRegistry ids,
-            Maintenance maintenance,
+            Recovery recovery,
             EventFeed events) {
         this.chunks = chunks;
         this.runtime = runtime;
-        this.pools = pools;
+        this.services = services;
         this.names = names;
         this.ids = ids;
-        this.maintenance = maintenance;
+        this.recovery = recovery;
         this.events = events;
     }
 
@@ -97,13 +97,13 @@ public final class Salvager {
         Map<PoolId, Boolean> isAbsentByPool = new HashMap<>();
         return scanChunkKeys()
                 .filter(key -> isAbsentByPool.computeIfAbsent(
-                        getPool(key), pool -> pools.read(pool).isEmpty()))
+                        getPool(key), pool -> services.readPool(pool).isEmpty()))
                 .collect(Collectors.groupingBy(Salvager::getPool));
     }
 
     /** Writes a pack of the readable objects in {@code keys}, which are those of one {@linkplain #listAbsentPools absent pool}. */
     public void saveAbsentPool(List<CellKey> keys, SalvageListener listener) throws IOException {
-        new LostPoolPack(pools.getChunks()).saveObjects(keys, listener);
+        new LostPoolPack(services.chunks()).saveObjects(keys, listener);
     }
 
     private Stream<CellKey> scanChunkKeys() {
@@ -119,9 +119,9 @@ public final class Salvager {
      */
     public void salvagePool(PoolId pool, ProgressListener progress, SalvageListener listener) {
         List<MemberId> members = names.listMembers(pool);
-        boolean isUnfinishedCopy = Detacher.readMarker(pools, pool).isPresent()
+        boolean isUnfinishedCopy = Detacher.readMarker(services, pool).isPresent()
                 && members.stream()
-                        .flatMap(id -> RepositoryState.read(pools, id).stream())
+                        .flatMap(id -> RepositoryState.read(services, id).stream())
                         .noneMatch(names::isNamed);
         if (!members.isEmpty() && !isUnfinishedCopy) {
             List<MemberId> restoredSources = names.listMembers(pool, RepositoryRecord::hasRetainedSource).stream()
@@ -134,18 +134,19 @@ public final class Salvager {
                     .forEach(source -> listener.onChange(
                             new SalvagedRepository(source.getSettings().name(), Set.of(Loss.DETACH), List.of())));
             members.forEach(id -> storeRestrictedSettings(id, listener));
-            maintenance.salvagePool(pool, events::streamPublishedEvents, progress, listener);
+            recovery.salvagePool(pool, events::streamPublishedEvents, progress, listener);
         }
     }
 
     /** A copy that is left keeps the name and the ID, since it can have later pushes. */
     private boolean restoreSource(MemberId id) {
-        Backoff backoff = new Backoff(runtime, "redirecting a name");
-        while (!RepositoryState.read(pools, id).stream()
-                .allMatch(pointer -> names.tryRedirect(pointer.getSettings().name()) && ids.tryRedirect(pointer))) {
-            backoff.awaitRetry();
-        }
-        return new RetainedSources(pools).restoreIfCopyIsLost(id);
+        PoolTransaction.run(
+                runtime,
+                "redirecting a name",
+                _ -> RepositoryState.read(services, id).stream()
+                        .allMatch(pointer ->
+                                names.tryRedirect(pointer.getSettings().name()) && ids.tryRedirect(pointer)));
+        return new RetainedSources(services).restoreIfCopyIsLost(id);
     }
 
     /** The restrictions apply from the recovery on. Storing them gives them an event, and reports them only once. */
@@ -163,18 +164,18 @@ public final class Salvager {
             // Reported first, because the write erases the former values.
             listener.onChange(new SalvagedRepository(state.getSettings().name(), losses, List.of()));
         });
-        Backoff backoff = new Backoff(runtime, "restricting settings");
-        while (!reverted.stream()
-                .allMatch(state -> SettingsChanges.addChange(
-                                state.startWrite(),
-                                state,
-                                state.getRecord().toBuilder()
-                                        .clearUnreportedRevocation()
-                                        .build())
-                        .tryCommit())) {
-            backoff.awaitRetry();
-            reverted = readReverted(id);
-        }
+        PoolTransaction.run(
+                runtime,
+                "restricting settings",
+                transaction -> (transaction.isRetry() ? readReverted(id) : reverted)
+                        .stream()
+                                .allMatch(state -> SettingsChanges.addChange(
+                                                state.startWrite(),
+                                                state,
+                                                state.getRecord().toBuilder()
+                                                        .clearUnreportedRevocation()
+                                                        .build())
+                                        .tryCommit()));
     }
 
     private Optional<RepositoryState> readReverted(MemberId id) {
@@ -183,14 +184,14 @@ public final class Salvager {
 
     /** A lost deletion or detach can revive a repository whose ID a later one has. The earlier one gets a new ID. */
     private void restoreId(MemberId id, SalvageListener listener) {
-        for (Backoff backoff = new Backoff(runtime, "restoring an ID"); ; backoff.awaitRetry()) {
+        PoolTransaction.run(runtime, "restoring an ID", _ -> {
             Optional<RepositoryState> state = readMember(id);
             Optional<RepositoryState> rival = state.flatMap(ids::registerId)
                     .filter(holder -> !holder.getId().equals(id));
-            // The second read proves that both existed at one instant, which a concurrent deletion or detach does not
-            // cause.
+            // The second read proves that both existed at one instant, which a concurrent deletion or detach
+            // does not cause.
             if (rival.isEmpty() || readMember(id).isEmpty()) {
-                return;
+                return true;
             }
             RepositoryState earlier = selectEarlier(state.orElseThrow(), rival.get());
             if (tryReplaceId(earlier)) {
@@ -200,7 +201,8 @@ public final class Salvager {
                         .ifPresent(named -> listener.onChange(
                                 new SalvagedRepository(named.getSettings().name(), Set.of(Loss.ID), List.of())));
             }
-        }
+            return false;
+        });
     }
 
     /** Of the source and copy of a detach, the one that has kept the name counts as later, since clients use it. */
@@ -228,19 +230,19 @@ public final class Salvager {
         PoolWrite write = state.startWrite().add(state.replaceRecord(record));
         ids.reserveId(RepositoryState.getPublicId(state.getId(), record), state.getId())
                 .forEach(write::require);
-        EventMarks.markCreation(pools, state.getId(), record).ifPresent(write::add);
+        EventMarks.markCreation(services, state.getId(), record).ifPresent(write::add);
         return write.tryCommit();
     }
 
     private Optional<RepositoryState> readMember(MemberId id) {
-        return RepositoryState.read(pools, id).filter(state -> !state.hasMoved());
+        return RepositoryState.read(services, id).filter(state -> !state.hasMoved());
     }
 
     private void restoreName(MemberId id, SalvageListener listener) {
-        for (Backoff backoff = new Backoff(runtime, "restoring a name"); ; backoff.awaitRetry()) {
+        PoolTransaction.run(runtime, "restoring a name", _ -> {
             Optional<RepositoryState> unnamed = readMember(id).filter(state -> !names.isNamed(state));
             if (unnamed.isEmpty()) {
-                return;
+                return true;
             }
             RepositoryState state = unnamed.get();
             NameRegistry.Reservation reservation = reserveFreeName(state);
@@ -253,9 +255,10 @@ public final class Salvager {
                     .require(reservation.requireUnfenced())
                     .tryCommit()) {
                 listener.onChange(new SalvagedRepository(reservation.name(), Set.of(Loss.NAME), List.of()));
-                return;
+                return true;
             }
-        }
+            return false;
+        });
     }
 
     private NameRegistry.Reservation reserveFreeName(RepositoryState state) {

@@ -8,7 +8,7 @@ import dev.packtable.store.maintenance.PoolMembers;
 import dev.packtable.store.pack.PoolPackPlanner;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.MemberId;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.support.Codecs;
@@ -22,26 +22,30 @@ import org.eclipse.jgit.lib.ObjectId;
 
 /** The {@link PoolReader} of one pool. */
 record TablePoolReader(
-        Pools pools, PoolId poolId, TrailerCache trailers, Function<RepositoryState, Repository> repositoryFactory)
+        StoreServices services,
+        PoolId poolId,
+        TrailerCache trailers,
+        Function<RepositoryState, Repository> repositoryFactory)
         implements PoolReader {
     private static final int FINGERPRINT_BYTES = 16;
 
     @Override
     public List<Member> listMembers(long afterKey, int limit) {
-        return new PoolMembers(pools, poolId)
+        return new PoolMembers(services, poolId)
                 .listAfter(afterKey, limit).stream().map(this::createMember).toList();
     }
 
     @Override
     public Optional<Member> findMember(long key) {
-        return RepositoryState.read(pools, new MemberId(poolId, key))
+        return RepositoryState.read(services, new MemberId(poolId, key))
                 .filter(state -> !state.hasMoved())
                 .map(this::createMember);
     }
 
     @Override
     public Optional<PackResponse> planPoolPack(Collection<ObjectId> wants, Collection<ObjectId> haves) {
-        return pools.read(poolId).flatMap(read -> new PoolPackPlanner(read.pool(), trailers).planPack(wants, haves));
+        return services.readPool(poolId)
+                .flatMap(read -> new PoolPackPlanner(services, read.loader(), trailers).planPack(wants, haves));
     }
 
     /** The fingerprint hashes content, not cell versions, which repeat if an operator rolls back all disks of a cluster. */

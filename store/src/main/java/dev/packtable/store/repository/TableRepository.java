@@ -25,9 +25,11 @@ import dev.packtable.store.pack.FetchPlanner;
 import dev.packtable.store.pack.Negotiation;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.DanglingReferenceException;
+import dev.packtable.store.pool.PoolTransaction;
+import dev.packtable.store.pool.PushPause;
 import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.SegmentRecord;
-import dev.packtable.store.refs.PushPause;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositorySize;
@@ -52,6 +54,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Repository} of one {@link RepositoryState}. */
 record TableRepository(
+        StoreServices services,
         RepositoryState state,
         PushProcessor pushes,
         TrailerCache trailers,
@@ -61,13 +64,14 @@ record TableRepository(
         @Nullable QuarantinedPack quarantine)
         implements Repository {
     TableRepository(
+            StoreServices services,
             RepositoryState state,
             PushProcessor pushes,
             TrailerCache trailers,
             Maintenance maintenance,
             NameRegistry names,
             EventFeed events) {
-        this(state, pushes, trailers, maintenance, names, events, null);
+        this(services, state, pushes, trailers, maintenance, names, events, null);
     }
 
     @Override
@@ -97,7 +101,7 @@ record TableRepository(
 
     @Override
     public PoolStatistics getPoolStatistics() {
-        List<SegmentRecord> segments = state.getPool().getManifest().getSegments().stream()
+        List<SegmentRecord> segments = state.getLoader().getManifest().getSegments().stream()
                 .map(SegmentEntry::record)
                 .toList();
         return new PoolStatistics(
@@ -117,7 +121,7 @@ record TableRepository(
     @Override
     public OptionalLong findSizeBytes() {
         try {
-            return OptionalLong.of(new RepositorySize(state).computeSize());
+            return OptionalLong.of(new RepositorySize(services, state).computeSize());
         } catch (UnavailableException | DataLossException | DanglingReferenceException _) {
             return OptionalLong.empty();
         }
@@ -150,12 +154,14 @@ record TableRepository(
 
     @Override
     public ShallowUpdate computeShallowUpdate(FetchRequest request) {
-        return state.getPool().callRelocating(pool -> new FetchPlanner(state, pool, request).getShallowUpdate());
+        return state.getLoader()
+                .callRelocating(loader -> new FetchPlanner(services, state, loader, request).getShallowUpdate());
     }
 
     @Override
     public PackResponse planPack(FetchRequest request) {
-        return state.getPool().callRelocating(pool -> new FetchPlanner(state, pool, request).planPack(trailers));
+        return state.getLoader()
+                .callRelocating(loader -> new FetchPlanner(services, state, loader, request).planPack(trailers));
     }
 
     @Override
@@ -170,9 +176,11 @@ record TableRepository(
             throws IOException {
         RepositoryState sourceState = getSourceState(source);
         if (pack != null) {
-            maintenance.throttlePush(state.getPool());
+            maintenance.throttlePush(state.getLoader());
         }
-        PushPause.awaitEnd(state);
+        if (state.isPushPaused()) {
+            PushPause.awaitEnd(services.metadata(), services.runtime(), state.getId());
+        }
         EventFeed.Notifier notifier = events.startChange();
         PushOutcome outcome;
         try {
@@ -192,8 +200,8 @@ record TableRepository(
         }
         Map<ObjectId, GitObject> found = new HashMap<>();
         ids.forEach(id -> quarantine.findObject(id).ifPresent(object -> found.put(id, object)));
-        found.putAll(
-                StoredObject.createAll(quarantine.getPool(), ids, quarantine.findBorrowed(listMissing(ids, found))));
+        found.putAll(ObjectFinder.openObjects(
+                quarantine.getLoader(), ids, quarantine.findBorrowed(listMissing(ids, found))));
         found.putAll(findPublishedObjects(listMissing(ids, found)));
         return found;
     }
@@ -208,8 +216,8 @@ record TableRepository(
 
     @Override
     public Optional<Repository> openQuarantine(String quarantineId) {
-        return QuarantinedPack.read(state, quarantineId)
-                .map(pack -> new TableRepository(state, pushes, trailers, maintenance, names, events, pack));
+        return QuarantinedPack.read(services, state, quarantineId)
+                .map(pack -> new TableRepository(services, state, pushes, trailers, maintenance, names, events, pack));
     }
 
     @Override
@@ -219,7 +227,7 @@ record TableRepository(
 
     @Override
     public List<RefLogEntry> readRefLog(long afterSequence, int limit, IntConsumer memoryReserver) {
-        return new Backoff(state.getPool().getRuntime(), "reading the ref log")
+        return new Backoff(services.runtime(), "reading the ref log")
                 .retryWhileStale(state, names::refreshState, current -> {
                     List<RefLogEntry> entries = RefLog.read(current).listEntries(afterSequence, limit, memoryReserver);
                     if (entries.isEmpty()) {
@@ -240,17 +248,11 @@ record TableRepository(
 
     @Override
     public void clearRefLog() {
-        Backoff backoff = new Backoff(state.getPool().getRuntime(), "clearing the ref log");
-        try (PushPause pause = new PushPause()) {
-            while (!tryClearRefLog(names.refreshState(state), pause)) {
-                backoff.awaitRetry();
-            }
-        }
-    }
-
-    private boolean tryClearRefLog(RepositoryState current, PushPause pause) {
-        events.publishChanges(current);
-        return pause.tryCommit(RefLog.startClearing(current), current);
+        PoolTransaction.run(services.runtime(), "clearing the ref log", transaction -> {
+            RepositoryState current = names.refreshState(state);
+            events.publishChanges(current);
+            return transaction.tryCommitPausingPushes(RefLog.startClearing(current), current.getId());
+        });
     }
 
     private List<RefResult> finishPush(PushOutcome outcome, EventFeed.Notifier notifier) {

@@ -28,14 +28,15 @@ import dev.packtable.store.maintenance.Maintenance;
 import dev.packtable.store.pack.TrailerCache;
 import dev.packtable.store.pool.CacheRefill;
 import dev.packtable.store.pool.MemberId;
-import dev.packtable.store.pool.Pool;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolSnapshot;
+import dev.packtable.store.pool.PoolTransaction;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.recovery.Recovery;
 import dev.packtable.store.refs.EventMarks;
 import dev.packtable.store.refs.InheritedRefs;
-import dev.packtable.store.refs.PushPause;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RefNames;
@@ -59,7 +60,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -72,7 +75,7 @@ public final class TableRepositoryStore implements RepositoryStore {
 
     private final Tables tables;
     private final StoreRuntime runtime;
-    private final Pools pools;
+    private final StoreServices services;
     private final MemoryBudget memory;
 
     private final PushProcessor pushes;
@@ -80,6 +83,7 @@ public final class TableRepositoryStore implements RepositoryStore {
     private final NameRegistry names;
     private final IdRegistry ids;
     private final Maintenance maintenance;
+    private final Recovery recovery;
     private final EventFeed events;
 
     public TableRepositoryStore(Tables tables, StoreOptions options, MeterRegistry metrics) {
@@ -96,21 +100,23 @@ public final class TableRepositoryStore implements RepositoryStore {
         this.tables = tables;
         this.runtime = runtime;
 
-        pools = new Pools(tables, runtime, caches, new ScratchSpace(options.scratchDirectory(), runtime), hasher);
+        services = StoreServices.create(
+                tables, runtime, caches, new ScratchSpace(options.scratchDirectory(), runtime), hasher);
         memory = new MemoryBudget(runtime.getMemory());
         trailers = new TrailerCache(tables.metadata(), caches.derived(), runtime, options.gracePeriod());
-        names = new NameRegistry(pools, tables, caches.derived(), runtime);
-        pushes = new PushProcessor(runtime, memory, options.maxPackBytes(), names::refreshState);
-        ids = new IdRegistry(pools, tables.metadata(), names);
-        events = new EventFeed(tables.metadata(), pools, names::findState, runtime);
+        names = new NameRegistry(services, tables, caches.derived(), runtime);
+        pushes = new PushProcessor(services, runtime, memory, options.maxPackBytes(), names::refreshState);
+        ids = new IdRegistry(services, tables.metadata(), names);
+        events = new EventFeed(tables.metadata(), services, names::findState, runtime);
         maintenance = new Maintenance(
                 tables,
-                pools,
+                services,
                 runtime,
                 options,
                 memory,
-                pool -> createDetacher().resolveIfInterrupted(pool),
-                (member, progress) -> createDetacher().detach(member, progress));
+                pool -> createDetacher().resolveIfInterrupted(pool));
+        recovery =
+                new Recovery(maintenance, (member, progress) -> createDetacher().detach(member, progress));
     }
 
     @Override
@@ -128,16 +134,15 @@ public final class TableRepositoryStore implements RepositoryStore {
         EventFeed.Notifier notifier = events.startChange();
         MemberId id = MemberId.createFirst(runtime);
         RepositoryRecord record = applySettings(startRecord(restoredId), settings);
-        for (Backoff backoff = new Backoff(runtime, "creating " + settings.name()); ; backoff.awaitRetry()) {
+        PoolTransaction.run(runtime, "creating " + settings.name(), _ -> {
             List<Condition> reserved = new ArrayList<>(ids.reserveId(restoredId, id));
             reserved.add(names.reserve(settings.name(), id).requireUnfenced());
-            List<Mutation> cells = new ArrayList<>(Pool.listInitialCells());
+            List<Mutation> cells = new ArrayList<>(PoolSnapshot.listInitialCells());
             cells.add(PoolCell.REPOSITORY.createPut(names.addNameTime(record), id.member()));
-            EventMarks.markCreation(pools, id, record).ifPresent(cells::add);
-            if (pools.getMetadata().write(id.pool(), reserved, cells).isApplied()) {
-                return openAfterWrite(id, settings.name(), id.toBytes(), notifier);
-            }
-        }
+            EventMarks.markCreation(services, id, record).ifPresent(cells::add);
+            return services.metadata().write(id.pool(), reserved, cells).isApplied();
+        });
+        return openAfterWrite(id, settings.name(), id.toBytes(), notifier);
     }
 
     @Override
@@ -161,110 +166,104 @@ public final class TableRepositoryStore implements RepositoryStore {
             UnaryOperator<RepositorySettings> change,
             @Nullable String restoredId) {
         EventFeed.Notifier notifier = events.startChange();
-        NameRegistry.Reservation reservation = null;
-        try (PushPause pause = new PushPause()) {
-            for (Backoff backoff = new Backoff(runtime, "creating " + name); ; backoff.awaitRetry()) {
-                // A push conflicts with this write from the read of the parent on, so a retry does all else first.
-                // A concurrent fork may have drawn the same member ID.
-                if (reservation != null
-                        && (names.isFenced(reservation)
-                                || RepositoryState.read(pools, reservation.id()).isPresent())) {
-                    reservation = null;
-                }
-                RepositoryState parent = names.getState(parentName);
-                parentCheck.accept(toRepository(parent));
-
-                RepositorySettings settings = change.apply(new RepositorySettings(
-                        name, parent.getSettings().chosenDefaultBranch(), false, false, List.of(), List.of()));
-                InheritedRefs refs = InheritedRefs.create(parent);
-                RepositoryRecord record =
-                        applySettings(startRecord(restoredId).setSharedRefs(refs.snapshot()), settings);
-                if (reservation == null
-                        || !reservation.id().pool().equals(parent.getId().pool())) {
-                    reservation = names.reserve(settings.name(), parent.getId().createSibling(runtime));
-                }
-                MemberId id = reservation.id();
-                PoolWrite write = parent.startWrite()
-                        .require(reservation.requireUnfenced())
-                        .require(Condition.requireAbsent(PoolCell.REPOSITORY.getKey(id.member())))
-                        .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_HEADS)))
-                        .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_TAGS)))
-                        .rescue(parent::getReachable)
-                        .add(PoolCell.REPOSITORY.createPut(names.addNameTime(record), id.member()));
-                EventMarks.markCreation(pools, id, record).ifPresent(write::add);
-                new RepositorySize(parent).addToFork(write, id);
-                ids.reserveId(restoredId, id).forEach(write::require);
-                for (RefEntry ref : refs.overlay()) {
-                    write.put(
-                            RepositoryState.getRefKey(id, ref.name()),
-                            ref.record().toByteString());
-                }
-                if (pause.tryCommit(write, parent)) {
-                    return openAfterWrite(id, settings.name(), id.toBytes(), notifier);
-                }
+        AtomicReference<NameRegistry.@Nullable Reservation> lastReservation = new AtomicReference<>();
+        return PoolTransaction.call(runtime, "creating " + name, transaction -> {
+            NameRegistry.Reservation reservation = lastReservation.get();
+            // A push conflicts with this write from the read of the parent on, so a retry does all else first.
+            // A concurrent fork may have drawn the same member ID.
+            if (reservation != null
+                    && (names.isFenced(reservation)
+                            || RepositoryState.read(services, reservation.id()).isPresent())) {
+                reservation = null;
             }
-        }
+            RepositoryState parent = names.getState(parentName);
+            parentCheck.accept(toRepository(parent));
+
+            RepositorySettings settings = change.apply(new RepositorySettings(
+                    name, parent.getSettings().chosenDefaultBranch(), false, false, List.of(), List.of()));
+            InheritedRefs refs = InheritedRefs.create(services, parent);
+            RepositoryRecord record = applySettings(startRecord(restoredId).setSharedRefs(refs.snapshot()), settings);
+            if (reservation == null
+                    || !reservation.id().pool().equals(parent.getId().pool())) {
+                reservation = names.reserve(settings.name(), parent.getId().createSibling(runtime));
+            }
+            lastReservation.set(reservation);
+            MemberId id = reservation.id();
+            PoolWrite write = parent.startWrite()
+                    .require(reservation.requireUnfenced())
+                    .require(Condition.requireAbsent(PoolCell.REPOSITORY.getKey(id.member())))
+                    .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_HEADS)))
+                    .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_TAGS)))
+                    .excludeFromGc(parent::getReachable)
+                    .add(PoolCell.REPOSITORY.createPut(names.addNameTime(record), id.member()));
+            EventMarks.markCreation(services, id, record).ifPresent(write::add);
+            new RepositorySize(services, parent).addToFork(write, id);
+            ids.reserveId(restoredId, id).forEach(write::require);
+            for (RefEntry ref : refs.overlay()) {
+                write.put(
+                        RepositoryState.getRefKey(id, ref.name()), ref.record().toByteString());
+            }
+            return transaction.tryCommitPausingPushes(write, parent.getId())
+                    ? Optional.of(openAfterWrite(id, settings.name(), id.toBytes(), notifier))
+                    : Optional.empty();
+        });
     }
 
     @Override
     public Repository updateSettings(
             RepositoryName name, Consumer<Repository> check, UnaryOperator<RepositorySettings> change) {
         EventFeed.Notifier notifier = events.startChange();
-        try (PushPause pause = new PushPause()) {
-            for (Backoff backoff = new Backoff(runtime, "updating " + name); ; backoff.awaitRetry()) {
-                NameRegistry.ResolvedName resolved = names.resolveName(name);
-                check.accept(toRepository(resolved.state()));
-                RepositoryState state = resolved.state();
-                RepositorySettings settings = change.apply(state.getSettings());
-                PoolWrite write = state.startWrite();
-                boolean isChangeRecorded = pools.getMetadata().writesEventMarks();
-                if (!isChangeRecorded) {
-                    // The feed cannot tell the position of this change, and puts it before all unpublished pushes.
-                    RefLog.requireUnchanged(write, state);
-                }
-                RepositoryRecord record = applySettings(state.getRecord().toBuilder(), settings);
-                if (!isChangeRecorded || SettingsChanges.isAtLimit(state)) {
-                    events.publishChanges(state);
-                }
-
-                boolean isRenamed = !settings.name().equals(name);
-                if (isRenamed) {
-                    if (state.hasForeignId()) {
-                        var _ = ids.registerId(state);
-                    }
-                    write.require(names.reserve(settings.name(), state.getId()).requireUnfenced());
-                    record = names.addNameTime(record);
-                }
-                SettingsChanges.addChange(write, state, record);
-                if (pause.tryCommit(write, state)) {
-                    if (isRenamed) {
-                        names.release(resolved.reservation());
-                    }
-                    return openAfterWrite(state.getId(), settings.name(), state.getCreatedAs(), notifier);
-                }
+        return PoolTransaction.call(runtime, "updating " + name, transaction -> {
+            NameRegistry.ResolvedName resolved = names.resolveName(name);
+            check.accept(toRepository(resolved.state()));
+            RepositoryState state = resolved.state();
+            RepositorySettings settings = change.apply(state.getSettings());
+            PoolWrite write = state.startWrite();
+            boolean isChangeRecorded = services.metadata().writesEventMarks();
+            if (!isChangeRecorded) {
+                // The feed cannot tell the position of this change, and puts it before all unpublished pushes.
+                RefLog.requireUnchanged(write, state);
             }
-        }
+            RepositoryRecord record = applySettings(state.getRecord().toBuilder(), settings);
+            if (!isChangeRecorded || SettingsChanges.isAtLimit(state)) {
+                events.publishChanges(state);
+            }
+
+            boolean isRenamed = !settings.name().equals(name);
+            if (isRenamed) {
+                if (state.hasForeignId()) {
+                    var _ = ids.registerId(state);
+                }
+                write.require(names.reserve(settings.name(), state.getId()).requireUnfenced());
+                record = names.addNameTime(record);
+            }
+            SettingsChanges.addChange(write, state, record);
+            if (!transaction.tryCommitPausingPushes(write, state.getId())) {
+                return Optional.empty();
+            }
+            if (isRenamed) {
+                names.release(resolved.reservation());
+            }
+            return Optional.of(openAfterWrite(state.getId(), settings.name(), state.getCreatedAs(), notifier));
+        });
     }
 
     @Override
     public void delete(RepositoryName name, Consumer<Repository> check) {
         EventFeed.Notifier notifier = events.startChange();
-        try (PushPause pause = new PushPause()) {
-            for (Backoff backoff = new Backoff(runtime, "deleting " + name); ; backoff.awaitRetry()) {
-                NameRegistry.ResolvedName resolved = names.resolveName(name);
-                check.accept(toRepository(resolved.state()));
-                events.publishChanges(resolved.state());
-                PoolWrite write = RefLog.requireUnchanged(resolved.state().startRemoval(), resolved.state());
-                EventMarks.markDeletion(write, resolved.state());
-                if (pause.tryCommit(write, resolved.state())) {
-                    names.release(resolved.reservation());
-                    maintenance.scheduleGarbageCollection(
-                            resolved.state().getId().pool());
-                    notifier.onDeletion(resolved.state());
-                    return;
-                }
-            }
-        }
+        NameRegistry.ResolvedName deleted = PoolTransaction.call(runtime, "deleting " + name, transaction -> {
+            NameRegistry.ResolvedName resolved = names.resolveName(name);
+            check.accept(toRepository(resolved.state()));
+            events.publishChanges(resolved.state());
+            PoolWrite write = RefLog.requireUnchanged(resolved.state().startRemoval(), resolved.state());
+            EventMarks.markDeletion(write, resolved.state());
+            return transaction.tryCommitPausingPushes(write, resolved.state().getId())
+                    ? Optional.of(resolved)
+                    : Optional.empty();
+        });
+        names.release(deleted.reservation());
+        maintenance.scheduleGarbageCollection(deleted.state().getId().pool());
+        notifier.onDeletion(deleted.state());
     }
 
     @Override
@@ -311,7 +310,9 @@ public final class TableRepositoryStore implements RepositoryStore {
         return backoff.retryWhileStale(
                 pool,
                 _ -> resolveAgain(resolved).state().getId().pool(),
-                current -> maintenance.runTasks(current, tasks, progress));
+                current -> tasks.contains(MaintenanceTask.VERIFY)
+                        ? recovery.verifyPool(current, tasks, progress)
+                        : maintenance.runTasks(current, tasks, progress));
     }
 
     /** If another repository has taken the name, the name was unused at some instant of the request. */
@@ -325,16 +326,16 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     public CacheRefill createCacheRefill(Path directory) {
-        return new CacheRefill(pools, directory);
+        return new CacheRefill(services, directory);
     }
 
     @Override
     public PoolReader openPool(long poolId) {
-        return new TablePoolReader(pools, new PoolId(poolId), trailers, this::toRepository);
+        return new TablePoolReader(services, new PoolId(poolId), trailers, this::toRepository);
     }
 
     public Salvager createSalvager() {
-        return new Salvager(pools, tables.chunks(), runtime, names, ids, maintenance, events);
+        return new Salvager(services, tables.chunks(), runtime, names, ids, recovery, events);
     }
 
     @Override
@@ -343,18 +344,18 @@ public final class TableRepositoryStore implements RepositoryStore {
     }
 
     Detacher createDetacher() {
-        return new Detacher(pools, runtime, memory, pushes, trailers, names, ids, maintenance);
+        return new Detacher(services, runtime, memory, pushes, trailers, names, ids, maintenance);
     }
 
     private Repository toRepository(RepositoryState state) {
-        return new TableRepository(state, pushes, trailers, maintenance, names, events);
+        return new TableRepository(services, state, pushes, trailers, maintenance, names, events);
     }
 
     /** A failure here must not look like a refusal, since the write has taken effect. */
     private Repository openAfterWrite(
             MemberId id, RepositoryName name, ByteString createdAs, EventFeed.Notifier notifier) {
         try {
-            RepositoryState state = RepositoryState.read(pools, id)
+            RepositoryState state = RepositoryState.read(services, id)
                     .filter(found -> !found.hasMoved())
                     .or(() -> names.findState(name, id))
                     .filter(found -> found.getCreatedAs().equals(createdAs))

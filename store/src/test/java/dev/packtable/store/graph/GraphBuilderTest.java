@@ -8,7 +8,8 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -30,7 +31,8 @@ class GraphBuilderTest {
     private static final int FIRST_BLOB_NUMBER = 10_000;
 
     private InMemoryMetadataTable metadata;
-    private Pool pool;
+    private StoreServices services;
+    private ObjectLoader loader;
     private GraphBuilder builder;
     private Graph graph;
 
@@ -38,9 +40,8 @@ class GraphBuilderTest {
     void createPool(@TempDir Path directory) {
         StoreFixture fixture = new StoreFixture(directory);
         metadata = (InMemoryMetadataTable) fixture.tables.metadata();
-        pool = fixture.createPools()
-                .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
-                .pool();
+        services = fixture.createServices();
+        loader = services.readPoolOrThrow(fixture.getMemberId(UPSTREAM).pool()).loader();
         createBuilder(Long.MAX_VALUE);
     }
 
@@ -114,7 +115,7 @@ class GraphBuilderTest {
                                 .clearSpan()
                                 .setIsSpanOmitted(true)
                                 .build()));
-        graph = new Graph(pool, nodes);
+        graph = new Graph(loader, nodes);
 
         assertThat(computeReachable(OBJ_COMMIT, 9)).containsExactly(1, 2, 3, 4, 5, 6, 7, 8, 9);
     }
@@ -163,7 +164,7 @@ class GraphBuilderTest {
     }
 
     private void createBuilder(long maxSpanBytes) {
-        builder = new GraphBuilder(pool, /* maxNodeCount= */ 300, maxSpanBytes);
+        builder = new GraphBuilder(services, loader, /* maxNodeCount= */ 300, maxSpanBytes);
         graph = builder.getGraph();
     }
 

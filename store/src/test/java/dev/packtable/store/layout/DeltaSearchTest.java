@@ -16,8 +16,7 @@ import dev.packtable.store.TestHistory;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.maintenance.TestMaintenance;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.segment.ObjectInfo;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -118,7 +117,7 @@ class DeltaSearchTest {
         TestMaintenance.compactFrom(fixture, 1);
 
         List<ObjectInfo> infos = readInfos(versions);
-        assertThat(new PoolObjects(readPool()).getEntry(infos.get(2).number()).baseKey())
+        assertThat(readPool().getEntry(infos.get(2).number()).baseKey())
                 .isEqualTo(infos.get(0).number());
         assertThat(readPool().locate(infos.get(2).number()).entry())
                 .isLessThan(readPool().locate(infos.get(1).number()).entry());
@@ -160,19 +159,17 @@ class DeltaSearchTest {
     }
 
     private List<ObjectInfo> readInfos(List<String> contents) {
-        Pool pool = readPool();
+        ObjectLoader loader = readPool();
         List<ObjectId> ids = contents.stream()
                 .map(content -> TestPack.computeBlobId(content.getBytes(ISO_8859_1)))
                 .toList();
-        Map<ObjectId, NumberedObject> objects = pool.getIndex().find(pool.getId(), ids, pool::isLive);
-        return ids.stream()
-                .map(id -> new PoolObjects(pool).readInfo(objects.get(id).number()))
-                .toList();
+        Map<ObjectId, NumberedObject> objects = loader.findNumbers(ids, loader::isLive);
+        return ids.stream().map(id -> loader.readInfo(objects.get(id).number())).toList();
     }
 
-    private Pool readPool() {
-        return fixture.createPools()
-                .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
-                .pool();
+    private ObjectLoader readPool() {
+        return fixture.createServices()
+                .readPoolOrThrow(fixture.getMemberId(UPSTREAM).pool())
+                .loader();
     }
 }

@@ -14,10 +14,9 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Deltas;
 import dev.packtable.store.layout.TestPack;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchSpace;
@@ -35,13 +34,13 @@ import org.roaringbitmap.RoaringBitmap;
 
 class CompactorTest {
     private StoreFixture fixture;
-    private Pools pools;
+    private StoreServices services;
     private PoolId poolId;
 
     @BeforeEach
     void createFixture(@TempDir Path directory) {
         fixture = new StoreFixture(directory);
-        pools = fixture.createPools();
+        services = fixture.createServices();
         poolId = fixture.getMemberId(UPSTREAM).pool();
     }
 
@@ -49,10 +48,7 @@ class CompactorTest {
     void emptyFileThatWasPushedAsADeltaIsCompacted() throws IOException {
         byte[] base = "content".getBytes(UTF_8);
         byte[] empty = {};
-        assertThat(Deltas.create(
-                        ByteBuffer.wrap(base),
-                        ByteBuffer.wrap(empty),
-                        readPool().getScratch()))
+        assertThat(Deltas.create(ByteBuffer.wrap(base), ByteBuffer.wrap(empty), services.scratch()))
                 .isNull();
 
         // Padded sizes give the delta the 4 bytes that git requires.
@@ -87,11 +83,11 @@ class CompactorTest {
     @Test
     void deadObjectThatARefReachesIsKept() throws IOException {
         pushBlob("reachable");
-        Pool pool = readPool();
-        RoaringBitmap numbers = pool.listLiveNumbers();
-        assertThat(new PoolWrite(pool)
-                        .putEpoch(pool.getManifest().getEpoch().toBuilder()
-                                .setDead(pool.writeValue(Codecs.encodeBitmap(numbers))))
+        ObjectLoader loader = readPool();
+        RoaringBitmap numbers = loader.listLiveNumbers();
+        assertThat(new PoolWrite(services, loader.getSnapshot())
+                        .putControl(loader.getManifest().getControl().toBuilder()
+                                .setDead(services.writeValue(loader.getSnapshot(), Codecs.encodeBitmap(numbers))))
                         .tryCommit())
                 .isTrue();
 
@@ -106,7 +102,7 @@ class CompactorTest {
         pushBlob("live");
         ObjectId id = pushBlob("dead");
         fixture.push(UPSTREAM, "refs/tags/" + id.name(), ObjectId.zeroId());
-        assertThat(new GarbageCollector(readPool()).collect(/* isRequested= */ false))
+        assertThat(new GarbageCollector(fixture.createServices(), readPool()).collect(/* isRequested= */ false))
                 .isOne();
         int deadNumber = readPool().getDead().first();
 
@@ -131,15 +127,15 @@ class CompactorTest {
                 .isEqualTo(StoreFixture.UPDATED);
 
         // Once the lost copy is gone, the next merge of its replacement is no longer marked as superseding.
-        Pool pool = readPool();
+        ObjectLoader loader = readPool();
         assertThat(TestMaintenance.create(fixture)
                         .compactor()
-                        .compact(pool, pool.getManifest().getSegments().subList(0, 2), ProgressListener.NONE))
+                        .compact(loader, loader.getManifest().getSegments().subList(0, 2), ProgressListener.NONE))
                 .isTrue();
         TestMaintenance.compactFrom(fixture, 1);
         TestMaintenance.compactFrom(fixture, 1);
 
-        assertThat(new PoolObjects(readPool()).getEntry(baseNumber).baseKey()).isEqualTo(DeltaSource.NO_BASE);
+        assertThat(readPool().getEntry(baseNumber).baseKey()).isEqualTo(DeltaSource.NO_BASE);
         fixture.assertCloneIsExact(UPSTREAM);
     }
 
@@ -149,34 +145,32 @@ class CompactorTest {
         ObjectId baseId = pushBlob(text);
         pushDelta(text, text + "1");
         pushBlob("other");
-        Pool poolBeforeGc = readPool();
+        ObjectLoader loaderBeforeGc = readPool();
         fixture.push(UPSTREAM, "refs/tags/" + baseId.name(), ObjectId.zeroId());
-        Pool pool = readPool();
+        ObjectLoader loader = readPool();
         RoaringBitmap baseNumbers =
-                pool.listNumbers(pool.getManifest().getSegments().subList(0, 1));
-        assertThat(new PoolWrite(pool)
-                        .putEpoch(pool.getManifest().getEpoch().toBuilder()
-                                .setDead(pool.writeValue(Codecs.encodeBitmap(baseNumbers))))
+                loader.listNumbers(loader.getManifest().getSegments().subList(0, 1));
+        assertThat(new PoolWrite(services, loader.getSnapshot())
+                        .putControl(loader.getManifest().getControl().toBuilder()
+                                .setDead(services.writeValue(loader.getSnapshot(), Codecs.encodeBitmap(baseNumbers))))
                         .tryCommit())
                 .isTrue();
 
         assertThat(TestMaintenance.create(fixture)
                         .compactor()
                         .compact(
-                                poolBeforeGc,
-                                poolBeforeGc.getManifest().getSegments().subList(1, 3),
+                                loaderBeforeGc,
+                                loaderBeforeGc.getManifest().getSegments().subList(1, 3),
                                 ProgressListener.NONE))
                 .isFalse();
         assertThat(readPool().getManifest().getSegments())
-                .isEqualTo(pool.getManifest().getSegments());
+                .isEqualTo(loader.getManifest().getSegments());
     }
 
     private void pushDelta(String baseText, String text) throws IOException {
         byte[] base = baseText.getBytes(ISO_8859_1);
-        ByteBuffer delta = Deltas.create(
-                ByteBuffer.wrap(base),
-                ByteBuffer.wrap(text.getBytes(ISO_8859_1)),
-                readPool().getScratch());
+        ByteBuffer delta =
+                Deltas.create(ByteBuffer.wrap(base), ByteBuffer.wrap(text.getBytes(ISO_8859_1)), services.scratch());
         new TestPack()
                 .addDelta(TestPack.computeBlobId(base), ScratchSpace.toArray(delta))
                 .pushTag(fixture.store.open(UPSTREAM), fixture.history.createBlob(text));
@@ -189,7 +183,7 @@ class CompactorTest {
         return id;
     }
 
-    private Pool readPool() {
-        return pools.readOrThrow(poolId).pool();
+    private ObjectLoader readPool() {
+        return services.readPoolOrThrow(poolId).loader();
     }
 }

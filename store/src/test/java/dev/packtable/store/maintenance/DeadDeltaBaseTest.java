@@ -17,7 +17,7 @@ import dev.packtable.store.RefCommand;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.layout.TestPack;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.runtime.StoreRuntime;
@@ -103,13 +103,21 @@ class DeadDeltaBaseTest {
         deleteBase(/* isOneSegment= */ true);
         PoolMaintenance maintenance = TestMaintenance.create(fixture);
         new GarbageCollector(
-                        maintenance.pools().readOrThrow(maintenance.poolId()).pool())
+                        maintenance.services(),
+                        maintenance
+                                .services()
+                                .readPoolOrThrow(maintenance.poolId())
+                                .loader())
                 .collect(/* isRequested= */ false);
-        Pool pool = maintenance.pools().readOrThrow(maintenance.poolId()).pool();
+        ObjectLoader loader =
+                maintenance.services().readPoolOrThrow(maintenance.poolId()).loader();
         var memory = new MemoryBudget(new MemoryPool(MemoryLayout.forHeap(20_000), _ -> {}));
 
-        assertThat(new Compactor(memory, maintenance.compactor().deletions())
-                        .compact(pool, pool.getManifest().getSegments(), ProgressListener.NONE))
+        assertThat(new Compactor(
+                                maintenance.services(),
+                                memory,
+                                maintenance.compactor().deletions())
+                        .compact(loader, loader.getManifest().getSegments(), ProgressListener.NONE))
                 .isTrue();
 
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(61);
@@ -198,7 +206,7 @@ class DeadDeltaBaseTest {
 
     private void sweepTwice() {
         for (int pass = 0; pass < 2; pass++) {
-            Sweeper sweeper = new Sweeper(fixture.tables, fixture.createPools(), StoreFixture.RUNTIME);
+            Sweeper sweeper = new Sweeper(fixture.tables, fixture.createServices(), StoreFixture.RUNTIME);
             sweeper.findGarbage();
             sweeper.deleteGarbage();
         }

@@ -70,8 +70,10 @@ class HistoryReplayBenchmark {
                 } else {
                     pushPack(fixture.store, tip, pack);
                 }
-                if (maintenance.isCompactionDue(
-                        maintenance.pools().readOrThrow(maintenance.poolId()).pool())) {
+                if (maintenance.isCompactionDue(maintenance
+                        .services()
+                        .readPoolOrThrow(maintenance.poolId())
+                        .loader())) {
                     Duration startCpu = getProcessCpu();
                     maintenance.compactWhileDue(() -> {});
                     compactionCpu = compactionCpu.plus(getProcessCpu()).minus(startCpu);

@@ -125,14 +125,14 @@ class KnownMaintenanceIssuesTest {
         fixture.store.updateSettings(stagingName, _ -> RepositorySettings.createDefault(FORK));
         TestMaintenance.sweepTwice(fixture);
         assertThat(countChunksWithTagNames()).isOne();
-        RepositoryState fork = RepositoryState.read(fixture.createPools(), fixture.getMemberId(FORK))
+        RepositoryState fork = RepositoryState.read(fixture.createServices(), fixture.getMemberId(FORK))
                 .orElseThrow();
         ChunkAddress.listKeys(
                         ChunkAddress.listParts(fork.getRecord().getSharedRefs().getLayers(0)))
                 .forEach(fixture.chunks.getValues()::remove);
         assertThat(countChunksWithTagNames()).isZero();
-        assertThat(fork.getPool()
-                        .getMetadata()
+        assertThat(fixture.createServices()
+                        .metadata()
                         .read(fork.getId().pool(), RangeQuery.ofRange(KeyRange.ALL))
                         .listAll())
                 .noneMatch(

@@ -12,9 +12,9 @@ import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolMetadata;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
@@ -50,7 +50,7 @@ class OverlappingMaintenanceTest {
     private Path directory;
 
     private StoreFixture fixture;
-    private Pools pools;
+    private StoreServices services;
     private PoolId poolId;
     private Set<CellKey> compactedKeys;
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
@@ -60,7 +60,7 @@ class OverlappingMaintenanceTest {
     @BeforeEach
     void createPoolWithGarbage() throws IOException {
         fixture = new StoreFixture(directory);
-        pools = fixture.createPools();
+        services = fixture.createServices();
         poolId = fixture.getMemberId(UPSTREAM).pool();
         fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(Map.of("a", "a")));
         fixture.push(UPSTREAM, "refs/heads/topic", fixture.history.createCommit(Map.of("b", "b")));
@@ -98,12 +98,13 @@ class OverlappingMaintenanceTest {
         }
         Maintenance maintenance = createMaintenance(fixture.tables);
         deferredTasks.remove(); // the sweep
-        maintenance.throttlePush(pools.readOrThrow(poolId).pool());
+        maintenance.throttlePush(services.readPoolOrThrow(poolId).loader());
 
         deferredTasks.remove().run();
 
         assertThat(maintenance.isLeased(poolId)).isFalse();
-        assertThat(pools.readOrThrow(poolId).pool().getManifest().getSegments()).hasSizeLessThan(8);
+        assertThat(services.readPoolOrThrow(poolId).loader().getManifest().getSegments())
+                .hasSizeLessThan(8);
     }
 
     @Test
@@ -135,7 +136,7 @@ class OverlappingMaintenanceTest {
     @Test
     void automaticGcResumesAnInterruptedRewrite() {
         try (RepositoryStore store = fixture.createHookedStore(() -> {
-            if (!pools.readOrThrow(poolId).pool().getDead().isEmpty()
+            if (!services.readPoolOrThrow(poolId).loader().getDead().isEmpty()
                     && StackWalker.getInstance()
                             .walk(frames -> frames.anyMatch(
                                     frame -> frame.getClassName().equals(Compactor.class.getName())))) {
@@ -163,7 +164,7 @@ class OverlappingMaintenanceTest {
             }
         });
 
-        assertThatThrownBy(() -> Lease.acquire(metadata, pools.getRuntime(), poolId, Lease.Kind.MAJOR))
+        assertThatThrownBy(() -> Lease.acquire(metadata, services.runtime(), poolId, Lease.Kind.MAJOR))
                 .isInstanceOf(UnavailableException.class);
     }
 
@@ -175,23 +176,23 @@ class OverlappingMaintenanceTest {
                 throw new UnavailableException("no quorum");
             }
         });
-        Pool pool = pools.readOrThrow(poolId).pool();
-        Pools unavailablePools =
-                new Pools(tables, pool.getRuntime(), pool.getCaches(), pool.getScratch(), pool.getHasher());
+        ObjectLoader loader = services.readPoolOrThrow(poolId).loader();
+        StoreServices unavailablePools = StoreServices.create(
+                tables, services.runtime(), services.caches(), services.scratch(), services.hasher());
 
-        assertThat(new Sweeper(tables, unavailablePools, pool.getRuntime()).findGarbage())
+        assertThat(new Sweeper(tables, unavailablePools, services.runtime()).findGarbage())
                 .containsExactly(poolId);
     }
 
     @Test
     void sweepsDoNotFenceACompactionThatHoldsItsLease() {
         try (var _ = acquireMajorLease()) {
-            Pool pool = pools.readOrThrow(poolId).pool();
+            ObjectLoader loader = services.readPoolOrThrow(poolId).loader();
             sweepTwice();
 
             assertThat(TestMaintenance.create(fixture)
                             .compactor()
-                            .compact(pool, pool.getManifest().getSegments(), ProgressListener.NONE))
+                            .compact(loader, loader.getManifest().getSegments(), ProgressListener.NONE))
                     .isTrue();
         }
     }
@@ -220,7 +221,7 @@ class OverlappingMaintenanceTest {
         StoreRuntime runtime = new InlineRuntime() {
             @Override
             public long getEpochMillis() {
-                return pools.getRuntime().getEpochMillis();
+                return services.runtime().getEpochMillis();
             }
 
             @Override
@@ -237,15 +238,14 @@ class OverlappingMaintenanceTest {
                 deferredTasks.add(task);
             }
         };
-        Pool pool = pools.readOrThrow(poolId).pool();
         return new Maintenance(
                 tables,
-                new Pools(tables, pool.getRuntime(), pool.getCaches(), pool.getScratch(), pool.getHasher()),
+                StoreServices.create(
+                        tables, services.runtime(), services.caches(), services.scratch(), services.hasher()),
                 runtime,
                 StoreFixture.createOptions(directory, true),
                 new MemoryBudget(runtime.getMemory()),
-                _ -> {},
-                (_, _) -> {});
+                _ -> {});
     }
 
     /** Returns tables in which the first call of {@code methodName} on the chunk table fails. */
@@ -262,13 +262,13 @@ class OverlappingMaintenanceTest {
     }
 
     private Lease acquireMajorLease() {
-        return Lease.acquire(pools.getMetadata(), pools.getRuntime(), poolId, Lease.Kind.MAJOR);
+        return Lease.acquire(services.metadata(), services.runtime(), poolId, Lease.Kind.MAJOR);
     }
 
     /** The second pass raises the write floor. Their deletions would follow after the grace period. */
     private void sweepTwice() {
         for (int pass = 0; pass < 2; pass++) {
-            new Sweeper(fixture.tables, pools, pools.getRuntime()).findGarbage();
+            new Sweeper(fixture.tables, services, services.runtime()).findGarbage();
         }
     }
 }

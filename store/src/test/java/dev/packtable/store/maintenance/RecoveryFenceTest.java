@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.Tables;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.support.MemoryBudget;
 import dev.packtable.table.CellKey;
@@ -38,14 +38,14 @@ class RecoveryFenceTest {
 
     private Runnable deleteListener = () -> {};
     private StoreFixture fixture;
-    private Pools pools;
+    private StoreServices services;
     private Runnable rollback;
     private Set<CellKey> initialChunkKeys;
 
     @BeforeEach
     void pushCommit(@TempDir Path directory) throws IOException {
         fixture = new StoreFixture(directory);
-        pools = fixture.createPools();
+        services = fixture.createServices();
         fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(Map.of("a", "a")));
         rollback = ((InMemoryMetadataTable) fixture.tables.metadata()).createRollback();
         initialChunkKeys = Set.copyOf(fixture.chunks.getValues().keySet());
@@ -62,10 +62,14 @@ class RecoveryFenceTest {
             }
         });
         Compactor compactor = new Compactor(
-                new MemoryBudget(pools.getRuntime().getMemory()),
-                new DeletionQueue(observeDeletes(fixture.chunks), Duration.ZERO, tasks, 1 << 20));
+                services,
+                new MemoryBudget(services.runtime().getMemory()),
+                new DeletionQueue(services.metadata(), observeDeletes(fixture.chunks), Duration.ZERO, tasks, 1 << 20));
         new PoolMaintenance(
-                        pools, pools.getRuntime(), fixture.getMemberId(UPSTREAM).pool(), compactor)
+                        services,
+                        services.runtime(),
+                        fixture.getMemberId(UPSTREAM).pool(),
+                        compactor)
                 .runOnRequest(/* shouldCollect= */ false, /* shouldCompact= */ true, ProgressListener.NONE);
 
         assertDeletionIsFenced(recovery, () -> deferredTasks.forEach(Runnable::run));
@@ -79,7 +83,7 @@ class RecoveryFenceTest {
         maintenance.collectIfDue();
         Tables tables = new Tables(
                 observeDeletes(fixture.chunks), observeDeletes(fixture.objectIndex), fixture.tables.metadata());
-        Sweeper sweeper = new Sweeper(tables, pools, pools.getRuntime());
+        Sweeper sweeper = new Sweeper(tables, services, services.runtime());
         sweeper.findGarbage();
 
         assertDeletionIsFenced(

@@ -70,9 +70,9 @@ class ReservedSpaceTest {
 
         runWithFullDisks(MaintenanceTask.GC, MaintenanceTask.COMPACT);
 
-        assertThat(fixture.createPools()
-                        .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
-                        .pool()
+        assertThat(fixture.createServices()
+                        .readPoolOrThrow(fixture.getMemberId(UPSTREAM).pool())
+                        .loader()
                         .getManifest()
                         .getSegments())
                 .extracting(segment -> segment.record().getObjectCount())
@@ -96,7 +96,7 @@ class ReservedSpaceTest {
         assertThatThrownBy(() -> runWithFullDisks(MaintenanceTask.GC)).hasMessageContaining("the disk is full");
 
         assertThat(fixture.chunks.getValues().keySet())
-                .as("the earlier chunks, and the condemned and dead bitmaps")
+                .as("the earlier chunks, and the candidate and dead bitmaps")
                 .hasSize(chunkCount + 2);
     }
 }

@@ -23,7 +23,7 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.LeaseRecord;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.refs.RepositoryState;
@@ -55,14 +55,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SweeperTest {
     private StoreFixture fixture;
-    private Pools pools;
+    private StoreServices services;
     private ObjectId base;
     private ObjectId topic;
 
     @BeforeEach
     void pushBase(@TempDir Path directory) throws IOException {
         fixture = new StoreFixture(directory);
-        pools = fixture.createPools();
+        services = fixture.createServices();
         base = fixture.history.createCommit(Map.of("a", "a"));
         topic = fixture.history.createCommit(Map.of("b", "b"), base);
         fixture.push(UPSTREAM, MAIN, base);
@@ -164,7 +164,7 @@ class SweeperTest {
         fixture.push(UPSTREAM, MAIN, parent);
         Repository stale = fixture.createColdStore().open(UPSTREAM);
         fixture.assertCloneIsExact(stale);
-        pools.getMetadata()
+        services.metadata()
                 .write(fixture.getMemberId(UPSTREAM).pool(), List.of(), List.of(Mutation.deleteRange(KeyRange.ALL)));
         TestMaintenance.sweepTwice(fixture);
         byte[] pack = fixture.history.createThinPack(List.of(tip), List.of(parent));
@@ -193,9 +193,14 @@ class SweeperTest {
     void deletesEverythingOfADeletedPool() {
         PoolId pool = new PoolId(fixture.store.open(UPSTREAM).getVersion().poolId());
         fixture.store.delete(UPSTREAM);
-        StoreRuntime runtime = pools.getRuntime();
-        var deletions = new DeletionQueue(fixture.chunks, Duration.ZERO, new BackgroundTasks(runtime), 1 << 20);
-        new PoolMaintenance(pools, runtime, pool, new Compactor(new MemoryBudget(runtime.getMemory()), deletions))
+        StoreRuntime runtime = services.runtime();
+        var deletions = new DeletionQueue(
+                services.metadata(), fixture.chunks, Duration.ZERO, new BackgroundTasks(runtime), 1 << 20);
+        new PoolMaintenance(
+                        services,
+                        runtime,
+                        pool,
+                        new Compactor(services, new MemoryBudget(runtime.getMemory()), deletions))
                 .collectIfDue();
         TestMaintenance.sweepTwice(fixture);
         assertThat(fixture.chunks.getValues()).isEmpty();
@@ -269,7 +274,10 @@ class SweeperTest {
     @Test
     void writeOfTwoPushedSegmentsIsRefused() {
         PoolWrite write = new PoolWrite(
-                        pools.readOrThrow(fixture.getMemberId(UPSTREAM).pool()).pool())
+                        services,
+                        services.readPoolOrThrow(fixture.getMemberId(UPSTREAM).pool())
+                                .loader()
+                                .getSnapshot())
                 .put(PoolCell.PUSHED_SEGMENT.getKey(1), ByteString.EMPTY)
                 .put(PoolCell.PUSHED_SEGMENT.getKey(2), ByteString.EMPTY);
         assertThatThrownBy(write::tryCommit).hasMessageContaining("only one pushed segment");
@@ -338,6 +346,6 @@ class SweeperTest {
     }
 
     private Sweeper createSweeper() {
-        return new Sweeper(fixture.tables, pools, pools.getRuntime());
+        return new Sweeper(fixture.tables, services, services.runtime());
     }
 }

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.chunk.PoolId;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.MemoryBudget;
 import java.time.Duration;
@@ -23,12 +23,16 @@ public final class TestMaintenance {
     }
 
     private static PoolMaintenance create(StoreFixture fixture, PoolId pool) {
-        Pools pools = fixture.createPools();
-        StoreRuntime runtime = pools.getRuntime();
+        StoreServices services = fixture.createServices();
+        StoreRuntime runtime = services.runtime();
         var deletions = new DeletionQueue(
-                fixture.chunks, Duration.ofHours(1), new BackgroundTasks(runtime), /* heapBytes= */ 0);
+                services.metadata(),
+                fixture.chunks,
+                Duration.ofHours(1),
+                new BackgroundTasks(runtime),
+                /* heapBytes= */ 0);
         return new PoolMaintenance(
-                pools, runtime, pool, new Compactor(new MemoryBudget(runtime.getMemory()), deletions));
+                services, runtime, pool, new Compactor(services, new MemoryBudget(runtime.getMemory()), deletions));
     }
 
     public static void compactWhileDue(StoreFixture fixture) {
@@ -39,16 +43,19 @@ public final class TestMaintenance {
         create(fixture, pool).collectIfDue();
     }
 
-    /** Runs GC, but leaves the dead objects stored. */
-    public static void declareGarbageDead(StoreFixture fixture) {
+    /** Runs GC, but leaves the dead objects stored. Returns their count. */
+    public static int declareGarbageDead(StoreFixture fixture) {
         PoolId pool = fixture.getMemberId(UPSTREAM).pool();
-        new GarbageCollector(fixture.createPools().readOrThrow(pool).pool()).collect(/* isRequested= */ false);
+        return new GarbageCollector(
+                        fixture.createServices(),
+                        fixture.createServices().readPoolOrThrow(pool).loader())
+                .collect(/* isRequested= */ false);
     }
 
     /** The second pass deletes what was garbage before the first. */
     public static void sweepTwice(StoreFixture fixture) {
         for (int pass = 0; pass < 2; pass++) {
-            Sweeper sweeper = new Sweeper(fixture.tables, fixture.createPools(), StoreFixture.RUNTIME);
+            Sweeper sweeper = new Sweeper(fixture.tables, fixture.createServices(), StoreFixture.RUNTIME);
             sweeper.findGarbage();
             sweeper.deleteGarbage();
         }
@@ -59,17 +66,18 @@ public final class TestMaintenance {
         PoolMaintenance maintenance = create(fixture);
         removal.run();
         maintenance.collectIfDue();
-        assertThat(maintenance.pools().read(maintenance.poolId())).isEmpty();
+        assertThat(maintenance.services().readPool(maintenance.poolId())).isEmpty();
     }
 
     /** Merges the segment at {@code firstSegmentIndex} and all newer ones. */
     public static void compactFrom(StoreFixture fixture, int firstSegmentIndex) {
         PoolMaintenance maintenance = create(fixture);
-        Pool pool = maintenance.pools().readOrThrow(maintenance.poolId()).pool();
-        List<SegmentEntry> segments = pool.getManifest().getSegments();
+        ObjectLoader loader =
+                maintenance.services().readPoolOrThrow(maintenance.poolId()).loader();
+        List<SegmentEntry> segments = loader.getManifest().getSegments();
         assertThat(maintenance
                         .compactor()
-                        .compact(pool, segments.subList(firstSegmentIndex, segments.size()), ProgressListener.NONE))
+                        .compact(loader, segments.subList(firstSegmentIndex, segments.size()), ProgressListener.NONE))
                 .isTrue();
     }
 }

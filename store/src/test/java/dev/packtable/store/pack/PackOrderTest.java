@@ -14,7 +14,7 @@ import dev.packtable.store.RepositoryName;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.format.EntryHeader;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.segment.Segment;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -78,11 +78,16 @@ class PackOrderTest {
     void scanFindsTheBasesThatTheHeaderLists() throws IOException {
         pushVersions(0);
         fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
-        Pool pool = fixture.createPools()
-                .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
-                .pool();
-        Segment segment = pool.getSegment(pool.getManifest().getSegments().getFirst());
-        assertThat(new CrossChunkBases(pool).scanSegment(segment).toArray())
+        ObjectLoader loader = fixture.createServices()
+                .readPoolOrThrow(fixture.getMemberId(UPSTREAM).pool())
+                .loader();
+        Segment segment = loader.getSegment(loader.getManifest().getSegments().getFirst());
+        assertThat(new CrossChunkBases(
+                                fixture.createServices().runtime(),
+                                fixture.createServices().chunks(),
+                                loader)
+                        .scanSegment(segment)
+                        .toArray())
                 .isNotEmpty()
                 .isEqualTo(segment.getCrossChunkBases().toArray());
     }

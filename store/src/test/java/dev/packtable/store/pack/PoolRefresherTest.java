@@ -7,9 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.Tables;
-import dev.packtable.store.chunk.PoolId;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.table.RangeQuery;
@@ -32,22 +30,25 @@ class PoolRefresherTest {
     @Test
     void failedReadIsRepeatedInTheBackground(@TempDir Path directory) throws IOException {
         StoreFixture fixture = new StoreFixture(directory);
-        PoolRefresher refresher = new PoolRefresher(readPool(fixture));
+        StoreServices services = createServices(fixture);
+        PoolRefresher refresher = new PoolRefresher(
+                services.runtime(),
+                services.readPoolOrThrow(fixture.getMemberId(UPSTREAM).pool()).loader());
         fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(Map.of("a", "a")));
         hasQuorum = false;
         for (int call = 0; call < 3; call++) {
             nowNanos += PoolRefresher.INTERVAL.toNanos();
-            assertThat(refresher.getRecentPool().getManifest().getSegments()).isEmpty();
+            assertThat(refresher.getRecentLoader().getManifest().getSegments()).isEmpty();
         }
 
         hasQuorum = true;
         backgroundTasks.forEach(Runnable::run);
 
-        assertThat(refresher.getRecentPool().getManifest().getSegments()).hasSize(1);
+        assertThat(refresher.getRecentLoader().getManifest().getSegments()).hasSize(1);
         assertThat(backgroundTasks).hasSize(1);
     }
 
-    private Pool readPool(StoreFixture fixture) {
+    private StoreServices createServices(StoreFixture fixture) {
         StoreRuntime runtime = new InlineRuntime() {
             @Override
             public long getMonotonicNanos() {
@@ -68,10 +69,7 @@ class PoolRefresherTest {
                 return fixture.tables.metadata().read(partition, queries);
             }
         });
-        PoolId poolId = fixture.getMemberId(UPSTREAM).pool();
-        Pool pool = fixture.createPools().readOrThrow(poolId).pool();
-        return new Pools(tables, runtime, pool.getCaches(), pool.getScratch(), pool.getHasher())
-                .readOrThrow(poolId)
-                .pool();
+        StoreServices shared = fixture.createServices();
+        return StoreServices.create(tables, runtime, shared.caches(), shared.scratch(), shared.hasher());
     }
 }

@@ -14,7 +14,7 @@ import dev.packtable.store.StoreFixture;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.chunk.ChunkStore;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.UnavailableException;
@@ -177,11 +177,11 @@ class RelocationTest {
     /** Returns the keys of the replaced chunks. */
     private List<CellKey> compactPool() throws IOException {
         fixture.push(UPSTREAM, MAIN + ++compactionCount, fixture.history.createCommit(Map.of("other", "content")));
-        Pool pool = fixture.createPools()
-                .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
-                .pool();
-        List<CellKey> keys = pool.getManifest().getSegments().stream()
-                .flatMap(segment -> pool.getSegment(segment).listAllKeys().stream())
+        ObjectLoader loader = fixture.createServices()
+                .readPoolOrThrow(fixture.getMemberId(UPSTREAM).pool())
+                .loader();
+        List<CellKey> keys = loader.getManifest().getSegments().stream()
+                .flatMap(segment -> loader.getSegment(segment).listAllKeys().stream())
                 .toList();
         fixture.runMaintenance(UPSTREAM, MaintenanceTask.COMPACT);
         return keys;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
-import dev.packtable.store.proto.EpochRecord;
+import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.table.VersionedCell;
@@ -19,12 +19,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ManifestTest {
-    private static final VersionedCell EPOCH = createEpochCell(1, Manifest.FORMAT_VERSION, 0);
+    private static final VersionedCell CONTROL = createControlCell(1, Manifest.FORMAT_VERSION, 0);
 
     @Test
     void pushedSegmentsAreRankedByCellVersion() {
         Manifest manifest = Manifest.EMPTY.advance(
-                9, EPOCH, List.of(createPushedCell(7), createPushedCell(2), createPushedCell(5)));
+                9, CONTROL, List.of(createPushedCell(7), createPushedCell(2), createPushedCell(5)));
         assertThat(manifest.getVersion()).isEqualTo(9);
         assertThat(manifest.getSegments()).extracting(SegmentEntry::getMinRank).containsExactly(2L, 5L, 7L);
     }
@@ -33,13 +33,13 @@ class ManifestTest {
     void compactedSegmentReplacesExactlyItsRanks() {
         Manifest before = Manifest.EMPTY.advance(
                 5,
-                EPOCH,
+                CONTROL,
                 LongStream.rangeClosed(2, 5)
                         .mapToObj(ManifestTest::createPushedCell)
                         .toList());
         Manifest after = before.advance(
                 6,
-                EPOCH,
+                CONTROL,
                 List.of(createCell(6, createRecord(30, 41, 4).setMinRank(3).setMaxRank(4))));
         assertThat(after.getSegments()).extracting(SegmentEntry::version).containsExactly(2L, 6L, 5L);
         assertThat(after.getDenseSegments()).extracting(SegmentEntry::version).containsExactly(2L, 5L);
@@ -50,7 +50,7 @@ class ManifestTest {
     void denseSegmentsSortByNumberAndSparseOnesNewestFirst() {
         Manifest manifest = Manifest.EMPTY.advance(
                 5,
-                EPOCH,
+                CONTROL,
                 List.of(
                         createCell(2, createRecord(50, 59, 10)),
                         createCell(3, createRecord(0, 9, 10)),
@@ -86,7 +86,7 @@ class ManifestTest {
                 long knownVersion = manifest.getVersion();
                 manifest = manifest.advance(
                         version,
-                        EPOCH,
+                        CONTROL,
                         liveCells.stream()
                                 .filter(cell -> cell.version() > knownVersion)
                                 .toList());
@@ -99,26 +99,26 @@ class ManifestTest {
     }
 
     @Test
-    void newEpochCellReplacesTheEpoch() {
+    void newControlCellReplacesTheRecord() {
         Manifest manifest = Manifest.EMPTY
-                .advance(1, EPOCH, List.of())
-                .advance(9, createEpochCell(8, Manifest.FORMAT_VERSION, 4), List.of());
-        assertThat(manifest.getEpochVersion()).isEqualTo(8);
-        assertThat(manifest.getEpoch().getWriteFloor()).isEqualTo(4);
+                .advance(1, CONTROL, List.of())
+                .advance(9, createControlCell(8, Manifest.FORMAT_VERSION, 4), List.of());
+        assertThat(manifest.getControlVersion()).isEqualTo(8);
+        assertThat(manifest.getControl().getWriteFloor()).isEqualTo(4);
     }
 
     @Test
     void unknownFormatVersionIsRefused() {
-        assertThatThrownBy(() -> Manifest.EMPTY.advance(1, createEpochCell(1, 99, 0), List.of()))
+        assertThatThrownBy(() -> Manifest.EMPTY.advance(1, createControlCell(1, 99, 0), List.of()))
                 .hasMessageContaining("format version 99");
     }
 
-    private static VersionedCell createEpochCell(long version, int formatVersion, long writeFloor) {
-        EpochRecord epoch = EpochRecord.newBuilder()
+    private static VersionedCell createControlCell(long version, int formatVersion, long writeFloor) {
+        ControlRecord control = ControlRecord.newBuilder()
                 .setFormatVersion(formatVersion)
                 .setWriteFloor(writeFloor)
                 .build();
-        return new VersionedCell(PoolCell.EPOCH.getKey(), epoch.toByteString(), version);
+        return new VersionedCell(PoolCell.CONTROL.getKey(), control.toByteString(), version);
     }
 
     private static VersionedCell createPushedCell(long version) {

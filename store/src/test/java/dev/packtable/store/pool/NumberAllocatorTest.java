@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.Tables;
+import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.runtime.Mutex;
 import dev.packtable.store.runtime.Parallel;
@@ -37,27 +38,30 @@ import org.roaringbitmap.RoaringBitmap;
 class NumberAllocatorTest {
     private static final int SPARE_COUNT = Threshold.FIRST_NUMBER_BLOCK_SIZE.getDefaultValue();
 
-    private final NumberAllocator allocator = new NumberAllocator();
+    private NumberAllocator allocator;
+    private StoreServices services;
     private InMemoryMetadataTable metadata;
-    private Pool pool;
+    private PoolId pool;
 
     @BeforeEach
     void createPool(@TempDir Path directory) {
         StoreFixture fixture = new StoreFixture(directory);
         metadata = (InMemoryMetadataTable) fixture.tables.metadata();
-        pool = fixture.createPools()
-                .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
-                .pool();
+        services = fixture.createServices();
+        allocator = new NumberAllocator(services);
+        pool = fixture.getMemberId(UPSTREAM).pool();
     }
 
     @Test
     void onlyAnExhaustedBlockCostsAWrite() {
         assertThat(allocator.allocate(pool, 3)).isZero();
-        long version = pool.refresh().getManifest().getVersion();
+        long version = services.readPoolOrThrow(pool).loader().getManifest().getVersion();
         assertThat(allocator.allocate(pool, SPARE_COUNT)).isEqualTo(3);
-        assertThat(pool.refresh().getManifest().getVersion()).isEqualTo(version);
+        assertThat(services.readPoolOrThrow(pool).loader().getManifest().getVersion())
+                .isEqualTo(version);
         assertThat(allocator.allocate(pool, 1)).isEqualTo(3 + SPARE_COUNT);
-        assertThat(pool.refresh().getManifest().getVersion()).isGreaterThan(version);
+        assertThat(services.readPoolOrThrow(pool).loader().getManifest().getVersion())
+                .isGreaterThan(version);
     }
 
     /** Without a quorum, each table call takes a whole timeout, so the waiters must not make theirs in sequence. */
@@ -76,15 +80,15 @@ class NumberAllocatorTest {
                 throw new UnavailableException("no quorum");
             }
         };
-        Pools pools = new Pools(
+        StoreServices unavailableServices = StoreServices.create(
                 new Tables(fixture.chunks, fixture.objectIndex, withoutQuorum),
-                pool.getRuntime(),
-                pool.getCaches(),
-                pool.getScratch(),
-                pool.getHasher());
-        Pool unavailablePool = new Pool(pools, pool.getId(), pool.getManifest());
+                services.runtime(),
+                services.caches(),
+                services.scratch(),
+                services.hasher());
+        NumberAllocator unavailableAllocator = new NumberAllocator(unavailableServices);
         List<FutureTask<Integer>> allocations = Stream.generate(
-                        () -> new FutureTask<>(() -> allocator.allocate(unavailablePool, 1)))
+                        () -> new FutureTask<>(() -> unavailableAllocator.allocate(pool, 1)))
                 .limit(4)
                 .toList();
         List<Thread> threads =
@@ -109,11 +113,11 @@ class NumberAllocatorTest {
     @Test
     void concurrentAllocatorsReturnDisjointRanges() {
         List<NumberAllocator> allocators =
-                Stream.generate(NumberAllocator::new).limit(3).toList();
+                Stream.generate(() -> new NumberAllocator(services)).limit(3).toList();
         List<Integer> counts =
                 new Random(1).ints(300, 1, 2 * SPARE_COUNT).boxed().toList();
         List<Integer> starts = Parallel.map(
-                pool.getRuntime(), counts, count -> allocators.get(count % 3).allocate(pool, count));
+                services.runtime(), counts, count -> allocators.get(count % 3).allocate(pool, count));
         RoaringBitmap numbers = new RoaringBitmap();
         for (int i = 0; i < counts.size(); i++) {
             numbers.add((long) starts.get(i), (long) starts.get(i) + counts.get(i));
@@ -125,7 +129,7 @@ class NumberAllocatorTest {
     @Test
     void lastBlockEndsAtTheMaximum() {
         long lastStart = NumberAllocator.MAX_NUMBER - SPARE_COUNT - 1L;
-        pool.getMetadata().write(pool.getId(), List.of(), List.of(PoolCell.NEXT_NUMBER.createPut(lastStart)));
+        services.metadata().write(pool, List.of(), List.of(PoolCell.NEXT_NUMBER.createPut(lastStart)));
         assertThatThrownBy(() -> allocator.allocate(pool, 2))
                 .isInstanceOf(InvalidRequestException.class)
                 .hasMessageContaining("detach the repository");
@@ -136,18 +140,21 @@ class NumberAllocatorTest {
     void lostReservationIsNotAllocatedAgain() {
         Runnable rollback = metadata.createRollback();
         int indexedNumber = allocator.allocate(pool, 100_000_000) + 99_999_999;
-        pool.getIndex()
+        services.index()
                 .writeCells(
-                        pool.createWriteId(),
+                        services.readPoolOrThrow(pool)
+                                .loader()
+                                .getSnapshot()
+                                .createWriteId(services.runtime().getRandom()),
                         List.of(ObjectId.zeroId()),
                         _ -> new NumberedObject(indexedNumber, OBJ_BLOB));
         rollback.run();
-        assertThat(new NumberAllocator().allocate(pool, 1)).isGreaterThan(indexedNumber + SPARE_COUNT);
+        assertThat(new NumberAllocator(services).allocate(pool, 1)).isGreaterThan(indexedNumber + SPARE_COUNT);
     }
 
     @Test
     void deletedPoolHasNoNumbers() {
-        pool.getMetadata().write(pool.getId(), List.of(), List.of(Mutation.deleteRange(KeyRange.ALL)));
+        services.metadata().write(pool, List.of(), List.of(Mutation.deleteRange(KeyRange.ALL)));
         assertThatThrownBy(() -> allocator.allocate(pool, 1)).isInstanceOf(UnavailableException.class);
     }
 }

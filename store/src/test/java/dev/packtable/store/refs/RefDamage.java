@@ -3,8 +3,9 @@ package dev.packtable.store.refs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.proto.RefSnapshot;
 import dev.packtable.store.support.Codecs;
@@ -17,15 +18,15 @@ public final class RefDamage {
     private RefDamage() {}
 
     /** Replaces the branches and tags of {@code state} with a snapshot in which {@code mapping} has changed each number. */
-    public static void replaceNumbers(RepositoryState state, IntUnaryOperator mapping) {
-        Pool pool = state.getPool();
+    public static void replaceNumbers(StoreServices services, RepositoryState state, IntUnaryOperator mapping) {
+        ObjectLoader loader = state.getLoader();
         RefLayer layer = RefLayer.create(
                 state.getRefs().listAll().map(ref -> mapNumbers(ref, mapping)).iterator());
         RoaringBitmap reachable = RoaringBitmap.bitmapOfUnordered(
                 state.getReachable().stream().map(mapping).toArray());
         RefSnapshot.Builder snapshot = RefSnapshot.newBuilder()
-                .addLayers(pool.writeValue(layer.getBytes()))
-                .setReachable(pool.writeValue(Codecs.encodeBitmap(reachable)));
+                .addLayers(services.writeValue(loader.getSnapshot(), layer.getBytes()))
+                .setReachable(services.writeValue(loader.getSnapshot(), Codecs.encodeBitmap(reachable)));
         assertThat(state.startWrite()
                         .add(state.replaceRecord(state.getRecord().toBuilder()
                                 .setSharedRefs(snapshot)

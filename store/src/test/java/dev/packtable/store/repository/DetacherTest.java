@@ -19,7 +19,7 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
 import java.io.ByteArrayInputStream;
@@ -42,7 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Interrupts a detach before each of its calls to the tables, and lets the sweep resolve it. */
 class DetacherTest {
     private StoreFixture fixture;
-    private Pools pools;
+    private StoreServices services;
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -60,7 +60,7 @@ class DetacherTest {
                             new PoolId(fixture.store.open(name).getVersion().poolId()))
                     .collect(Collectors.toSet());
             assertThat(listPoolsWithChunks())
-                    .filteredOn(pool -> pools.read(pool).isPresent())
+                    .filteredOn(pool -> services.readPool(pool).isPresent())
                     .as("step %d", step)
                     .containsExactlyInAnyOrderElementsOf(expectedPools);
             assertThat(fixture.store.open(FORK).findRef(MAIN)).isPresent();
@@ -81,8 +81,8 @@ class DetacherTest {
     /** Rewrites the marker, which is the first of the sweep's steps. */
     private void fenceCopyAndForceUpdate() {
         for (PoolId pool : listPoolsWithChunks()) {
-            Detacher.readMarker(pools, pool)
-                    .ifPresent(marker -> pools.getMetadata()
+            Detacher.readMarker(services, pool)
+                    .ifPresent(marker -> services.metadata()
                             .write(pool, List.of(), List.of(new Mutation.Put(marker.key(), marker.value()))));
         }
         try {
@@ -108,7 +108,7 @@ class DetacherTest {
     private boolean detachWithInterruption(Path directory, int step, boolean isKilled, Runnable pauseAction)
             throws IOException {
         fixture = new StoreFixture(directory);
-        pools = fixture.createPools();
+        services = fixture.createServices();
         fixture.push(UPSTREAM, MAIN, fixture.history.createCommit(Map.of("a", "a")));
         fixture.store.fork(UPSTREAM, FORK);
         AtomicInteger callCount = new AtomicInteger();
@@ -130,7 +130,7 @@ class DetacherTest {
     private void resolveInterruptedDetaches() {
         try (TableRepositoryStore store = fixture.createStore(fixture.tables, false, ObjectHasher.SHA_1)) {
             for (PoolId pool : listPoolsWithChunks()) {
-                pools.getMetadata().write(pool, List.of(), List.of(Mutation.deleteRange(PoolCell.LEASE.getRange())));
+                services.metadata().write(pool, List.of(), List.of(Mutation.deleteRange(PoolCell.LEASE.getRange())));
                 store.createDetacher().resolveIfInterrupted(pool);
             }
         }

@@ -188,7 +188,7 @@ class RetainedSourceTest {
 
         detachWithoutMetadataReplica();
 
-        assertThat(RepositoryState.read(fixture.createPools(), sourceId)).isEmpty();
+        assertThat(RepositoryState.read(fixture.createServices(), sourceId)).isEmpty();
     }
 
     @Test
@@ -204,7 +204,7 @@ class RetainedSourceTest {
 
     private void assertSweepRemovesSource(TableRepositoryStore store) {
         runSweep(store);
-        assertThat(RepositoryState.read(fixture.createPools(), sourceId)).isEmpty();
+        assertThat(RepositoryState.read(fixture.createServices(), sourceId)).isEmpty();
         assertThat(fixture.getObjectCount(UPSTREAM)).isEqualTo(3);
     }
 

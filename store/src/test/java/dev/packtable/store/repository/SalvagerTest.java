@@ -725,7 +725,7 @@ class SalvagerTest {
     }
 
     private List<StoredValue> readLayers(RepositoryName name) {
-        return RepositoryState.read(fixture.createPools(), fixture.getMemberId(name))
+        return RepositoryState.read(fixture.createServices(), fixture.getMemberId(name))
                 .orElseThrow()
                 .getRecord()
                 .getSharedRefs()

@@ -11,13 +11,12 @@ import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.pool.PoolRead;
-import dev.packtable.store.pool.Pools;
 import dev.packtable.store.pool.SegmentEntry;
-import dev.packtable.store.proto.EpochRecord;
+import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.segment.ObjectInfo;
@@ -39,7 +38,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** Checks the stored form of one pool, so that damage is found at the step that causes it. */
 final class PoolChecker {
     private final PoolId poolId;
-    private final Pools pools;
+    private final StoreServices services;
     private final Tables storage;
     private final ObjectGraph graph;
     private final Model model;
@@ -51,12 +50,12 @@ final class PoolChecker {
     private List<SegmentEntry> segments = List.of();
     private RoaringBitmap liveNumbers = new RoaringBitmap();
     private RoaringBitmap deadNumbers = new RoaringBitmap();
-    private RoaringBitmap unrescuedNumbers = new RoaringBitmap();
+    private RoaringBitmap unexcludedNumbers = new RoaringBitmap();
     private ObjectSet liveObjects = ObjectSet.EMPTY;
 
-    PoolChecker(PoolId poolId, Pools pools, Tables storage, ObjectGraph graph, Model model) {
+    PoolChecker(PoolId poolId, StoreServices services, Tables storage, ObjectGraph graph, Model model) {
         this.poolId = poolId;
-        this.pools = pools;
+        this.services = services;
         this.storage = storage;
         this.graph = graph;
         this.model = model;
@@ -65,14 +64,14 @@ final class PoolChecker {
     /** {@code gainedObjects} are those that the write has made reachable from a member. */
     void checkAfterWrite(long timeNanos, ObjectSet gainedObjects) {
         Set<WriteId> previousWrites = referencedWrites;
-        referencedWrites = pools.getMetadata().readReferencedWrites(poolId);
+        referencedWrites = services.metadata().readReferencedWrites(poolId);
         previousWrites.forEach(writeId -> releaseTimesNanos.put(writeId, timeNanos));
-        pools.read(poolId).map(PoolRead::pool).ifPresent(pool -> {
-            checkEpochChunks(pool);
-            checkWriteFloor(pool, previousWrites);
-            checkObjects(pool);
-            RoaringBitmap removedNumbers = RoaringBitmap.andNot(pool.getDead(), deadNumbers);
-            checkGcProtocol(pool, removedNumbers, gainedObjects);
+        services.readPool(poolId).map(PoolRead::loader).ifPresent(loader -> {
+            checkControlChunks(loader);
+            checkWriteFloor(loader, previousWrites);
+            checkObjects(loader);
+            RoaringBitmap removedNumbers = RoaringBitmap.andNot(loader.getDead(), deadNumbers);
+            checkGcProtocol(loader, removedNumbers, gainedObjects);
             removedObjectsByTimeNanos.merge(timeNanos, ObjectSet.of(listObjects(removedNumbers)), ObjectSet::union);
             listMembers().forEach(this::checkMember);
         });
@@ -88,11 +87,11 @@ final class PoolChecker {
     }
 
     void checkAfterDelete() {
-        pools.read(poolId).map(PoolRead::pool).ifPresent(pool -> {
-            checkEpochChunks(pool);
+        services.readPool(poolId).map(PoolRead::loader).ifPresent(loader -> {
+            checkControlChunks(loader);
             segments.forEach(
-                    segment -> checkChunksExist(pool.getSegment(segment).listAllKeys()));
-            checkIndexed(pool, liveNumbers);
+                    segment -> checkChunksExist(loader.getSegment(segment).listAllKeys()));
+            checkIndexed(loader, liveNumbers);
         });
     }
 
@@ -111,7 +110,7 @@ final class PoolChecker {
         if (!findUnreachableObjects().isEmpty()) {
             return Optional.of("the unreachable objects " + findUnreachableObjects() + " of pool " + poolId);
         }
-        if (pools.getMetadata()
+        if (services.metadata()
                         .read(poolId, PoolCell.REPOSITORY.createQuery())
                         .listAll()
                         .size()
@@ -129,8 +128,8 @@ final class PoolChecker {
                 .toList();
     }
 
-    private void checkWriteFloor(Pool pool, Set<WriteId> previousWrites) {
-        long floor = pool.getManifest().getEpoch().getWriteFloor();
+    private void checkWriteFloor(ObjectLoader loader, Set<WriteId> previousWrites) {
+        long floor = loader.getManifest().getControl().getWriteFloor();
         for (WriteId writeId : referencedWrites) {
             checkInvariant(
                     writeId.startVersion() >= floor || previousWrites.contains(writeId),
@@ -140,39 +139,41 @@ final class PoolChecker {
         }
     }
 
-    /** A missing rescue loses data only after several further races, so the rule itself is checked. */
-    private void checkGcProtocol(Pool pool, RoaringBitmap removedNumbers, ObjectSet gainedObjects) {
+    /** A missing exclusion loses data only after several further races, so the rule itself is checked. */
+    private void checkGcProtocol(ObjectLoader loader, RoaringBitmap removedNumbers, ObjectSet gainedObjects) {
         checkInvariant(
-                unrescuedNumbers.contains(removedNumbers),
-                "GC removed objects of pool %s that were rescued or not condemned",
+                unexcludedNumbers.contains(removedNumbers),
+                "GC removed objects of pool %s that were excluded or not candidates",
                 poolId);
-        deadNumbers = pool.getDead();
-        // A GC can condemn numbers that another has removed since its start.
-        unrescuedNumbers = RoaringBitmap.and(
-                liveNumbers, pool.readBitmap(pool.getManifest().getEpoch().getCondemned()));
-        if (!unrescuedNumbers.isEmpty()) {
-            pools.getMetadata()
-                    .read(poolId, PoolCell.RESCUE.createQuery())
+        deadNumbers = loader.getDead();
+        // The candidates of a GC can include numbers that another has removed since its start.
+        unexcludedNumbers = RoaringBitmap.and(
+                liveNumbers, loader.readBitmap(loader.getManifest().getControl().getGcCandidates()));
+        if (!unexcludedNumbers.isEmpty()) {
+            services.metadata()
+                    .read(poolId, PoolCell.GC_EXCLUSION.createQuery())
                     .listAll()
-                    .forEach(rescue -> unrescuedNumbers.andNot(PoolCell.RESCUE.decode(rescue)));
-            ObjectSet unrescued = ObjectSet.of(listObjects(unrescuedNumbers)).intersect(gainedObjects);
+                    .forEach(exclusion -> unexcludedNumbers.andNot(PoolCell.GC_EXCLUSION.decode(exclusion)));
+            ObjectSet unexcluded = ObjectSet.of(listObjects(unexcludedNumbers)).intersect(gainedObjects);
             checkInvariant(
-                    unrescued.isEmpty(), "a write made the condemned objects %s reachable without a rescue", unrescued);
+                    unexcluded.isEmpty(),
+                    "a write made the GC candidates %s reachable without an exclusion",
+                    unexcluded);
         }
     }
 
-    private void checkObjects(Pool pool) {
-        List<SegmentEntry> newSegments = new ArrayList<>(pool.getManifest().getSegments());
+    private void checkObjects(ObjectLoader loader) {
+        List<SegmentEntry> newSegments = new ArrayList<>(loader.getManifest().getSegments());
         newSegments.removeAll(segments);
-        boolean hasReplacedSegments = !pool.getManifest().getSegments().containsAll(segments);
+        boolean hasReplacedSegments = !loader.getManifest().getSegments().containsAll(segments);
         RoaringBitmap previousNumbers = liveNumbers;
-        segments = pool.getManifest().getSegments();
-        liveNumbers = pool.listLiveNumbers();
+        segments = loader.getManifest().getSegments();
+        liveNumbers = loader.listLiveNumbers();
         if (newSegments.isEmpty() && liveNumbers.equals(previousNumbers)) {
             return;
         }
         for (SegmentEntry entry : newSegments) {
-            Segment segment = pool.getSegment(entry);
+            Segment segment = loader.getSegment(entry);
             checkChunksExist(segment.listAllKeys());
             checkInvariant(
                     liveNumbers.contains(segment.getExternalBases()),
@@ -180,7 +181,7 @@ final class PoolChecker {
                     poolId);
         }
         RoaringBitmap newNumbers = RoaringBitmap.andNot(liveNumbers, previousNumbers);
-        for (ObjectInfo info : new PoolObjects(pool).readInfos(newNumbers).values()) {
+        for (ObjectInfo info : loader.readInfos(newNumbers).values()) {
             checkInvariant(
                     objectsByNumber.put(info.number(), graph.getObject(info.id())) == null,
                     "number %d of pool %s is live for the second time",
@@ -197,16 +198,16 @@ final class PoolChecker {
         ObjectSet missing = ObjectSet.ofClosure(objects).subtract(liveObjects);
         checkInvariant(
                 missing.isEmpty(), "P2: live objects of pool %s refer to the missing objects %s", poolId, missing);
-        checkIndexed(pool, newNumbers);
+        checkIndexed(loader, newNumbers);
         // A compaction can drop the delta base of an object in any other segment.
         checkContent(
-                pool,
-                hasReplacedSegments ? liveNumbers : RoaringBitmap.and(liveNumbers, pool.listNumbers(newSegments)));
+                loader,
+                hasReplacedSegments ? liveNumbers : RoaringBitmap.and(liveNumbers, loader.listNumbers(newSegments)));
     }
 
-    private void checkContent(Pool pool, RoaringBitmap numbers) {
-        ContentReader reader = new PoolObjects(pool).createReader();
-        Graph storedGraph = new Graph(pool);
+    private void checkContent(ObjectLoader loader, RoaringBitmap numbers) {
+        ContentReader reader = loader.createReader();
+        Graph storedGraph = new Graph(loader);
         for (int number : numbers) {
             ModelObject object = objectsByNumber.get(number);
             checkInvariant(
@@ -230,7 +231,7 @@ final class PoolChecker {
                 expected.subtract(liveObjects),
                 repository);
         RepositoryState state =
-                RepositoryState.read(pools, model.getMemberId(repository)).orElseThrow();
+                RepositoryState.read(services, model.getMemberId(repository)).orElseThrow();
         if (checkedVersions.add(state.getVersion())) {
             checkReachable(repository, state.getReachable(), expected);
             state.getRefs()
@@ -253,9 +254,9 @@ final class PoolChecker {
         checkInvariant(actual.equals(expected), "P6: the bitmap of %s has %s, expected %s", subject, actual, expected);
     }
 
-    private void checkIndexed(Pool pool, RoaringBitmap numbers) {
+    private void checkIndexed(ObjectLoader loader, RoaringBitmap numbers) {
         RoaringBitmap unindexed = numbers.clone();
-        pool.getIndex()
+        services.index()
                 .readCells(
                         poolId,
                         ModelObject.listIds(listObjects(numbers)),
@@ -263,9 +264,9 @@ final class PoolChecker {
         checkInvariant(unindexed.isEmpty(), "P1: the live numbers %s of pool %s have no index cell", unindexed, poolId);
     }
 
-    private void checkEpochChunks(Pool pool) {
-        EpochRecord epoch = pool.getManifest().getEpoch();
-        for (StoredValue value : List.of(epoch.getDead(), epoch.getCondemned())) {
+    private void checkControlChunks(ObjectLoader loader) {
+        ControlRecord control = loader.getManifest().getControl();
+        for (StoredValue value : List.of(control.getDead(), control.getGcCandidates())) {
             checkChunksExist(ChunkAddress.listKeys(ChunkAddress.listParts(value)));
         }
     }

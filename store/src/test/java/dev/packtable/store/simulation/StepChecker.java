@@ -12,7 +12,7 @@ import dev.packtable.store.chunk.StoreCaches;
 import dev.packtable.store.chunk.WriteId;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.InlineRuntime;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.ScratchSpace;
@@ -60,13 +60,13 @@ final class StepChecker {
         chunks = storage.chunks();
         gracePeriod = options.gracePeriod();
         StoreRuntime runtime = new InlineRuntime();
-        Pools pools = new Pools(
+        StoreServices services = StoreServices.create(
                 storage,
                 runtime,
                 StoreCaches.create(runtime, options.cacheBytes()),
                 new ScratchSpace(options.scratchDirectory(), runtime),
                 ObjectHasher.SHA_1);
-        checkerFactory = pool -> new PoolChecker(pool, pools, storage, graph, model);
+        checkerFactory = pool -> new PoolChecker(pool, services, storage, graph, model);
     }
 
     PoolChecker getPoolChecker(PoolId pool) {

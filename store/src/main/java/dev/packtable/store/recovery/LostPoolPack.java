@@ -1,4 +1,4 @@
-package dev.packtable.store.maintenance;
+package dev.packtable.store.recovery;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;

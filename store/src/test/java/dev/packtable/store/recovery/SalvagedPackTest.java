@@ -1,4 +1,4 @@
-package dev.packtable.store.maintenance;
+package dev.packtable.store.recovery;
 
 import static dev.packtable.store.StoreFixture.MAIN;
 import static dev.packtable.store.StoreFixture.UPSTREAM;
@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.packtable.store.StoreFixture;
 import dev.packtable.store.TestHistory;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.maintenance.TestMaintenance;
+import dev.packtable.store.pool.ObjectLoader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -31,16 +32,20 @@ class SalvagedPackTest {
         fixture.push(UPSTREAM, MAIN, base);
         fixture.push(UPSTREAM, TOPIC, first);
         fixture.push(UPSTREAM, TOPIC, ObjectId.zeroId());
-        Pool pool = fixture.createPools()
-                .readOrThrow(fixture.getMemberId(UPSTREAM).pool())
-                .pool();
-        assertThat(new GarbageCollector(pool).collect(/* isRequested= */ false)).isEqualTo(3);
+        ObjectLoader loader = fixture.createServices()
+                .readPoolOrThrow(fixture.getMemberId(UPSTREAM).pool())
+                .loader();
+        assertThat(TestMaintenance.declareGarbageDead(fixture)).isEqualTo(3);
         fixture.push(UPSTREAM, TOPIC, first);
         fixture.push(UPSTREAM, TOPIC, second);
-        pool = pool.refresh();
+        loader = loader.refresh();
         Path file = Files.createFile(directory.resolve("salvaged.pack"));
 
-        new SalvagedPack(pool, pool.listNumbers(pool.getManifest().getSegments())).writeTo(file);
+        new SalvagedPack(
+                        fixture.createServices().scratch(),
+                        loader,
+                        loader.listNumbers(loader.getManifest().getSegments()))
+                .writeTo(file);
 
         byte[] pack = Files.readAllBytes(file);
         Set<ObjectId> expected = fixture.history.listReachable(List.of(second));

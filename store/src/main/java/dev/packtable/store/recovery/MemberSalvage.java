@@ -1,4 +1,4 @@
-package dev.packtable.store.maintenance;
+package dev.packtable.store.recovery;
 
 import static dev.packtable.store.maintenance.LostData.isLost;
 import static java.util.Objects.requireNonNull;
@@ -9,11 +9,11 @@ import dev.packtable.store.SalvagedRepository;
 import dev.packtable.store.SalvagedRepository.Loss;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolCells;
-import dev.packtable.store.pool.PoolObjects;
 import dev.packtable.store.pool.PoolWrite;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RefLogArchive;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.proto.RefSnapshot;
@@ -43,22 +43,26 @@ import org.roaringbitmap.RoaringBitmap;
 final class MemberSalvage {
     private static final String SUBJECT = "packtable salvage";
 
+    private final StoreServices services;
+
     private final RepositoryState state;
-    private final Pool pool;
+    private final ObjectLoader loader;
     private final IntactHistory history;
     private final RefRepair refRepair;
     private final Predicate<StoredValue> isSnapshotValueLost;
 
     MemberSalvage(
+            StoreServices services,
             RepositoryState state,
             IntactHistory history,
             RefRepair refRepair,
             Predicate<StoredValue> isSnapshotValueLost) {
+        this.services = services;
         this.state = state;
         this.history = history;
         this.refRepair = refRepair;
         this.isSnapshotValueLost = isSnapshotValueLost;
-        pool = state.getPool();
+        loader = state.getLoader();
     }
 
     /** A write that is not committed yet, the objects to save before it, and what to report after it. */
@@ -71,23 +75,20 @@ final class MemberSalvage {
 
     private Optional<Repair> planRefLogRepair() {
         long member = state.getId().member();
-        PoolCells read = pool.getMetadata()
-                .read(
-                        pool.getId(),
-                        PoolCell.REF_LOG_ARCHIVE.createQuery(member),
-                        PoolCell.LARGE_REF_LOG.createQuery(member));
+        PoolCells read = state.readCells(
+                PoolCell.REF_LOG_ARCHIVE.createQuery(member), PoolCell.LARGE_REF_LOG.createQuery(member));
         List<Mutation> mutations = new ArrayList<>();
         for (VersionedCell cell : read.list(PoolCell.REF_LOG_ARCHIVE, member)) {
             List<RefLogArchive.Page> pages =
                     new ArrayList<>(PoolCell.REF_LOG_ARCHIVE.decode(cell).getPagesList());
-            if (pages.removeIf(page -> isLost(pool, page.getRecords()))) {
+            if (pages.removeIf(page -> isLost(loader, page.getRecords()))) {
                 RefLogArchive archive =
                         RefLogArchive.newBuilder().addAllPages(pages).build();
                 mutations.add(new Mutation.Put(cell.key(), archive.toByteString()));
             }
         }
         for (VersionedCell cell : read.list(PoolCell.LARGE_REF_LOG, member)) {
-            if (isLost(pool, PoolCell.LARGE_REF_LOG.decode(cell))) {
+            if (isLost(loader, PoolCell.LARGE_REF_LOG.decode(cell))) {
                 mutations.add(Mutation.deleteKey(cell.key()));
             }
         }
@@ -112,10 +113,10 @@ final class MemberSalvage {
         RoaringBitmap dropped = new RoaringBitmap();
         state.getRefs()
                 .listAll()
-                .filter(ref -> danglingRefs.contains(ref) || !history.isIntact(pool, ref.getTarget()))
+                .filter(ref -> danglingRefs.contains(ref) || !history.isIntact(loader, ref.getTarget()))
                 .forEach(ref -> {
                     updates.add(findReplacement(ref.name(), addValue(loggedValues, ref.name(), ref.getId())));
-                    dropped.or(history.listDropped(pool, ref, danglingRefs.contains(ref), updates.getLast()));
+                    dropped.or(history.listDropped(loader, ref, danglingRefs.contains(ref), updates.getLast()));
                 });
         List<RefCommand> commands = toCommands(updates, state.getRefs()::getIdOrZero);
         return createRepair(startRefWrite(state, updates, commands), dropped, Set.of(), commands);
@@ -150,7 +151,7 @@ final class MemberSalvage {
                 .flatMap(snapshot -> snapshot.getLayersList().stream())
                 .filter(isSnapshotValueLost.negate())
                 .toList();
-        return RefSet.read(pool, layers)
+        return RefSet.read(loader, layers)
                 .listAll()
                 .filter(ref -> !knownNames.contains(ref.name()))
                 .map(ref -> new RefCommand(ref.name(), ref.getId(), ObjectId.zeroId()));
@@ -173,7 +174,7 @@ final class MemberSalvage {
                 .build();
         ByteString key = PoolCell.REPOSITORY.getKey(state.getId().member());
         return new RepositoryState(
-                pool, new VersionedCell(key, record.toByteString(), state.getRecordVersion()), List.of());
+                services, loader, new VersionedCell(key, record.toByteString(), state.getRecordVersion()), List.of());
     }
 
     /** Returns the values that each ref has had since it was last created, the oldest first. */
@@ -200,27 +201,26 @@ final class MemberSalvage {
     }
 
     private RefEntry findReplacement(String refName, List<ObjectId> valuesOldestFirst) {
-        return history.findReplacement(pool, valuesOldestFirst.reversed())
+        return history.findReplacement(loader, valuesOldestFirst.reversed())
                 .map(target -> new RefEntry(refName, createRefRecord(target)))
                 .orElseGet(() -> RefEntry.ofDeletion(refName));
     }
 
     private RefRecord createRefRecord(NumberedObject target) {
-        return RefEntry.createRecord(
-                new PoolObjects(pool).readInfo(target.number()).id(), target, pool);
+        return RefEntry.createRecord(loader.readInfo(target.number()).id(), target, loader);
     }
 
     private PoolWrite startRefWrite(RepositoryState base, List<RefEntry> updates, List<RefCommand> commands) {
-        StagedRefs fold = StagedRefs.write(base, updates, new Graph(pool));
+        StagedRefs fold = StagedRefs.write(services, base, updates, new Graph(loader));
         PoolWrite write = fold.addTo(state.startWrite())
                 .requireNoneNewer(PoolCell.REF.getRange(state.getId().member()))
                 .put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY)
                 // No ref may have reached a value that a force push had replaced.
-                .rescue(() -> RoaringBitmap.or(
-                        pool.readBitmap(fold.record().getSharedRefs().getReachable()),
-                        pool.readBitmap(fold.record().getPrivateRefs().getReachable())));
+                .excludeFromGc(() -> RoaringBitmap.or(
+                        loader.readBitmap(fold.record().getSharedRefs().getReachable()),
+                        loader.readBitmap(fold.record().getPrivateRefs().getReachable())));
         if (!commands.isEmpty()) {
-            RefLog.append(write, state, commands, SUBJECT);
+            RefLog.append(services, write, state, commands, SUBJECT);
         }
         return write;
     }

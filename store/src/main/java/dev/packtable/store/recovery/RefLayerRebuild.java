@@ -1,4 +1,4 @@
-package dev.packtable.store.maintenance;
+package dev.packtable.store.recovery;
 
 import static dev.packtable.store.maintenance.LostData.isLost;
 import static dev.packtable.store.maintenance.LostData.tryRead;
@@ -9,9 +9,11 @@ import dev.packtable.store.Event;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
 import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.WriteId;
+import dev.packtable.store.maintenance.PoolMembers;
 import dev.packtable.store.pool.MemberId;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RefEntry;
@@ -53,14 +55,21 @@ final class RefLayerRebuild {
     private static final int EMPTY_LAYER_BYTES =
             RefSet.encodeLayer(Stream.empty()).size();
 
+    private final ChunkStore chunkStore;
+
     private final PoolMembers members;
     private final Supplier<Stream<Event>> eventReader;
-    private final Consumer<Pool> indexRepair;
+    private final Consumer<ObjectLoader> indexRepair;
     private final Map<StoredValue, Boolean> readableLayers = new HashMap<>();
     private @Nullable PublishedRefHistory publishedHistory;
 
     /** {@code indexRepair} writes the lost cells of a pool's object index again. */
-    RefLayerRebuild(PoolMembers members, Supplier<Stream<Event>> eventReader, Consumer<Pool> indexRepair) {
+    RefLayerRebuild(
+            ChunkStore chunkStore,
+            PoolMembers members,
+            Supplier<Stream<Event>> eventReader,
+            Consumer<ObjectLoader> indexRepair) {
+        this.chunkStore = chunkStore;
         this.eventReader = eventReader;
         this.indexRepair = indexRepair;
         this.members = members;
@@ -74,12 +83,12 @@ final class RefLayerRebuild {
     }
 
     private void restoreLayers(RepositoryState member, List<StoredValue> layers, boolean isShared) {
-        Pool pool = member.getPool();
+        ObjectLoader loader = member.getLoader();
         for (int index = layers.size() - 1; index >= 0; index--) {
             List<StoredValue> lowerLayers = layers.subList(index + 1, layers.size());
             if (!readableLayers.computeIfAbsent(
                     layers.get(index),
-                    layer -> !isLost(pool, layer) || new Search(member, layer, lowerLayers, isShared).tryRestore())) {
+                    layer -> !isLost(loader, layer) || new Search(member, layer, lowerLayers, isShared).tryRestore())) {
                 return;
             }
         }
@@ -95,7 +104,7 @@ final class RefLayerRebuild {
     /** The search for the content of one layer, of which {@code holder} is the oldest user. */
     private final class Search {
         private final RepositoryState holder;
-        private final Pool pool;
+        private final ObjectLoader loader;
         private final StoredValue layer;
         private final boolean isShared;
         private final RefSet lowerRefs;
@@ -108,14 +117,14 @@ final class RefLayerRebuild {
             this.holder = holder;
             this.layer = layer;
             this.isShared = isShared;
-            pool = holder.getPool();
-            lowerRefs = RefSet.read(pool, lowerLayers);
+            loader = holder.getLoader();
+            lowerRefs = RefSet.read(loader, lowerLayers);
             startVersion = lowerLayers.isEmpty() ? Long.MIN_VALUE : getStartVersion(lowerLayers.getFirst());
             endVersion = getStartVersion(layer);
         }
 
         boolean tryRestore() {
-            indexRepair.accept(pool);
+            indexRepair.accept(loader);
             return tryRestoreFromLogs()
                     || getPublishedHistory()
                             .listCandidates(holder.getId(), isShared, CLOCK_OFFSETS_MILLIS)
@@ -229,7 +238,7 @@ final class RefLayerRebuild {
 
         private boolean tryWrite(SortedMap<String, ObjectId> changes) {
             readRecords(changes.values().stream());
-            return pool.getChunks().tryRestoreValue(layer, encodeLayer(changes));
+            return chunkStore.tryRestoreValue(layer, encodeLayer(changes));
         }
 
         private ByteString encodeLayer(Map<String, ObjectId> sortedChanges) {
@@ -245,9 +254,9 @@ final class RefLayerRebuild {
                     values.filter(id -> !records.containsKey(id)).distinct().toList();
             ids.forEach(id -> records.put(id, RefRecord.getDefaultInstance()));
             // A later layer can override a ref whose object is dead by now.
-            var objects = new HashMap<>(pool.getIndex().find(pool.getId(), ids, pool.getDead()::contains));
-            objects.putAll(pool.getIndex().find(pool.getId(), ids, pool::isLive));
-            objects.forEach((id, object) -> tryRead(() -> RefEntry.createRecord(id, object, pool))
+            var objects = new HashMap<>(loader.findNumbers(ids, loader.getDead()::contains));
+            objects.putAll(loader.findNumbers(ids, loader::isLive));
+            objects.forEach((id, object) -> tryRead(() -> RefEntry.createRecord(id, object, loader))
                     .ifPresent(record -> records.put(id, record)));
         }
 

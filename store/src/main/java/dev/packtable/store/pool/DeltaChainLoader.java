@@ -1,8 +1,10 @@
 package dev.packtable.store.pool;
 
 import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.runtime.Parallel;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectLocation;
 import dev.packtable.store.segment.Segment;
@@ -20,12 +22,14 @@ import java.util.Set;
  * Loads the chunks of several delta chains. Each round follows every chain as far as the caches allow, and then reads what
  * all of them lack at once, so the round trips are those of the longest chain. Not thread-safe.
  */
-final class DeltaChainPrefetch {
+final class DeltaChainLoader {
     private static final int MAX_READ_BYTES = 16 << 20;
     private static final int CACHE_BYTES_PER_READ_BYTE = 4;
 
-    private final Pool pool;
-    private final PoolObjects objects;
+    private final ObjectLoader loader;
+    private final SegmentMap segments;
+    private final ChunkStore chunks;
+    private final StoreRuntime runtime;
     private final IntSet visitedNumbers = new IntOpenHashSet();
     private final Set<ChunkAddress> requestedChunks = new HashSet<>();
     private final List<ChunkAddress> missingChunks = new ArrayList<>();
@@ -35,11 +39,20 @@ final class DeltaChainPrefetch {
     /** The chains are read on demand beyond this. */
     private long remainingBytes;
 
-    DeltaChainPrefetch(PoolObjects objects, List<Integer> numbersWithLocalIndex) {
-        this.objects = objects;
+    DeltaChainLoader(
+            ObjectLoader loader,
+            SegmentMap segments,
+            ChunkStore chunks,
+            StoreRuntime runtime,
+            long cacheBytes,
+            List<Integer> numbersWithLocalIndex) {
+        this.loader = loader;
+        this.segments = segments;
+        this.chunks = chunks;
+        this.runtime = runtime;
         this.numbersWithLocalIndex = new IntOpenHashSet(numbersWithLocalIndex);
-        pool = objects.pool();
-        remainingBytes = Math.min(MAX_READ_BYTES, pool.getCaches().heapBytes() / CACHE_BYTES_PER_READ_BYTE);
+
+        remainingBytes = Math.min(MAX_READ_BYTES, cacheBytes / CACHE_BYTES_PER_READ_BYTE);
     }
 
     void loadChains(List<Integer> numbers) {
@@ -47,13 +60,11 @@ final class DeltaChainPrefetch {
             pending = IntArrayList.toList(
                     pending.intStream().map(this::followChain).filter(number -> number != DeltaSource.NO_BASE));
             if (missingHeaders.isEmpty() || missingChunks.isEmpty()) {
-                pool.loadSegments(missingHeaders);
-                pool.getChunks().readAll(missingChunks);
+                loader.loadSegments(missingHeaders);
+                chunks.readAll(missingChunks);
             } else {
                 Parallel.runAll(
-                        pool.getRuntime(),
-                        () -> pool.loadSegments(missingHeaders),
-                        () -> pool.getChunks().readAll(missingChunks));
+                        runtime, () -> loader.loadSegments(missingHeaders), () -> chunks.readAll(missingChunks));
             }
             missingHeaders.clear();
             missingChunks.clear();
@@ -65,13 +76,13 @@ final class DeltaChainPrefetch {
         int number = firstNumber;
         while (number != DeltaSource.NO_BASE
                 && !visitedNumbers.contains(number)
-                && objects.findContent(number) == null) {
-            SegmentEntry entry = pool.getSegmentOrThrow(number);
-            if (!pool.isLoaded(entry)) {
+                && loader.findContent(number) == null) {
+            SegmentEntry entry = loader.getSegmentOrThrow(number);
+            if (!segments.isLoaded(entry)) {
                 missingHeaders.add(entry);
                 return number;
             }
-            Segment segment = pool.getSegment(entry);
+            Segment segment = loader.getSegment(entry);
             if (requestChunk(segment.getLocatorPage(number))) {
                 return number;
             }
@@ -83,14 +94,14 @@ final class DeltaChainPrefetch {
                 return number;
             }
             visitedNumbers.add(number);
-            number = new DataChunk(pool.getChunks().read(location.chunk().data())).findExternalBase(location.entry());
+            number = new DataChunk(chunks.read(location.chunk().data())).findExternalBase(location.entry());
         }
         return DeltaSource.NO_BASE;
     }
 
     /** Returns whether the caller must wait for the next read. A chunk is requested once, even if no cache admits it. */
     private boolean requestChunk(ChunkAddress address) {
-        if (pool.getChunks().isCached(address)) {
+        if (chunks.isCached(address)) {
             return false;
         }
         if (remainingBytes > 0 && requestedChunks.add(address)) {

@@ -1,4 +1,4 @@
-package dev.packtable.store.maintenance;
+package dev.packtable.store.recovery;
 
 import static dev.packtable.store.maintenance.LostData.tryRead;
 import static java.util.Objects.requireNonNull;
@@ -7,8 +7,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchSpace;
@@ -29,46 +28,47 @@ public final class RepairClosure {
     private RepairClosure() {}
 
     /** Returns the numbers of stored copies, live or dead, of all that {@code tipIds} reach, or nothing if one is lost. */
-    public static Optional<RoaringBitmap> findObjects(Pool pool, Collection<ObjectId> tipIds) {
-        return findObjects(pool, tipIds, new StoredIds());
+    public static Optional<RoaringBitmap> findObjects(ObjectLoader loader, Collection<ObjectId> tipIds) {
+        return findObjects(loader, tipIds, new StoredIds());
     }
 
-    static Optional<RoaringBitmap> findObjects(Pool pool, Collection<ObjectId> tipIds, StoredIds storedIds) {
-        return tryRead(() -> computeClosure(pool, tipIds, storedIds)).orElse(Optional.empty());
+    static Optional<RoaringBitmap> findObjects(ObjectLoader loader, Collection<ObjectId> tipIds, StoredIds storedIds) {
+        return tryRead(() -> computeClosure(loader, tipIds, storedIds)).orElse(Optional.empty());
     }
 
-    private static Optional<RoaringBitmap> computeClosure(Pool pool, Collection<ObjectId> tipIds, StoredIds storedIds) {
-        Map<ObjectId, List<NumberedObject>> copies = storedIds.findObjects(pool, tipIds);
+    private static Optional<RoaringBitmap> computeClosure(
+            ObjectLoader loader, Collection<ObjectId> tipIds, StoredIds storedIds) {
+        Map<ObjectId, List<NumberedObject>> copies = storedIds.findObjects(loader, tipIds);
         List<NumberedObject> graphTips = new ArrayList<>();
         List<ObjectId> rootIds = new ArrayList<>();
         for (ObjectId id : tipIds) {
             requireNonNull(copies.get(id)).stream()
                     .filter(copy -> copy.type() == OBJ_COMMIT || copy.type() == OBJ_TAG)
-                    .max(Comparator.comparing(copy -> pool.isLive(copy.number())))
+                    .max(Comparator.comparing(copy -> loader.isLive(copy.number())))
                     .ifPresentOrElse(graphTips::add, () -> rootIds.add(id));
         }
-        Graph graph = new Graph(pool);
+        Graph graph = new Graph(loader);
         RoaringBitmap closure = graph.computeReachable(graphTips);
         RoaringBitmap missing = RoaringBitmap.andNot(
-                closure, pool.listNumbers(pool.getManifest().getSegments()));
+                closure, loader.listNumbers(loader.getManifest().getSegments()));
         closure.andNot(missing);
         RoaringBitmap replaced = new RoaringBitmap();
-        graph.forEachNode(pool.filterGraphObjects(closure), node -> {
+        graph.forEachNode(loader.filterGraphObjects(closure), node -> {
             RoaringBitmap introduced = Codecs.decodeBitmap(node.getIntroduced());
             if (RoaringBitmap.intersects(introduced, missing)) {
                 replaced.or(introduced);
-                rootIds.add(readRootId(pool, node));
+                rootIds.add(readRootId(loader, node));
             }
         });
         // Any other missing number is that of a commit or tag.
         return replaced.contains(missing)
-                ? storedIds.findTreeClosure(pool, rootIds).map(trees -> RoaringBitmap.or(closure, trees))
+                ? storedIds.findTreeClosure(loader, rootIds).map(trees -> RoaringBitmap.or(closure, trees))
                 : Optional.empty();
     }
 
     /** Returns the tree of a commit, or the target of a tag. */
-    private static ObjectId readRootId(Pool pool, GraphNode node) {
-        byte[] content = ScratchSpace.toArray(new PoolObjects(pool).readContent(node.getNumber()));
+    private static ObjectId readRootId(ObjectLoader loader, GraphNode node) {
+        byte[] content = ScratchSpace.toArray(loader.readContent(node.getNumber()));
         return ObjectId.fromString(content, (node.getType() == OBJ_COMMIT ? "tree " : "object ").length());
     }
 }

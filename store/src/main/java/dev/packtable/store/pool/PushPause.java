@@ -1,11 +1,6 @@
-package dev.packtable.store.refs;
+package dev.packtable.store.pool;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.store.pool.LeaseRecords;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.PoolCells;
-import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.proto.LeaseRecord;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
@@ -24,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Delays the new pushes of a repository or pool, so that a write which conflicts with each can commit. It is advisory:
- * that write's conditions keep it correct. One instance serves the attempts of one write. Not thread-safe.
+ * that write's conditions keep it correct. One instance serves one {@link PoolTransaction}. Not thread-safe.
  */
 public final class PushPause implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PushPause.class);
@@ -43,16 +38,18 @@ public final class PushPause implements AutoCloseable {
     private @Nullable PauseCell cell;
 
     /** {@code cleanup} deletes the cells that other writers have abandoned. */
-    private record PauseCell(Pool pool, ByteString key, List<Mutation> cleanup) {}
+    private record PauseCell(StoreServices services, PoolSnapshot snapshot, ByteString key, List<Mutation> cleanup) {}
 
-    /** Returns whether {@code write} was applied. Repeated conflicts pause the pushes of {@code state} for the next attempt. */
-    public boolean tryCommit(PoolWrite write, RepositoryState state) {
-        return tryCommitOrPause(write, () -> createCell(state));
+    PushPause() {}
+
+    boolean tryCommitInMember(PoolWrite write, long member) {
+        return tryCommitOrPause(write, () -> createCell(write, member));
     }
 
-    /** Like {@link #tryCommit}, for a write that conflicts with the pushes of every member of {@code pool}. */
-    public boolean tryCommitInPool(PoolWrite write, Pool pool) {
-        return tryCommitOrPause(write, () -> new PauseCell(pool, PoolCell.LEASE.getKey(LEASE_KIND), List.of()));
+    boolean tryCommitInPool(PoolWrite write) {
+        return tryCommitOrPause(
+                write,
+                () -> new PauseCell(write.services, write.snapshot, PoolCell.LEASE.getKey(LEASE_KIND), List.of()));
     }
 
     /** Ends the pause of a write that has not committed. */
@@ -62,13 +59,13 @@ public final class PushPause implements AutoCloseable {
         cell = null;
         if (started != null) {
             try {
-                started.pool()
-                        .getMetadata()
-                        .write(started.pool().getId(), List.of(), List.of(Mutation.deleteKey(started.key())));
+                started.services()
+                        .metadata()
+                        .write(started.snapshot().id(), List.of(), List.of(Mutation.deleteKey(started.key())));
             } catch (UnavailableException | UnknownOutcomeException e) {
                 LOG.debug(
                         "cannot end a push pause in pool {}, which will expire",
-                        started.pool().getId(),
+                        started.snapshot().id(),
                         e);
             }
         }
@@ -89,15 +86,15 @@ public final class PushPause implements AutoCloseable {
     }
 
     /** Each writer has its own key, so that its commit ends no other writer's pause. */
-    private static PauseCell createCell(RepositoryState state) {
-        StoreRuntime runtime = state.getPool().getRuntime();
-        long member = state.getId().member();
+    private static PauseCell createCell(PoolWrite write, long member) {
+        StoreRuntime runtime = write.services.runtime();
         long nowMillis = runtime.getEpochMillis();
         KeyRange abandoned = new KeyRange(
                 PoolCell.LEASE.getKey(LEASE_KIND, member),
                 PoolCell.LEASE.getKey(LEASE_KIND, member, Math.max(0, nowMillis - MAX_CELL_AGE.toMillis())));
         return new PauseCell(
-                state.getPool(),
+                write.services,
+                write.snapshot,
                 PoolCell.LEASE.getKey(
                         LEASE_KIND, member, nowMillis, runtime.getRandom().nextLong()),
                 List.of(Mutation.deleteRange(abandoned)));
@@ -105,53 +102,48 @@ public final class PushPause implements AutoCloseable {
 
     /** Starts or extends the pause. It cannot require an unchanged repository record, which large pushes replace. */
     private void startPause(PauseCell next) {
-        Pool pool = next.pool();
+        PoolSnapshot snapshot = next.snapshot();
         // An extension keeps its key, so a write that fails leaves no second cell.
-        ByteString key = cell == null || !cell.pool().getId().equals(pool.getId()) ? next.key() : cell.key();
-        cell = new PauseCell(pool, key, List.of());
-        PoolWrite write = new PoolWrite(pool);
+        ByteString key = cell == null || !cell.snapshot().id().equals(snapshot.id()) ? next.key() : cell.key();
+        cell = new PauseCell(next.services(), snapshot, key, List.of());
+        PoolWrite write = new PoolWrite(next.services(), snapshot);
         next.cleanup().forEach(write::add);
         LeaseRecord lease = LeaseRecord.newBuilder()
-                .setExpiryEpochMillis(pool.getRuntime().getEpochMillis() + DURATION.toMillis())
-                .setMaxRank(pool.getManifest().getVersion())
+                .setExpiryEpochMillis(next.services().runtime().getEpochMillis() + DURATION.toMillis())
+                .setMaxRank(snapshot.manifest().getVersion())
                 .build();
         try {
             write.put(key, lease.toByteString()).tryCommit();
         } catch (UnknownOutcomeException e) {
-            throw new UnavailableException("cannot pause the pushes in pool " + pool.getId(), e);
+            throw new UnavailableException("cannot pause the pushes in pool " + snapshot.id(), e);
         }
     }
 
-    /** Returns the mutation that ends any pause of {@code state}. */
-    static Mutation createDeletion(RepositoryState state) {
-        return Mutation.deleteRange(
-                PoolCell.LEASE.getRange(LEASE_KIND, state.getId().member()));
+    /** Returns the mutation that ends any pause of {@code id}. */
+    public static Mutation createDeletion(MemberId id) {
+        return Mutation.deleteRange(PoolCell.LEASE.getRange(LEASE_KIND, id.member()));
     }
 
-    /** Waits for up to {@link #DURATION} if {@code state} was read during a pause. */
-    public static void awaitEnd(RepositoryState state) {
-        Pool pool = state.getPool();
-        long member = state.getId().member();
-        boolean isPaused = state.isPushPaused();
+    /** Waits for up to {@link #DURATION} until the pushes of {@code id}, which a read has found paused, may continue. */
+    public static void awaitEnd(PoolMetadata metadata, StoreRuntime runtime, MemberId id) {
+        boolean isPaused = true;
         for (long pollCount = DURATION.dividedBy(POLL_INTERVAL); isPaused && pollCount > 0; pollCount--) {
-            Tasks.sleep(pool.getRuntime(), POLL_INTERVAL);
+            Tasks.sleep(runtime, POLL_INTERVAL);
             isPaused = isActive(
-                    pool.getRuntime(),
-                    pool.getMetadata().read(pool.getId(), createQuery(member), createPoolQuery()),
-                    member);
+                    runtime, metadata.read(id.pool(), createQuery(id.member()), createPoolQuery()), id.member());
         }
     }
 
-    static RangeQuery createQuery(long member) {
+    public static RangeQuery createQuery(long member) {
         return PoolCell.LEASE.createQuery(LEASE_KIND, member);
     }
 
-    static RangeQuery createPoolQuery() {
+    public static RangeQuery createPoolQuery() {
         return RangeQuery.ofKey(PoolCell.LEASE.getKey(LEASE_KIND));
     }
 
     /** {@code cells} must have the results of {@link #createQuery} and {@link #createPoolQuery}. */
-    static boolean isActive(StoreRuntime runtime, PoolCells cells, long member) {
+    public static boolean isActive(StoreRuntime runtime, PoolCells cells, long member) {
         return Stream.of(cells.list(PoolCell.LEASE, LEASE_KIND, member), cells.list(PoolCell.LEASE, LEASE_KIND))
                 .anyMatch(leases ->
                         LeaseRecords.findActive(runtime, leases, DURATION).isPresent());

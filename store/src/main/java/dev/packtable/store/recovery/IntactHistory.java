@@ -1,4 +1,4 @@
-package dev.packtable.store.maintenance;
+package dev.packtable.store.recovery;
 
 import static dev.packtable.store.maintenance.LostData.tryRead;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
@@ -6,7 +6,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
 import java.util.List;
@@ -48,8 +48,8 @@ final class IntactHistory {
      * Returns the verified objects that a ref stops reaching when {@code replacement} takes the place of {@code former}. If
      * the former history cannot be computed, any object may be part of it.
      */
-    RoaringBitmap listDropped(Pool pool, RefEntry former, boolean isDangling, RefEntry replacement) {
-        Graph graph = new Graph(pool);
+    RoaringBitmap listDropped(ObjectLoader loader, RefEntry former, boolean isDangling, RefEntry replacement) {
+        Graph graph = new Graph(loader);
         RoaringBitmap dropped = tryRead(() -> graph.computeReachable(List.of(former.getTarget())))
                 .filter(_ -> !isDangling)
                 .map(reachable -> RoaringBitmap.and(reachable, verified))
@@ -60,9 +60,9 @@ final class IntactHistory {
         return dropped;
     }
 
-    boolean isIntact(Pool pool, NumberedObject object) {
+    boolean isIntact(ObjectLoader loader, NumberedObject object) {
         if (!intact.contains(object.number()) && !damaged.contains(object.number())) {
-            tryRead(() -> new Graph(pool).computeReachable(List.of(object)))
+            tryRead(() -> new Graph(loader).computeReachable(List.of(object)))
                     .filter(this::isVerified)
                     .ifPresentOrElse(reachable -> intact.or(reachable), () -> damaged.add(object.number()));
         }
@@ -73,16 +73,16 @@ final class IntactHistory {
      * Returns the first of {@code values} that is intact. If none is, returns an intact first-parent ancestor of the
      * first that has one.
      */
-    Optional<NumberedObject> findReplacement(Pool pool, List<ObjectId> values) {
-        Map<ObjectId, NumberedObject> objects = pool.getIndex().find(pool.getId(), values, pool::isLive);
+    Optional<NumberedObject> findReplacement(ObjectLoader loader, List<ObjectId> values) {
+        Map<ObjectId, NumberedObject> objects = loader.findNumbers(values, loader::isLive);
         List<NumberedObject> candidates =
                 values.stream().map(objects::get).filter(Objects::nonNull).toList();
         return candidates.stream()
-                .filter(candidate -> isIntact(pool, candidate))
+                .filter(candidate -> isIntact(loader, candidate))
                 .findFirst()
                 .or(() -> candidates.stream()
                         .filter(candidate -> candidate.type() == OBJ_COMMIT)
-                        .flatMap(commit -> findIntactAncestor(pool, commit).stream())
+                        .flatMap(commit -> findIntactAncestor(loader, commit).stream())
                         .findFirst());
     }
 
@@ -91,17 +91,17 @@ final class IntactHistory {
     }
 
     /** Bisects along the skip chain for the newest intact ancestor. A lost graph node ends the search early. */
-    private Optional<NumberedObject> findIntactAncestor(Pool pool, NumberedObject commit) {
-        List<NumberedObject> ancestors = tryRead(() -> new Graph(pool).getNode(commit.number())).stream()
+    private Optional<NumberedObject> findIntactAncestor(ObjectLoader loader, NumberedObject commit) {
+        List<NumberedObject> ancestors = tryRead(() -> new Graph(loader).getNode(commit.number())).stream()
                 .flatMap(node ->
                         Stream.concat(node.getParentsList().stream().limit(1), node.getSkipChainList().stream()))
                 .map(number -> new NumberedObject(number, OBJ_COMMIT))
                 .toList();
         List<NumberedObject> damagedAncestors = ancestors.stream()
-                .takeWhile(ancestor -> !isIntact(pool, ancestor))
+                .takeWhile(ancestor -> !isIntact(loader, ancestor))
                 .toList();
         Optional<NumberedObject> newerAncestor =
-                damagedAncestors.isEmpty() ? Optional.empty() : findIntactAncestor(pool, damagedAncestors.getLast());
+                damagedAncestors.isEmpty() ? Optional.empty() : findIntactAncestor(loader, damagedAncestors.getLast());
         return newerAncestor.or(
                 () -> ancestors.stream().skip(damagedAncestors.size()).findFirst());
     }

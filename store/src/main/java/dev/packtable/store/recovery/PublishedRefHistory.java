@@ -1,4 +1,4 @@
-package dev.packtable.store.maintenance;
+package dev.packtable.store.recovery;
 
 import static dev.packtable.store.maintenance.LostData.tryRead;
 
@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.packtable.store.Event;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RefLogEntry;
+import dev.packtable.store.maintenance.PoolMembers;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RefNames;

@@ -1,4 +1,4 @@
-package dev.packtable.store.maintenance;
+package dev.packtable.store.recovery;
 
 import static dev.packtable.store.maintenance.LostData.tryRead;
 import static java.util.Objects.requireNonNull;
@@ -7,15 +7,15 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.maintenance.IndexRebuild;
 import dev.packtable.store.pool.Manifest;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.PoolTransaction;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.refs.PushPause;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefRenumbering;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.runtime.Backoff;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.KeyRange;
 import java.util.ArrayList;
@@ -36,51 +36,51 @@ import org.roaringbitmap.RoaringBitmap;
  * again. This is the only way back from dead, and it can leave an object with two numbers: see {@link DuplicateNumbers}.
  */
 final class RefRepair {
+
+    private final StoreServices services;
     private final StoredIds storedIds = new StoredIds();
     private final Consumer<RepositoryName> repairListener;
 
-    RefRepair(Consumer<RepositoryName> repairListener) {
+    RefRepair(StoreServices services, Consumer<RepositoryName> repairListener) {
+        this.services = services;
         this.repairListener = repairListener;
     }
 
     /** Repairs what it can, and returns the resulting state of {@code member}. */
     RepositoryState repairMember(RepositoryState member) {
         RepositoryName name = member.getSettings().name();
-        RepositoryState state = member;
-        try (PushPause pause = new PushPause()) {
-            for (Backoff backoff = new Backoff(member.getPool().getRuntime(), "the repair of " + name);
-                    ;
-                    backoff.awaitRetry(), state = state.refresh()) {
-                RepositoryState base = state;
-                Optional<PoolWrite> treeRestoration =
-                        tryRead(() -> planTreeRestoration(base)).orElse(Optional.empty());
-                if (treeRestoration.isPresent()) {
-                    pause.tryCommitInPool(treeRestoration.get(), state.getPool());
-                    continue;
-                }
-                Optional<PoolWrite> write = tryRead(() -> planWrite(base)).orElse(Optional.empty());
-                if (write.isEmpty()) {
-                    return state;
-                }
-                // A write that restores dead objects conflicts with the pushes of every member.
-                if (pause.tryCommitInPool(write.get(), state.getPool())) {
-                    repairListener.accept(name);
-                    return state.refresh();
-                }
+        return PoolTransaction.call(services.runtime(), "the repair of " + name, transaction -> {
+            RepositoryState state = transaction.isRetry() ? member.refresh() : member;
+            Optional<PoolWrite> treeRestoration =
+                    tryRead(() -> planTreeRestoration(state)).orElse(Optional.empty());
+            if (treeRestoration.isPresent()) {
+                transaction.tryCommitPausingPool(treeRestoration.get());
+                return Optional.empty();
             }
-        }
+            Optional<PoolWrite> write = tryRead(() -> planWrite(state)).orElse(Optional.empty());
+            if (write.isEmpty()) {
+                return Optional.of(state);
+            }
+            // A write that restores dead objects conflicts with the pushes of every member.
+            if (!transaction.tryCommitPausingPool(write.get())) {
+                return Optional.empty();
+            }
+            repairListener.accept(name);
+            return Optional.of(state.refresh());
+        });
     }
 
     /** Returns the refs whose number does not resolve to their ID, sorted by name. */
     List<RefEntry> listDanglingRefs(RepositoryState member) {
-        return storedIds.listDanglingRefs(member.getPool(), member.getRefs());
+        return storedIds.listDanglingRefs(member.getLoader(), member.getRefs());
     }
 
     /** Returns whether no ref of {@code member} is dangling, and all that it reaches is live. */
     boolean isConsistent(RepositoryState member) {
         return tryRead(() -> listDanglingRefs(member).isEmpty()
                         && RoaringBitmap.andNot(
-                                        member.getReachable(), member.getPool().listLiveNumbers())
+                                        member.getReachable(),
+                                        member.getLoader().listLiveNumbers())
                                 .isEmpty())
                 .orElse(false);
     }
@@ -88,26 +88,23 @@ final class RefRepair {
     /** Returns whether the pool stores all that the refs of {@code member} reach, under any numbers. */
     boolean isHistoryStored(RepositoryState member) {
         return tryRead(() -> member.getRefs().listAll().map(RefEntry::getId).collect(Collectors.toSet()))
-                .flatMap(tipIds -> RepairClosure.findObjects(member.getPool(), tipIds, storedIds))
+                .flatMap(tipIds -> RepairClosure.findObjects(member.getLoader(), tipIds, storedIds))
                 .isPresent();
     }
 
     /** A tree has no graph node, and its walk finds only live objects. So those must be live before its ref is repaired. */
     private Optional<PoolWrite> planTreeRestoration(RepositoryState member) {
-        Pool pool = member.getPool();
+        ObjectLoader loader = member.getLoader();
         RoaringBitmap dead = new RoaringBitmap();
         listDanglingRefs(member).stream()
                 .filter(ref -> ref.getTarget().type() == OBJ_TREE)
-                .flatMap(ref ->
-                        tryRead(() -> storedIds.findTreeClosure(pool, List.of(ref.getId())))
-                                .orElse(Optional.empty())
-                                .stream())
-                .forEach(closure -> dead.or(RoaringBitmap.and(closure, pool.getDead())));
+                .flatMap(ref -> storedIds.findTreeClosure(loader, List.of(ref.getId())).stream())
+                .forEach(closure -> dead.or(RoaringBitmap.and(closure, loader.getDead())));
         if (dead.isEmpty()) {
             return Optional.empty();
         }
         PoolWrite write = member.startWrite();
-        restoreObjects(pool, dead, write);
+        restoreObjects(services, loader, dead, write);
         return Optional.of(write);
     }
 
@@ -115,17 +112,17 @@ final class RefRepair {
         if (isConsistent(member)) {
             return Optional.empty();
         }
-        Pool pool = member.getPool();
+        ObjectLoader loader = member.getLoader();
         List<RefEntry> danglingRefs = listDanglingRefs(member);
         Map<ObjectId, List<NumberedObject>> copies = storedIds.findObjects(
-                pool, danglingRefs.stream().map(RefEntry::getId).toList());
-        RoaringBitmap stored = pool.listNumbers(pool.getManifest().getSegments());
+                loader, danglingRefs.stream().map(RefEntry::getId).toList());
+        RoaringBitmap stored = loader.listNumbers(loader.getManifest().getSegments());
         RoaringBitmap reachable = new RoaringBitmap();
         List<RefEntry> updates = new ArrayList<>();
         for (RefEntry ref : danglingRefs) {
             requireNonNull(copies.get(ref.getId())).stream()
-                    .sorted(Comparator.comparing(copy -> !pool.isLive(copy.number())))
-                    .flatMap(copy -> tryRead(() -> readCandidate(pool, ref, copy)).stream())
+                    .sorted(Comparator.comparing(copy -> !loader.isLive(copy.number())))
+                    .flatMap(copy -> tryRead(() -> readCandidate(loader, ref, copy)).stream())
                     .filter(candidate ->
                             RoaringBitmap.andNot(candidate.reachable(), stored).isEmpty())
                     .findFirst()
@@ -134,35 +131,39 @@ final class RefRepair {
                         reachable.or(candidate.reachable());
                     });
         }
-        RefRenumbering renumbering = RefRenumbering.write(member, updates);
+        RefRenumbering renumbering = RefRenumbering.write(services, member, updates);
         if (renumbering.isEmpty()) {
             return Optional.empty();
         }
-        PoolWrite write = renumbering.startWrite().rescue(() -> reachable);
-        RoaringBitmap dead = RoaringBitmap.and(reachable, pool.getDead());
+        PoolWrite write = renumbering.startWrite().excludeFromGc(() -> reachable);
+        RoaringBitmap dead = RoaringBitmap.and(reachable, loader.getDead());
         if (!dead.isEmpty()) {
-            restoreObjects(pool, dead, write);
+            restoreObjects(services, loader, dead, write);
         }
         return Optional.of(write);
     }
 
-    private static Candidate readCandidate(Pool pool, RefEntry ref, NumberedObject target) {
+    private static Candidate readCandidate(ObjectLoader loader, RefEntry ref, NumberedObject target) {
         return new Candidate(
-                new RefEntry(ref.name(), RefEntry.createRecord(ref.getId(), target, pool)),
-                new Graph(pool).computeReachable(List.of(target)));
+                new RefEntry(ref.name(), RefEntry.createRecord(ref.getId(), target, loader)),
+                new Graph(loader).computeReachable(List.of(target)));
     }
 
     /** The write floor fences the compactions that would drop {@code dead}, and the pushes that would number it again. */
-    private static void restoreObjects(Pool pool, RoaringBitmap dead, PoolWrite write) {
+    private static void restoreObjects(
+            StoreServices services, ObjectLoader loader, RoaringBitmap dead, PoolWrite write) {
         // A sweep may have deleted the old index cells, or be about to.
-        pool.selectEntries(dead)
-                .forEach(selection -> IndexRebuild.writeCells(pool, new PoolObjects(pool).readInfos(selection)));
-        Manifest manifest = pool.getManifest();
+        loader.selectEntries(dead)
+                .forEach(selection -> IndexRebuild.writeCells(
+                        services.runtime(), services.index(), loader, loader.readInfos(selection)));
+        Manifest manifest = loader.getManifest();
         // A writer that started after any later write would be above the floor, and would still see the objects as
         // dead.
         write.requireNoneNewer(KeyRange.ALL)
-                .putEpoch(manifest.getEpoch().toBuilder()
-                        .setDead(pool.writeValue(Codecs.encodeBitmap(RoaringBitmap.andNot(pool.getDead(), dead))))
+                .putControl(manifest.getControl().toBuilder()
+                        .setDead(services.writeValue(
+                                loader.getSnapshot(),
+                                Codecs.encodeBitmap(RoaringBitmap.andNot(loader.getDead(), dead))))
                         .setWriteFloor(manifest.getVersion() + 1));
     }
 

@@ -1,4 +1,4 @@
-package dev.packtable.store.maintenance;
+package dev.packtable.store.recovery;
 
 import static dev.packtable.store.maintenance.LostData.tryRead;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
@@ -11,11 +11,12 @@ import dev.packtable.store.format.ContentReader;
 import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.IndexCell;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.maintenance.IndexRebuild;
+import dev.packtable.store.maintenance.LostData;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
-import dev.packtable.store.pool.PoolObjects;
-import dev.packtable.store.pool.Pools;
 import dev.packtable.store.pool.SegmentEntry;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RefLog;
@@ -50,7 +51,7 @@ final class Verifier {
     private static final int REPAIR_BATCH_SIZE = 16;
     private static final int MAX_REPORTED_ID_COUNT = 1000;
 
-    private final Pools pools;
+    private final StoreServices services;
     private final PoolId poolId;
     private final ProgressListener listener;
     private final LongAdder repairedCopyCount = new LongAdder();
@@ -65,24 +66,24 @@ final class Verifier {
     private final DuplicateNumbers duplicates = new DuplicateNumbers();
     private volatile boolean hasLostChunks;
 
-    /** {@code pools} must start with empty caches, since a cached copy would hide a lost chunk. */
-    Verifier(Pools pools, PoolId poolId, ProgressListener listener) {
-        this.pools = pools;
+    /** {@code services} must start with empty caches, since a cached copy would hide a lost chunk. */
+    Verifier(StoreServices services, PoolId poolId, ProgressListener listener) {
+        this.services = services;
         this.poolId = poolId;
         this.listener = listener;
     }
 
     /** Verifies what the members share: the segments and the bitmap of dead objects. */
     void verifyPool() {
-        Pool pool = pools.readOrThrow(poolId).pool();
-        repairValue(pool.getManifest().getEpoch().getDead());
-        verifyNewObjects(pool);
+        ObjectLoader loader = services.readPoolOrThrow(poolId).loader();
+        repairValue(loader.getManifest().getControl().getDead());
+        verifyNewObjects(loader);
     }
 
     /** Returns whether all refs of {@code member}, their history and its ref log can be read. */
     boolean verifyMember(RepositoryState member, List<RefEntry> danglingRefs) {
-        Pool pool = member.getPool();
-        verifyNewObjects(pool);
+        ObjectLoader loader = member.getLoader();
+        verifyNewObjects(loader);
         PoolCell.REPOSITORY
                 .listReferences(member.getRecord())
                 .filter(repairedSnapshots::add)
@@ -90,7 +91,7 @@ final class Verifier {
         Optional<RoaringBitmap> missing = tryRead(() -> {
             RoaringBitmap numbers = RoaringBitmap.andNot(member.getReachable(), verified);
             // Until its last dangling ref is gone, a bitmap keeps the wrong numbers of the repaired ones.
-            return danglingRefs.isEmpty() ? numbers : RoaringBitmap.and(numbers, pool.listLiveNumbers());
+            return danglingRefs.isEmpty() ? numbers : RoaringBitmap.and(numbers, loader.listLiveNumbers());
         });
         missing.ifPresent(numbers -> lost.or(numbers));
         danglingRefs.forEach(ref -> danglingIds.add(ref.getId()));
@@ -98,7 +99,7 @@ final class Verifier {
         boolean hasLostRefs = hasLostChunks
                 && PoolCell.REPOSITORY
                         .listReferences(member.getRecord())
-                        .anyMatch(value -> LostData.isLost(pool, value));
+                        .anyMatch(value -> LostData.isLost(loader, value));
         return repairRefLog(member)
                 && !hasLostRefs
                 && danglingRefs.isEmpty()
@@ -143,35 +144,35 @@ final class Verifier {
     }
 
     /** Verifies the objects that have become live since the last call that returned. */
-    void verifyNewObjects(Pool pool) {
+    void verifyNewObjects(ObjectLoader loader) {
         RoaringBitmap restored =
-                skippedDead.isEmpty() ? new RoaringBitmap() : RoaringBitmap.andNot(skippedDead, pool.getDead());
-        for (SegmentEntry entry : pool.getManifest().getSegments().reversed()) {
+                skippedDead.isEmpty() ? new RoaringBitmap() : RoaringBitmap.andNot(skippedDead, loader.getDead());
+        for (SegmentEntry entry : loader.getManifest().getSegments().reversed()) {
             if (!verifiedSegments.contains(entry)) {
-                tryRead(() -> pool.getSegment(entry)).ifPresent(segment -> verifySegment(pool, segment));
+                tryRead(() -> loader.getSegment(entry)).ifPresent(segment -> verifySegment(loader, segment));
                 verifiedSegments.add(entry);
             } else if (!restored.isEmpty()) {
-                tryRead(() -> pool.getSegment(entry))
+                tryRead(() -> loader.getSegment(entry))
                         .filter(segment -> RoaringBitmap.intersects(segment.getNumbers(), restored))
                         .ifPresent(segment ->
-                                verifyObjects(pool, segment, RoaringBitmap.and(segment.getNumbers(), restored)));
+                                verifyObjects(loader, segment, RoaringBitmap.and(segment.getNumbers(), restored)));
             }
         }
         skippedDead.andNot(restored);
     }
 
-    private void verifySegment(Pool pool, Segment segment) {
+    private void verifySegment(ObjectLoader loader, Segment segment) {
         repairChunks(segment.listAllKeys());
-        skippedDead.or(RoaringBitmap.and(segment.getNumbers(), pool.getDead()));
-        verifyObjects(pool, segment, RoaringBitmap.andNot(segment.getNumbers(), pool.getDead()));
+        skippedDead.or(RoaringBitmap.and(segment.getNumbers(), loader.getDead()));
+        verifyObjects(loader, segment, RoaringBitmap.andNot(segment.getNumbers(), loader.getDead()));
     }
 
-    private void verifyObjects(Pool pool, Segment segment, RoaringBitmap objects) {
+    private void verifyObjects(ObjectLoader loader, Segment segment, RoaringBitmap objects) {
         ProgressCounter progress = new ProgressCounter(listener, "Verifying objects", objects.getCardinality());
         List<ChunkSelection> selections = selectLocatable(segment, objects);
-        Parallel.forEachIndex(pool.getRuntime(), selections.size(), 1, () -> {
-            ContentReader reader = new PoolObjects(pool).createReader();
-            return i -> verifyChunk(pool, selections.get(i), reader, progress);
+        Parallel.forEachIndex(services.runtime(), selections.size(), 1, () -> {
+            ContentReader reader = loader.createReader();
+            return i -> verifyChunk(loader, selections.get(i), reader, progress);
         });
     }
 
@@ -188,24 +189,25 @@ final class Verifier {
         });
     }
 
-    private void verifyChunk(Pool pool, ChunkSelection selection, ContentReader reader, ProgressCounter progress) {
-        List<ObjectInfo> objects =
-                tryRead(() -> new PoolObjects(pool).readInfos(selection)).orElse(List.of());
+    private void verifyChunk(
+            ObjectLoader loader, ChunkSelection selection, ContentReader reader, ProgressCounter progress) {
+        List<ObjectInfo> objects = tryRead(() -> loader.readInfos(selection)).orElse(List.of());
         for (ObjectInfo object : objects) {
-            recordResult(object, tryRead(() -> isIntact(pool, object, reader)).orElse(false));
+            recordResult(object, tryRead(() -> isIntact(loader, object, reader)).orElse(false));
             progress.increment();
         }
-        repairIndexCells(pool, objects);
+        repairIndexCells(loader, objects);
     }
 
-    private static boolean isIntact(Pool pool, ObjectInfo object, ContentReader reader) {
+    private static boolean isIntact(ObjectLoader loader, ObjectInfo object, ContentReader reader) {
         boolean hasNode = object.type() == OBJ_COMMIT || object.type() == OBJ_TAG;
         return ObjectHasher.SHA_1
                         .computeId(object.type(), reader.read(object.number()))
                         .equals(object.id())
                 && (!hasNode
-                        || Codecs.decodeId(
-                                        new Graph(pool).getNode(object.number()).getId())
+                        || Codecs.decodeId(new Graph(loader)
+                                        .getNode(object.number())
+                                        .getId())
                                 .equals(object.id()));
     }
 
@@ -221,7 +223,7 @@ final class Verifier {
     private boolean repairRefLog(RepositoryState member) {
         List<StoredValue> values = RefLog.read(member).listStoredValues();
         values.forEach(this::repairValue);
-        return !hasLostChunks || values.stream().noneMatch(value -> LostData.isLost(member.getPool(), value));
+        return !hasLostChunks || values.stream().noneMatch(value -> LostData.isLost(member.getLoader(), value));
     }
 
     private void repairValue(StoredValue value) {
@@ -229,8 +231,8 @@ final class Verifier {
     }
 
     private void repairChunks(List<CellKey> keys) {
-        Parallel.forEachBatch(pools.getRuntime(), keys.size(), REPAIR_BATCH_SIZE, (start, end) -> {
-            RepairReport report = pools.getChunks().repair(keys.subList(start, end));
+        Parallel.forEachBatch(services.runtime(), keys.size(), REPAIR_BATCH_SIZE, (start, end) -> {
+            RepairReport report = services.chunks().repair(keys.subList(start, end));
             recordRepair(report);
             if (!report.lostKeys().isEmpty()) {
                 hasLostChunks = true;
@@ -239,20 +241,20 @@ final class Verifier {
     }
 
     /** The local index holds all that an index cell does, so a cell that every replica has lost is written again. */
-    private void repairIndexCells(Pool pool, List<ObjectInfo> objects) {
+    private void repairIndexCells(ObjectLoader loader, List<ObjectInfo> objects) {
         Set<ObjectInfo> unindexed = new HashSet<>(objects);
         List<CellKey> keys = new ArrayList<>();
-        readIndexCells(pool, objects, (object, cell) -> {
+        readIndexCells(loader, objects, (object, cell) -> {
             unindexed.remove(object);
             keys.add(cell.toKey(object.id()));
         });
         if (!unindexed.isEmpty()) {
-            IndexRebuild.writeCells(pool, List.copyOf(unindexed));
+            IndexRebuild.writeCells(services.runtime(), services.index(), loader, List.copyOf(unindexed));
             // Another worker may have written the cell of a second number since the first read.
-            readIndexCells(pool, List.copyOf(unindexed), (_, _) -> {});
+            readIndexCells(loader, List.copyOf(unindexed), (_, _) -> {});
         }
         repairedCopyCount.add(unindexed.size());
-        recordRepair(pool.getIndex().repair(keys));
+        recordRepair(services.index().repair(keys));
     }
 
     private void recordRepair(RepairReport report) {
@@ -261,13 +263,14 @@ final class Verifier {
     }
 
     /** Passes the cells that have an object's own number to {@code visitor}, and records its other live numbers. */
-    private void readIndexCells(Pool pool, List<ObjectInfo> objects, BiConsumer<ObjectInfo, IndexCell> visitor) {
-        pool.getIndex().readCells(poolId, objects.stream().map(ObjectInfo::id).toList(), (cell, i) -> {
+    private void readIndexCells(
+            ObjectLoader loader, List<ObjectInfo> objects, BiConsumer<ObjectInfo, IndexCell> visitor) {
+        services.index().readCells(poolId, objects.stream().map(ObjectInfo::id).toList(), (cell, i) -> {
             ObjectInfo object = objects.get(i);
             int number = cell.object().number();
             if (number == object.number()) {
                 visitor.accept(object, cell);
-            } else if (tryRead(() -> pool.isLive(number)).orElse(false)) {
+            } else if (tryRead(() -> loader.isLive(number)).orElse(false)) {
                 duplicates.addPair(object.number(), number);
             }
         });

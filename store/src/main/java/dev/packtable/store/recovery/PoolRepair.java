@@ -1,4 +1,4 @@
-package dev.packtable.store.maintenance;
+package dev.packtable.store.recovery;
 
 import static dev.packtable.store.maintenance.LostData.tryRead;
 
@@ -7,6 +7,8 @@ import dev.packtable.store.MaintenanceReport;
 import dev.packtable.store.MaintenanceTask;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.store.maintenance.PoolMaintenance;
+import dev.packtable.store.maintenance.PoolMembers;
 import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.refs.RefEntry;
 import dev.packtable.store.refs.RepositoryState;
@@ -28,14 +30,14 @@ final class PoolRepair {
     private static final Logger LOG = LoggerFactory.getLogger(PoolRepair.class);
 
     private final PoolMaintenance maintenance;
-    private final UncachedPools uncachedPools;
+    private final UncachedServices uncachedServices;
     private final PoolMembers members;
     private final Verifier verifier;
     private final BiConsumer<RepositoryState, ProgressListener> detacher;
     private final ProgressListener progress;
     private final Set<RepositoryName> repairedNames = new LinkedHashSet<>();
     private final List<RepositoryName> affectedNames = new ArrayList<>();
-    private final RefRepair refRepair = new RefRepair(repairedNames::add);
+    private final RefRepair refRepair;
 
     /** {@code detacher} moves a member into a pool of its own. After a recovery, the name in its record may not lead to it. */
     PoolRepair(
@@ -45,15 +47,16 @@ final class PoolRepair {
         this.maintenance = maintenance;
         this.detacher = detacher;
         this.progress = progress;
-        uncachedPools = UncachedPools.open(maintenance);
-        var pools = uncachedPools.pools();
-        members = new PoolMembers(pools, maintenance.poolId());
-        verifier = new Verifier(pools, maintenance.poolId(), progress);
+        uncachedServices = UncachedServices.open(maintenance);
+        var services = uncachedServices.services();
+        refRepair = new RefRepair(services, repairedNames::add);
+        members = new PoolMembers(services, maintenance.poolId());
+        verifier = new Verifier(services, maintenance.poolId(), progress);
     }
 
     /** Runs GC and compaction first, if requested. It skips them in a pool that stays inconsistent. */
     MaintenanceReport runTasks(boolean shouldCollect, boolean shouldCompact) {
-        try (uncachedPools) {
+        try (uncachedServices) {
             return runPass(shouldCollect, shouldCompact);
         }
     }

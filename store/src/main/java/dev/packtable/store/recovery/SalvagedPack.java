@@ -1,14 +1,14 @@
-package dev.packtable.store.maintenance;
+package dev.packtable.store.recovery;
 
 import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.format.Payload;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.PoolObjects;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.ScratchSpace;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.BufferedOutputStream;
@@ -23,7 +23,9 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Writes any readable objects of a pool as a self-contained pack, without using graph data. Not thread-safe. */
 final class SalvagedPack {
-    private final PoolObjects objects;
+
+    private final ScratchSpace scratch;
+    private final ObjectLoader loader;
     private final RoaringBitmap numbers;
 
     /** The further numbers of objects that have several. git 2.39 refuses a pack that has a delta base twice. */
@@ -32,8 +34,9 @@ final class SalvagedPack {
     /** The numbers under which such objects are written. Their deltas could form a cycle. */
     private final RoaringBitmap wholeNumbers = new RoaringBitmap();
 
-    SalvagedPack(Pool pool, RoaringBitmap numbers) {
-        objects = new PoolObjects(pool);
+    SalvagedPack(ScratchSpace scratch, ObjectLoader loader, RoaringBitmap numbers) {
+        this.scratch = scratch;
+        this.loader = loader;
         this.numbers = numbers;
     }
 
@@ -58,8 +61,8 @@ final class SalvagedPack {
     void writeTo(Path file) throws IOException {
         findDuplicates();
         writePack(file, numbers.getCardinality() - omittedNumbers.getCardinality(), output -> {
-            for (ChunkSelection selection : objects.pool().selectEntries(numbers)) {
-                for (ObjectInfo object : objects.readInfos(selection)) {
+            for (ChunkSelection selection : loader.selectEntries(numbers)) {
+                for (ObjectInfo object : loader.readInfos(selection)) {
                     if (!omittedNumbers.contains(object.number())) {
                         writeEntry(object, output);
                     }
@@ -70,14 +73,14 @@ final class SalvagedPack {
 
     private void findDuplicates() {
         Long2IntMap numbersByIdPrefix = new Long2IntOpenHashMap();
-        for (ChunkSelection selection : objects.pool().selectEntries(numbers)) {
-            for (ObjectInfo object : objects.readInfos(selection)) {
+        for (ChunkSelection selection : loader.selectEntries(numbers)) {
+            for (ObjectInfo object : loader.readInfos(selection)) {
                 long idPrefix =
                         Codecs.encodeId(object.id()).asReadOnlyByteBuffer().getLong();
                 numbersByIdPrefix.putIfAbsent(idPrefix, object.number());
                 int firstNumber = numbersByIdPrefix.get(idPrefix);
                 if (firstNumber != object.number()
-                        && objects.readInfo(firstNumber).id().equals(object.id())) {
+                        && loader.readInfo(firstNumber).id().equals(object.id())) {
                     omittedNumbers.add(object.number());
                     wholeNumbers.add(firstNumber);
                 }
@@ -86,16 +89,15 @@ final class SalvagedPack {
     }
 
     private void writeEntry(ObjectInfo object, OutputStream output) throws IOException {
-        DeltaSource.Entry stored = objects.getEntry(object.number());
+        DeltaSource.Entry stored = loader.getEntry(object.number());
         boolean isDelta = numbers.contains(stored.baseKey()) && !wholeNumbers.contains(object.number());
         Payload payload = isDelta || stored.baseKey() == DeltaSource.NO_BASE
                 ? stored.payload()
-                : Payload.deflate(
-                        objects.readContent(object.number()), objects.pool().getScratch());
+                : Payload.deflate(loader.readContent(object.number()), scratch);
         EntryHeader header = isDelta
                 ? EntryHeader.ofRefDelta(
                         payload.inflatedSize(),
-                        objects.readInfo(stored.baseKey()).id())
+                        loader.readInfo(stored.baseKey()).id())
                 : EntryHeader.ofWholeObject(object.type(), payload.inflatedSize());
         Channels.newChannel(output).write(header.encode());
         Channels.newChannel(output).write(payload.deflated().duplicate());

@@ -1,13 +1,14 @@
-package dev.packtable.store.maintenance;
+package dev.packtable.store.recovery;
 
 import dev.packtable.store.MemoryPool;
 import dev.packtable.store.MemoryUse;
-import dev.packtable.store.pool.Pool;
-import dev.packtable.store.pool.Pools;
+import dev.packtable.store.maintenance.PoolMaintenance;
+import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.StoreServices;
 import java.time.Duration;
 
 /** A reader that starts with empty caches, since a cached copy would hide a lost chunk, and the memory of those caches. */
-record UncachedPools(Pools pools, MemoryPool.Reservation reservation) implements AutoCloseable {
+record UncachedServices(StoreServices services, MemoryPool.Reservation reservation) implements AutoCloseable {
     private static final long MIN_CACHE_BYTES = 8 << 20;
     private static final int CACHE_BYTES_PER_STORED_BYTE = 4;
 
@@ -15,9 +16,10 @@ record UncachedPools(Pools pools, MemoryPool.Reservation reservation) implements
     private static final Duration TIMEOUT = Duration.ofHours(1);
 
     /** Waits for the memory. Two large pools can be verified at once, and more small ones. */
-    static UncachedPools open(PoolMaintenance maintenance) {
-        Pool pool = maintenance.pools().readOrThrow(maintenance.poolId()).pool();
-        long storedBytes = pool.getManifest().getSegments().stream()
+    static UncachedServices open(PoolMaintenance maintenance) {
+        ObjectLoader loader =
+                maintenance.services().readPoolOrThrow(maintenance.poolId()).loader();
+        long storedBytes = loader.getManifest().getSegments().stream()
                 .mapToLong(segment -> segment.record().getStoredBytes())
                 .sum();
         MemoryPool.Reservation reservation =
@@ -25,7 +27,7 @@ record UncachedPools(Pools pools, MemoryPool.Reservation reservation) implements
         long cacheBytes = Math.min(
                 Math.max(MIN_CACHE_BYTES, CACHE_BYTES_PER_STORED_BYTE * storedBytes), reservation.getLimitBytes() / 2);
         reservation.awaitSize(cacheBytes, TIMEOUT);
-        return new UncachedPools(maintenance.pools().withEmptyCaches(cacheBytes), reservation);
+        return new UncachedServices(maintenance.services().withEmptyCaches(cacheBytes), reservation);
     }
 
     @Override

@@ -1,4 +1,4 @@
-package dev.packtable.store.maintenance;
+package dev.packtable.store.recovery;
 
 import static dev.packtable.store.maintenance.LostData.isLost;
 
@@ -7,16 +7,19 @@ import dev.packtable.store.Event;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.SalvageListener;
 import dev.packtable.store.SalvagedRepository;
-import dev.packtable.store.pool.Pool;
+import dev.packtable.store.maintenance.PoolMaintenance;
+import dev.packtable.store.maintenance.PoolMembers;
+import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
+import dev.packtable.store.pool.PoolTransaction;
 import dev.packtable.store.pool.PoolWrite;
-import dev.packtable.store.pool.Pools;
 import dev.packtable.store.pool.SegmentEntry;
-import dev.packtable.store.proto.EpochRecord;
+import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.proto.SegmentRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.runtime.Backoff;
+import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.table.Condition;
 import dev.packtable.table.Mutation;
 import java.io.IOException;
@@ -47,8 +50,8 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class PoolSalvage {
     private final PoolMaintenance maintenance;
-    private final UncachedPools uncachedPools;
-    private final Pools pools;
+    private final UncachedServices uncachedServices;
+    private final StoreServices services;
     private final Verifier verifier;
     private final RefRepair refRepair;
     private final Supplier<Stream<Event>> eventReader;
@@ -65,15 +68,17 @@ final class PoolSalvage {
         this.maintenance = maintenance;
         this.eventReader = eventReader;
         this.listener = listener;
-        uncachedPools = UncachedPools.open(maintenance);
-        pools = uncachedPools.pools();
-        verifier = new Verifier(pools, maintenance.poolId(), progress);
-        refRepair = new RefRepair(name -> listener.onChange(
-                new SalvagedRepository(name, Set.of(SalvagedRepository.Loss.OBJECT_NUMBERS), List.of())));
+        uncachedServices = UncachedServices.open(maintenance);
+        services = uncachedServices.services();
+        verifier = new Verifier(services, maintenance.poolId(), progress);
+        refRepair = new RefRepair(
+                maintenance.services(),
+                name -> listener.onChange(
+                        new SalvagedRepository(name, Set.of(SalvagedRepository.Loss.OBJECT_NUMBERS), List.of())));
     }
 
     void salvage() {
-        try (uncachedPools) {
+        try (uncachedServices) {
             repairUntilIntact();
         }
     }
@@ -83,16 +88,17 @@ final class PoolSalvage {
         do {
             previousRepairCount = repairCount;
 
-            try (var _ =
-                    Lease.acquire(pools.getMetadata(), maintenance.runtime(), maintenance.poolId(), Lease.Kind.MAJOR)) {
+            try (var _ = maintenance.acquireMajorLease()) {
                 repairManifest();
-                PoolMembers members = new PoolMembers(pools, maintenance.poolId());
-                new RefLayerRebuild(members, eventReader, verifier::verifyNewObjects).restoreLayers();
+                PoolMembers members = new PoolMembers(services, maintenance.poolId());
+                new RefLayerRebuild(services.chunks(), members, eventReader, verifier::verifyNewObjects)
+                        .restoreLayers();
                 members.forEach(refRepair::repairMember);
                 IntactHistory history = new IntactHistory(verifier.getVerified());
                 repairMembers(history);
-                Pool pool = pools.readOrThrow(maintenance.poolId()).pool();
-                if (repairCount == previousRepairCount && (repairCount > 0 || !hasLostData(pool))) {
+                ObjectLoader loader =
+                        services.readPoolOrThrow(maintenance.poolId()).loader();
+                if (repairCount == previousRepairCount && (repairCount > 0 || !hasLostData(loader))) {
                     return;
                 }
                 saveObjects(history.listUnreferenced());
@@ -102,37 +108,35 @@ final class PoolSalvage {
     }
 
     /** Also holds after a salvage that was interrupted before its GC. */
-    private boolean hasLostData(Pool pool) {
+    private boolean hasLostData(ObjectLoader loader) {
         return verifier.hasLostChunks()
-                || pool.getManifest().getSegments().stream()
+                || loader.getManifest().getSegments().stream()
                         .anyMatch(segment -> segment.record().getHeader().getPartsCount() == 0);
     }
 
     /** Also fences the running pushes, which may rely on lost data. They check their objects again. */
     private void repairManifest() {
-        for (Backoff backoff = new Backoff(maintenance.runtime(), "the salvage"); ; backoff.awaitRetry()) {
-            Pool pool = pools.readOrThrow(maintenance.poolId()).pool();
-            EpochRecord.Builder epoch = pool.getManifest().getEpoch().toBuilder()
-                    .setWriteFloor(pool.getManifest().getVersion() + 1);
-            PoolWrite write = new PoolWrite(pool);
-            if (isLost(pool, epoch.getCondemned())) {
-                epoch.clearCondemned();
+        PoolTransaction.run(maintenance.runtime(), "the salvage", _ -> {
+            ObjectLoader loader = services.readPoolOrThrow(maintenance.poolId()).loader();
+            ControlRecord.Builder control = loader.getManifest().getControl().toBuilder()
+                    .setWriteFloor(loader.getManifest().getVersion() + 1);
+            PoolWrite write = new PoolWrite(services, loader.getSnapshot());
+            if (isLost(loader, control.getGcCandidates())) {
+                control.clearGcCandidates();
                 requestGarbageCollection(write);
             }
-            if (isLost(pool, epoch.getDead())) {
-                epoch.clearDead();
+            if (isLost(loader, control.getDead())) {
+                control.clearDead();
                 requestGarbageCollection(write);
             }
-            for (SegmentEntry segment : pool.getManifest().getSegments()) {
-                if (isLost(pool, segment.record().getHeader())) {
-                    replaceWithEmptySegment(pool, segment, write);
+            for (SegmentEntry segment : loader.getManifest().getSegments()) {
+                if (isLost(loader, segment.record().getHeader())) {
+                    replaceWithEmptySegment(services.runtime(), loader, segment, write);
                     requestGarbageCollection(write);
                 }
             }
-            if (write.putEpoch(epoch).tryCommit()) {
-                return;
-            }
-        }
+            return write.putControl(control).tryCommit();
+        });
     }
 
     private void requestGarbageCollection(PoolWrite write) {
@@ -141,29 +145,30 @@ final class PoolSalvage {
     }
 
     /** Front ends learn that a segment is gone only from the one that replaces its ranks. */
-    private static void replaceWithEmptySegment(Pool pool, SegmentEntry segment, PoolWrite write) {
+    private static void replaceWithEmptySegment(
+            StoreRuntime runtime, ObjectLoader loader, SegmentEntry segment, PoolWrite write) {
         SegmentRecord empty = SegmentRecord.newBuilder()
-                .setHeader(
-                        StoredValue.newBuilder().setWriteId(pool.createWriteId().toBytes()))
+                .setHeader(StoredValue.newBuilder()
+                        .setWriteId(loader.getSnapshot()
+                                .createWriteId(runtime.getRandom())
+                                .toBytes()))
                 .setMinRank(segment.getMinRank())
                 .setMaxRank(segment.getMaxRank())
                 .build();
         write.require(new Condition.VersionEquals(segment.key(), segment.version()))
                 .add(Mutation.deleteKey(segment.key()))
-                .put(
-                        PoolCell.COMPACTED_SEGMENT.getKey(
-                                pool.getRuntime().getRandom().nextLong()),
-                        empty.toByteString());
+                .put(PoolCell.COMPACTED_SEGMENT.getKey(runtime.getRandom().nextLong()), empty.toByteString());
     }
 
     /** Writes a pack of those of {@code candidates} that are live and in no earlier pack of this salvage. */
     private void saveObjects(RoaringBitmap candidates) {
-        Pool pool = pools.readOrThrow(maintenance.poolId()).pool();
+        ObjectLoader loader = services.readPoolOrThrow(maintenance.poolId()).loader();
         RoaringBitmap objects =
-                RoaringBitmap.and(RoaringBitmap.andNot(candidates, savedObjects), pool.listLiveNumbers());
+                RoaringBitmap.and(RoaringBitmap.andNot(candidates, savedObjects), loader.listLiveNumbers());
         try {
             if (!objects.isEmpty()) {
-                new SalvagedPack(pool, objects).writeTo(listener.createPackFile(objects.getCardinality()));
+                new SalvagedPack(services.scratch(), loader, objects)
+                        .writeTo(listener.createPackFile(objects.getCardinality()));
                 savedObjects.or(objects);
             }
         } catch (IOException e) {
@@ -173,7 +178,7 @@ final class PoolSalvage {
 
     /** The first pass only collects the dropped objects, so that all members share one pack. */
     private void repairMembers(IntactHistory history) {
-        PoolMembers members = new PoolMembers(pools, maintenance.poolId());
+        PoolMembers members = new PoolMembers(services, maintenance.poolId());
         RoaringBitmap allDropped = new RoaringBitmap();
         members.forEach(member -> repairMember(member, history, dropped -> {
             allDropped.or(dropped);
@@ -190,25 +195,31 @@ final class PoolSalvage {
 
     /** Stops at the first repair whose dropped objects fail {@code mayDrop}. */
     private void repairMember(RepositoryState member, IntactHistory history, Predicate<RoaringBitmap> mayDrop) {
-        Backoff backoff = new Backoff(
-                maintenance.runtime(), "the salvage of " + member.getSettings().name());
-        for (var state = Optional.of(member); state.isPresent(); state = RepositoryState.read(pools, member.getId())) {
-            Pool pool = state.get().getPool();
-            verifier.verifyNewObjects(pool);
-            Optional<MemberSalvage.Repair> repair = new MemberSalvage(
-                            state.get(),
-                            history,
-                            refRepair,
-                            value -> lostSnapshotValues.computeIfAbsent(value, _ -> isLost(pool, value)))
-                    .planRepair();
-            if (repair.isEmpty() || !mayDrop.test(repair.get().droppedObjects())) {
-                return;
-            }
-            if (repair.get().write().tryCommit()) {
-                repairCount++;
-                listener.onChange(repair.get().report());
-            }
-            backoff.awaitRetry();
-        }
+        PoolTransaction.run(
+                maintenance.runtime(), "the salvage of " + member.getSettings().name(), transaction -> {
+                    Optional<RepositoryState> state = transaction.isRetry()
+                            ? RepositoryState.read(services, member.getId())
+                            : Optional.of(member);
+                    if (state.isEmpty()) {
+                        return true;
+                    }
+                    ObjectLoader loader = state.get().getLoader();
+                    verifier.verifyNewObjects(loader);
+                    Optional<MemberSalvage.Repair> repair = new MemberSalvage(
+                                    services,
+                                    state.get(),
+                                    history,
+                                    refRepair,
+                                    value -> lostSnapshotValues.computeIfAbsent(value, _ -> isLost(loader, value)))
+                            .planRepair();
+                    if (repair.isEmpty() || !mayDrop.test(repair.get().droppedObjects())) {
+                        return true;
+                    }
+                    if (repair.get().write().tryCommit()) {
+                        repairCount++;
+                        listener.onChange(repair.get().report());
+                    }
+                    return false;
+                });
     }
 }

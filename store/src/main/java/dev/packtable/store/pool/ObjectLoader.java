@@ -1,0 +1,522 @@
+package dev.packtable.store.pool;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.store.GitObject;
+import dev.packtable.store.StaleSnapshotException;
+import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.chunk.PagedValue;
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.format.ContentReader;
+import dev.packtable.store.format.DeltaSource;
+import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.segment.ChunkSelection;
+import dev.packtable.store.segment.DataChunk;
+import dev.packtable.store.segment.GraphPage;
+import dev.packtable.store.segment.ObjectInfo;
+import dev.packtable.store.segment.ObjectLocation;
+import dev.packtable.store.segment.Segment;
+import dev.packtable.store.support.BitmapCacheKey;
+import dev.packtable.store.support.Codecs;
+import dev.packtable.store.support.SharedCache;
+import dev.packtable.table.DataLossException;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.lib.AbbreviatedObjectId;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Reads the objects of one {@link PoolSnapshot} through the store's caches. Thread-safe. It serves every member's objects:
+ * the caller decides what a repository may see.
+ *
+ * <p>A method that takes a collection costs the same round trips as for one element. So a caller collects all that it
+ * needs, and calls {@link #loadContents}, {@link #loadSegments} or {@link #forEachObject} before it reads single objects.
+ *
+ * <p>Contents and graph nodes depend only on object numbers, so their reads continue in a newer snapshot once maintenance has
+ * deleted the chunks of this one. Locations do not: see {@link #callRelocating}.
+ */
+public final class ObjectLoader implements DeltaSource {
+    /** The number of objects or chunks that a long scan loads at once. */
+    public static final int BATCH_SIZE = 32;
+
+    private static final int LOCATE_BATCH_SIZE = 256;
+    private static final int MAX_CACHED_CONTENT_BYTES = 128 << 10;
+    private static final int MAX_RECENT_HEADER_COUNT = 64;
+
+    private final StoreServices services;
+    private final PoolSnapshot snapshot;
+    private final SegmentMap segments;
+    private final boolean isSuccessor;
+    private volatile @Nullable RoaringBitmap dead;
+
+    /** The loader of the newest snapshot that {@link #callRelocating} has read. */
+    private volatile @Nullable ObjectLoader successor;
+
+    public ObjectLoader(StoreServices services, PoolSnapshot snapshot) {
+        this(services, snapshot, /* isSuccessor= */ false);
+    }
+
+    private ObjectLoader(StoreServices services, PoolSnapshot snapshot, boolean isSuccessor) {
+        this.services = services;
+        this.snapshot = snapshot;
+        this.isSuccessor = isSuccessor;
+        segments = new SegmentMap(snapshot, services.chunks(), services.caches().derived());
+    }
+
+    public PoolSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    public PoolId getPoolId() {
+        return snapshot.id();
+    }
+
+    public Manifest getManifest() {
+        return snapshot.manifest();
+    }
+
+    /** Returns a loader of the pool's current snapshot. Throws {@link StaleSnapshotException} if the pool was deleted. */
+    public ObjectLoader refresh() {
+        return services.readPoolOrThrow(getPoolId()).loader();
+    }
+
+    /** Like {@link #refresh}, but returns nothing if the pool was deleted. */
+    Optional<ObjectLoader> tryRefresh() {
+        return services.readPool(getPoolId()).map(PoolRead::loader);
+    }
+
+    /**
+     * Applies {@code reader} to this loader, or to a newer one once maintenance has deleted a chunk of this one. Its result
+     * must depend only on object numbers, which never change, and not on the segments that hold them.
+     */
+    public <T> T callRelocating(Function<ObjectLoader, T> reader) {
+        while (true) {
+            ObjectLoader newer = successor;
+            try {
+                return newer == null ? reader.apply(this) : newer.callAsSuccessor(reader);
+            } catch (StaleSnapshotException e) {
+                successor = requireNonNullElse(newer, this).findSuccessor().orElseThrow(() -> e);
+            }
+        }
+    }
+
+    /** Like {@link #callRelocating}, without a result. */
+    public void runRelocating(Consumer<ObjectLoader> reader) {
+        callRelocating(current -> {
+            reader.accept(current);
+            return current;
+        });
+    }
+
+    /** Returns a loader of the current snapshot if that has replaced a segment or the dead bitmap of this one. */
+    public Optional<ObjectLoader> findSuccessor() {
+        return Optional.of(refresh().snapshot)
+                .filter(current -> current.replacesDataOf(snapshot))
+                .map(current -> new ObjectLoader(services, current, /* isSuccessor= */ true));
+    }
+
+    /** Returns whether this is a result of {@link #findSuccessor}. */
+    public boolean isSuccessor() {
+        return isSuccessor;
+    }
+
+    /** Applies {@code reader}, whose object numbers are from an older snapshot, to this loader. */
+    public <T> T callAsSuccessor(Function<ObjectLoader, T> reader) {
+        try {
+            return reader.apply(this);
+        } catch (DanglingReferenceException e) {
+            throw new StaleSnapshotException("the request outlasted the grace period of history that was deleted", e);
+        }
+    }
+
+    /** Returns the objects that GC has removed. Some are still stored. The caller must not modify the bitmap. */
+    public RoaringBitmap getDead() {
+        RoaringBitmap result = dead;
+        if (result == null) {
+            result = readBitmap(getManifest().getControl().getDead());
+            dead = result;
+        }
+        return result;
+    }
+
+    /** Returns whether a segment holds {@code number}, even as a dead object. */
+    public boolean isStored(int number) {
+        return segments.findSegment(number) != null;
+    }
+
+    public boolean isLive(int number) {
+        return isStored(number) && !getDead().contains(number);
+    }
+
+    /** Throws {@link DanglingReferenceException} unless each of {@code numbers} is live. */
+    public void checkLive(RoaringBitmap numbers) {
+        segments.partition(numbers);
+        if (RoaringBitmap.intersects(numbers, getDead())) {
+            throw new DanglingReferenceException("GC has removed object number "
+                    + RoaringBitmap.and(numbers, getDead()).first() + " from pool " + getPoolId());
+        }
+    }
+
+    /** Returns the error for an object that is live in this manifest, but has no index cell. */
+    public RuntimeException createIndexMissError(ObjectId objectId) {
+        checkIndexCellsRetained(_ -> true);
+        return new DanglingReferenceException(
+                "the object index of pool " + getPoolId() + " lacks " + objectId.name() + "; run verify");
+    }
+
+    /**
+     * Throws {@link StaleSnapshotException} if the sweep may have deleted the index cell of a live object for which {@code
+     * isVisible} holds, because GC has since removed that object or the pool was deleted.
+     */
+    public void checkIndexCellsRetained(IntPredicate isVisible) {
+        if (RoaringBitmap.andNot(refresh().getDead(), getDead()).stream().anyMatch(isVisible)) {
+            throw new StaleSnapshotException("GC removed objects of the pool during the request");
+        }
+    }
+
+    /** Reads a stored bitmap, which the caller must not modify. */
+    public RoaringBitmap readBitmap(StoredValue value) {
+        return value.getPartsCount() == 0
+                ? new RoaringBitmap()
+                : services.caches()
+                        .derived()
+                        .get(
+                                new BitmapKey(value),
+                                () -> Codecs.decodeBitmap(services.chunks().readValue(value)));
+    }
+
+    public ObjectLocation locate(int number) {
+        return getSegment(getSegmentOrThrow(number)).locate(number);
+    }
+
+    /** Returns the entries of {@code numbers}, the oldest segment first, and in stored order within each. */
+    public List<ChunkSelection> selectEntries(RoaringBitmap numbers) {
+        return selectEntriesBySegment(numbers).values().stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    public SequencedMap<SegmentEntry, List<ChunkSelection>> selectEntriesBySegment(RoaringBitmap numbers) {
+        SequencedMap<SegmentEntry, List<ChunkSelection>> selections = new LinkedHashMap<>();
+        Map<SegmentEntry, RoaringBitmap> parts = segments.partitionAndLoad(numbers);
+        List<ChunkAddress> locatorPages = new ArrayList<>();
+        parts.forEach((entry, part) -> locatorPages.addAll(getSegment(entry).listPrefetchableLocatorPages(part)));
+        services.chunks().readAll(locatorPages);
+        parts.forEach((entry, part) -> selections.put(entry, getSegment(entry).selectEntries(part)));
+        return selections;
+    }
+
+    public RoaringBitmap filterByType(RoaringBitmap numbers, IntPredicate isSelected) {
+        RoaringBitmap selected = new RoaringBitmap();
+        segments.partitionAndLoad(numbers)
+                .forEach((entry, part) -> selected.or(getSegment(entry).filterByType(part, isSelected)));
+        return selected;
+    }
+
+    /** Returns the commits and tags among {@code numbers}, which are the objects that have graph nodes. */
+    public RoaringBitmap filterGraphObjects(RoaringBitmap numbers) {
+        return filterByType(numbers, type -> type == OBJ_COMMIT || type == OBJ_TAG);
+    }
+
+    /** Returns the numbers of all objects that {@code entries} store, dead ones included. */
+    public RoaringBitmap listNumbers(List<SegmentEntry> entries) {
+        RoaringBitmap numbers = new RoaringBitmap();
+        entries.forEach(entry -> numbers.or(segments.getNumbers(entry)));
+        return numbers;
+    }
+
+    public RoaringBitmap listLiveNumbers() {
+        return RoaringBitmap.andNot(listNumbers(getManifest().getSegments()), getDead());
+    }
+
+    /** Reads the headers of {@code entries} in one batch, so that {@link #getSegment} does not wait for each. */
+    public void loadSegments(Collection<SegmentEntry> entries) {
+        segments.loadSegments(entries);
+    }
+
+    /**
+     * Reads in one batch the headers of the newest pushes that {@code reachable} includes. A delta chain would otherwise
+     * find them one at a time.
+     */
+    public void loadRecentSegments(RoaringBitmap reachable) {
+        try {
+            loadSegments(getManifest().getSegments().reversed().stream()
+                    .limit(MAX_RECENT_HEADER_COUNT)
+                    .filter(entry -> reachable.contains(entry.record().getMaxNumber()) && !segments.isLoaded(entry))
+                    .toList());
+        } catch (DataLossException _) {
+            // The request may not need the lost header. If it does, its own read fails.
+        }
+    }
+
+    /** Returns whether the pool has segments, and this process holds the header of none. */
+    public boolean isCold() {
+        return !getManifest().getSegments().isEmpty()
+                && getManifest().getSegments().stream().noneMatch(segments::isLoaded);
+    }
+
+    public Segment getSegment(SegmentEntry entry) {
+        return segments.getSegment(entry);
+    }
+
+    public SegmentEntry getSegmentOrThrow(int number) {
+        return segments.getSegmentOrThrow(number);
+    }
+
+    /** Returns those of {@code ids} that have a number for which {@code isValid} holds. */
+    public Map<ObjectId, NumberedObject> findNumbers(Collection<ObjectId> ids, IntPredicate isValid) {
+        return services.index().find(getPoolId(), ids, isValid);
+    }
+
+    /** Like {@link #findNumbers}, for all IDs that start with {@code prefix}. */
+    public Map<ObjectId, NumberedObject> findNumbersByPrefix(AbbreviatedObjectId prefix, IntPredicate isValid) {
+        return services.index().findByPrefix(getPoolId(), prefix, isValid);
+    }
+
+    public boolean isNumberCached(ObjectId id) {
+        return services.index().isCached(getPoolId(), id);
+    }
+
+    /** Records a number that the caller has learned elsewhere, which saves a later lookup. */
+    public void cacheNumber(ObjectId id, NumberedObject object) {
+        services.index().addToCache(getPoolId(), id, object);
+    }
+
+    /**
+     * Caches the numbers of those of {@code ids} that share a chunk with one of {@code neighbors} and pass {@code isValid}, and
+     * returns the IDs that still need a lookup. The versions of a path mostly share a chunk, and so do the objects of a push.
+     */
+    public Set<ObjectId> cacheNumbersNear(Collection<ObjectId> ids, RoaringBitmap neighbors, IntPredicate isValid) {
+        Set<ObjectId> uncachedIds = new HashSet<>(ids);
+        uncachedIds.removeIf(this::isNumberCached);
+        if (!uncachedIds.isEmpty()) {
+            IntSet idPrefixes = IntOpenHashSet.toSet(uncachedIds.stream().mapToInt(ObjectInfo::getIdPrefix));
+            forEachLocalIndex(
+                    neighbors,
+                    (localIndex, _) -> ObjectInfo.findByIdPrefix(localIndex, idPrefixes)
+                            .filter(object -> isValid.test(object.number()) && uncachedIds.remove(object.id()))
+                            .forEach(object ->
+                                    cacheNumber(object.id(), new NumberedObject(object.number(), object.type()))));
+        }
+        return uncachedIds;
+    }
+
+    public ObjectInfo readInfo(int number) {
+        ObjectLocation location = locate(number);
+        return ObjectInfo.parse(readChunk(location.chunk().index()), location.entry());
+    }
+
+    public List<ObjectInfo> readInfos(ChunkSelection selection) {
+        byte[] localIndex = readChunk(selection.chunk().index());
+        return selection.entries().stream()
+                .mapToObj(entry -> ObjectInfo.parse(localIndex, entry))
+                .toList();
+    }
+
+    /** Returns the attributes of {@code numbers} by number. */
+    public Int2ObjectMap<ObjectInfo> readInfos(RoaringBitmap numbers) {
+        Int2ObjectMap<ObjectInfo> infos = new Int2ObjectOpenHashMap<>();
+        forEachLocalIndex(
+                numbers,
+                (localIndex, entries) -> entries.intStream()
+                        .mapToObj(entry -> ObjectInfo.parse(localIndex, entry))
+                        .forEach(info -> infos.put(info.number(), info)));
+        return infos;
+    }
+
+    /** Reads the graph nodes of commits and tags, in order. It caches only their pages. */
+    public List<GraphNode> readNodes(IntList numbers) {
+        return callRelocating(current -> current.readStoredNodes(numbers));
+    }
+
+    /** Reads one object through the shared cache. For many related objects, use {@link #createReader}. */
+    public ByteBuffer readContent(int number) {
+        ByteBuffer content = findContent(number);
+        if (content == null) {
+            content = callRelocating(current ->
+                    ContentReader.createSingleUse(current, services.scratch()).read(number));
+            if (content.remaining() <= MAX_CACHED_CONTENT_BYTES) {
+                services.caches().content().put(new ContentKey(getPoolId(), number), content);
+            }
+        }
+        return content;
+    }
+
+    /** Loads the chunks of {@code numbers} and of their delta bases, up to a size limit, with the round trips of the longest chain. */
+    public void loadContents(List<Integer> numbers) {
+        loadChains(numbers, List.of());
+    }
+
+    /** Like {@link #loadContents}, and also loads what {@link #readInfo} needs. */
+    public void loadObjects(List<Integer> numbers) {
+        loadChains(numbers, numbers);
+    }
+
+    /** Passes each of {@code numbers} to {@code visitor} in order, after a batch has loaded its content. */
+    public void forEachObject(List<Integer> numbers, IntConsumer visitor) {
+        numbers.stream().gather(Gatherers.windowFixed(BATCH_SIZE)).forEach(batch -> {
+            loadContents(batch);
+            batch.forEach(visitor::accept);
+        });
+    }
+
+    /** Returns {@code objects} in order. Reading one of them starts to load those that follow. */
+    public List<GitObject> openObjects(List<NumberedObject> objects) {
+        return new ObjectQueue(
+                        this,
+                        services.runtime(),
+                        services.scratch(),
+                        services.caches().heapBytes(),
+                        objects)
+                .listObjects();
+    }
+
+    public ContentReader createReader() {
+        return new ContentReader(this, services.scratch());
+    }
+
+    @Override
+    public Entry getEntry(int number) {
+        return readEntry(locate(number));
+    }
+
+    public Entry readEntry(ObjectLocation location) {
+        DataChunk chunk = new DataChunk(readChunk(location.chunk().data()));
+        return new Entry(
+                chunk.getBaseNumber(location.entry()),
+                location.chunk().readPayload(chunk, location.entry(), services.chunks(), services.scratch()));
+    }
+
+    @Override
+    public @Nullable ByteBuffer findContent(int number) {
+        return services.caches().content().getIfPresent(new ContentKey(getPoolId(), number));
+    }
+
+    public byte[] readChunk(ChunkAddress address) {
+        return services.chunks().read(address);
+    }
+
+    public List<byte[]> readChunks(List<ChunkAddress> addresses) {
+        return services.chunks().readAll(addresses);
+    }
+
+    /** Reads a value without caching it. */
+    public ByteString readValue(StoredValue value) {
+        return services.chunks().readValue(value);
+    }
+
+    /** Returns random access to {@code value}, whose chunks are read on demand if it is large. */
+    public PagedValue openValue(StoredValue value) {
+        return PagedValue.open(services.chunks(), value);
+    }
+
+    /** Returns a value that is derived from immutable data, and calls {@code computation} unless the process has it cached. */
+    public <V> V computeIfAbsent(SharedCache.Key<V> key, Supplier<V> computation) {
+        return services.caches().derived().get(key, computation);
+    }
+
+    /** Like {@link #computeIfAbsent}, with one call of {@code computation} for all missing keys. */
+    public <K extends SharedCache.Key<V>, V> List<V> computeAllIfAbsent(
+            List<K> keys, Function<List<K>, List<V>> computation) {
+        return services.caches().derived().getAll(keys, computation);
+    }
+
+    private void loadChains(List<Integer> numbers, List<Integer> numbersWithLocalIndex) {
+        runRelocating(current -> new DeltaChainLoader(
+                        current,
+                        current.segments,
+                        services.chunks(),
+                        services.runtime(),
+                        services.caches().heapBytes(),
+                        numbersWithLocalIndex)
+                .loadChains(numbers));
+    }
+
+    private List<GraphNode> readStoredNodes(IntList numbers) {
+        List<SegmentEntry> entries =
+                numbers.intStream().mapToObj(segments::getSegmentOrThrow).toList();
+        loadSegments(entries);
+        List<List<ChunkAddress>> pages = IntStream.range(0, numbers.size())
+                .mapToObj(i -> getSegment(entries.get(i)).getGraphPage(numbers.getInt(i)))
+                .toList();
+        List<byte[]> parts = readChunks(pages.stream().flatMap(List::stream).toList());
+        List<GraphNode> nodes = new ArrayList<>(numbers.size());
+        int start = 0;
+        for (int i = 0; i < numbers.size(); i++) {
+            int end = start + pages.get(i).size();
+            nodes.add(GraphPage.parseNode(parts.subList(start, end), numbers.getInt(i)));
+            start = end;
+        }
+        return nodes;
+    }
+
+    /** Passes each local index that lists one of {@code numbers} to {@code visitor}, with the entries of those. */
+    private void forEachLocalIndex(RoaringBitmap numbers, BiConsumer<byte[], IntList> visitor) {
+        Map<ChunkAddress, IntList> entriesByIndex = new LinkedHashMap<>();
+        numbers.stream()
+                .boxed()
+                .gather(Gatherers.windowFixed(LOCATE_BATCH_SIZE))
+                .flatMap(batch -> locateAll(batch).stream())
+                .forEach(location -> entriesByIndex
+                        .computeIfAbsent(location.chunk().index(), _ -> new IntArrayList())
+                        .add(location.entry()));
+        entriesByIndex.keySet().stream()
+                .gather(Gatherers.windowFixed(BATCH_SIZE))
+                .forEach(addresses -> {
+                    List<byte[]> localIndexes = readChunks(addresses);
+                    for (int i = 0; i < addresses.size(); i++) {
+                        visitor.accept(localIndexes.get(i), requireNonNull(entriesByIndex.get(addresses.get(i))));
+                    }
+                });
+    }
+
+    private List<ObjectLocation> locateAll(List<Integer> numbers) {
+        List<SegmentEntry> entries =
+                numbers.stream().map(segments::getSegmentOrThrow).toList();
+        loadSegments(entries);
+        readChunks(IntStream.range(0, numbers.size())
+                .mapToObj(i -> getSegment(entries.get(i)).getLocatorPage(numbers.get(i)))
+                .distinct()
+                .toList());
+        return numbers.stream().map(this::locate).toList();
+    }
+
+    private record BitmapKey(StoredValue value) implements BitmapCacheKey {}
+
+    private record ContentKey(PoolId pool, int number) implements SharedCache.Key<ByteBuffer> {
+        @Override
+        public int getSizeBytes(ByteBuffer value) {
+            return value.capacity();
+        }
+    }
+}

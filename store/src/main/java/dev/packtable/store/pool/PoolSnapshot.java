@@ -1,0 +1,37 @@
+package dev.packtable.store.pool;
+
+import dev.packtable.store.chunk.PoolId;
+import dev.packtable.store.chunk.WriteId;
+import dev.packtable.store.proto.ControlRecord;
+import dev.packtable.table.Mutation;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** A pool as of one linearizable read of its metadata. An {@link ObjectLoader} reads the objects that it lists. */
+public record PoolSnapshot(PoolId id, Manifest manifest) {
+    /** Returns the cells of a new, empty pool. */
+    public static List<Mutation> listInitialCells() {
+        ControlRecord control = ControlRecord.newBuilder()
+                .setFormatVersion(Manifest.FORMAT_VERSION)
+                .build();
+        return List.of(PoolCell.CONTROL.createPut(control), PoolCell.NEXT_NUMBER.createPut(0L));
+    }
+
+    /** Returns a new write, whose cells can be published until the write floor passes this manifest's version. */
+    public WriteId createWriteId(RandomGenerator random) {
+        return new WriteId(id, manifest.getVersion(), random.nextLong());
+    }
+
+    /** Returns whether GC had removed the same objects in {@code other}. */
+    boolean hasSameDead(PoolSnapshot other) {
+        return manifest.getControl()
+                .getDead()
+                .equals(other.manifest.getControl().getDead());
+    }
+
+    /** Returns whether this snapshot lacks a segment of {@code earlier}, or has another bitmap of dead objects. */
+    boolean replacesDataOf(PoolSnapshot earlier) {
+        return !Set.copyOf(manifest.getSegments()).containsAll(earlier.manifest.getSegments()) || !hasSameDead(earlier);
+    }
+}
