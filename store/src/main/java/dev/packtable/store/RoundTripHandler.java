@@ -19,9 +19,10 @@ record RoundTripHandler(Object table) implements InvocationHandler {
     @Override
     public @Nullable Object invoke(Object proxy, Method method, @Nullable Object @Nullable [] arguments)
             throws Throwable {
-        // The methods without parameters return state that the table client holds.
-        AtomicInteger count =
-                arguments != null && RequestTask.isBound() ? RequestTask.getCurrent().context.roundTripCount : null;
+        // isEnabled and the methods without parameters return state that the table client holds.
+        AtomicInteger count = arguments != null && !method.getName().equals("isEnabled") && RequestTask.isBound()
+                ? RequestTask.getCurrent().context.roundTripCount
+                : null;
         int countAtStart = count == null ? 0 : count.get();
         try {
             return method.invoke(table, arguments);

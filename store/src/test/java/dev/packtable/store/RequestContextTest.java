@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.support.ScratchSpace;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.memory.InMemoryContentTable;
@@ -147,6 +148,7 @@ class RequestContextTest {
 
         context.runRequest(() -> {
             counted.getClusterVersion();
+            counted.isEnabled(ClusterVersion.V4);
             counted.readCell(ByteString.copyFromUtf8("first"), overlapping);
             Parallel.runAll(StoreFixture.RUNTIME, read, read, read);
             counted.readCell(ByteString.copyFromUtf8("last"), overlapping);

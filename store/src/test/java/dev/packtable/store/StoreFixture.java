@@ -38,7 +38,7 @@ public final class StoreFixture {
     public static final RefResult UPDATED = new RefResult.Updated();
 
     /** A client answers these from its tablet map, without a request. */
-    static final Set<String> CACHED_TABLE_METHODS = Set.of("getClusterVersion", "getDeletionFence");
+    static final Set<String> CACHED_TABLE_METHODS = Set.of("getClusterVersion", "isEnabled", "getDeletionFence");
 
     public final InMemoryContentTable chunks = new InMemoryContentTable();
     public final InMemoryContentTable objectIndex = new InMemoryContentTable();

@@ -25,8 +25,6 @@ import org.roaringbitmap.RoaringBitmap;
 public final class GraphBuilder {
     private static final int NOT_FOUND = -1;
 
-    private final StoreServices services;
-
     private final GraphNodeList nodes;
     private final ScratchIntMap indexesByNumber;
     private final RoaringBitmap storedNumbers = new RoaringBitmap();
@@ -39,7 +37,7 @@ public final class GraphBuilder {
 
     /** Omits the spans that exceed a total of {@code maxSpanBytes} or a chunk, if the cluster version allows that. */
     public GraphBuilder(StoreServices services, ObjectLoader loader, int maxNodeCount, long maxSpanBytes) {
-        this.services = services;
+
         runtime = services.runtime();
         canOmitSpans = services.metadata().isEnabled(ClusterVersion.V3);
         remainingSpanBytes = canOmitSpans ? maxSpanBytes : Long.MAX_VALUE;

@@ -150,8 +150,8 @@ final class Sweeper {
         writes.removeAll(metadata.readReferencedWrites(poolId));
         writes.removeIf(writeId -> writeId.startVersion() >= floor);
         if (!writes.isEmpty()) {
-            loader.ifPresent(found ->
-                    new PoolMembers(services, poolId).forEach(new ConsistencyCheck(runtime, found)::checkMember));
+            loader.ifPresent(found -> new PoolMembers(services, poolId)
+                    .forEach(new ConsistencyCheck(services.runtime(), found)::checkMember));
             RoaringBitmap live = loader.map(ObjectLoader::listLiveNumbers).orElseGet(RoaringBitmap::new);
             garbageIndexCells.put(
                     poolId,
