@@ -33,8 +33,6 @@ import org.roaringbitmap.RoaringBitmap;
 /** Numbers the new objects that the accepted tips of a push reach, and computes their graph data. Not thread-safe. */
 final class NumberedHistory {
 
-    private final StoreServices services;
-
     private final RepositoryState state;
     private final SpooledPack pack;
     private final PushedHistory history;
@@ -73,7 +71,7 @@ final class NumberedHistory {
             PoolMatch match,
             PushedHistory history,
             List<ObjectId> tipIds) {
-        this.services = services;
+
         this.state = state;
         this.pack = pack;
         this.history = history;

@@ -41,8 +41,6 @@ public final class DeltaSearch {
     /** A delta on a base of this depth counts as twice its size. */
     private static final double DOUBLE_COST_DEPTH = 50;
 
-    private final ObjectIndex objectIndex;
-
     private final SegmentContent content;
     private final SpooledPack pack;
     private final Upstream upstream;
@@ -65,7 +63,7 @@ public final class DeltaSearch {
             Upstream upstream,
             RoaringBitmap olderObjects,
             BitSet foreignEntries) {
-        this.objectIndex = objectIndex;
+
         this.content = content;
         this.upstream = upstream;
         this.olderObjects = olderObjects;

@@ -39,7 +39,6 @@ public final class SegmentBuilder {
     private static final int REENCODE_BATCH_SIZE = 16;
     private static final int POSITION_BITS = 28;
 
-    private final ObjectLoader loader;
     private final SegmentContent content;
     private final SpooledPack pack;
     private final DeltaPlan deltas;
@@ -47,7 +46,7 @@ public final class SegmentBuilder {
     private long payloadBytes;
 
     private SegmentBuilder(ObjectLoader loader, SegmentWriter writer, SegmentContent content) {
-        this.loader = loader;
+
         this.content = content;
         pack = content.pack();
         deltas = new DeltaPlan(loader, content);

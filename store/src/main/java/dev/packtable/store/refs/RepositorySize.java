@@ -77,7 +77,6 @@ public record RepositorySize(StoreServices services, RepositoryState state) {
     }
 
     private long computeSize(long scope, RoaringBitmap objects) {
-        ObjectLoader loader = state.getLoader();
         CheckpointKey key = new CheckpointKey(state.getId(), scope);
         Checkpoint base = Optional.ofNullable(services.caches().derived().getIfPresent(key))
                 .filter(cached -> isUsable(cached, objects))

@@ -176,7 +176,6 @@ class OverlappingMaintenanceTest {
                 throw new UnavailableException("no quorum");
             }
         });
-        ObjectLoader loader = services.readPoolOrThrow(poolId).loader();
         StoreServices unavailablePools = StoreServices.create(
                 tables, services.runtime(), services.caches(), services.scratch(), services.hasher());
 

@@ -91,7 +91,7 @@ final class PoolChecker {
             checkControlChunks(loader);
             segments.forEach(
                     segment -> checkChunksExist(loader.getSegment(segment).listAllKeys()));
-            checkIndexed(loader, liveNumbers);
+            checkIndexed(liveNumbers);
         });
     }
 
@@ -198,7 +198,7 @@ final class PoolChecker {
         ObjectSet missing = ObjectSet.ofClosure(objects).subtract(liveObjects);
         checkInvariant(
                 missing.isEmpty(), "P2: live objects of pool %s refer to the missing objects %s", poolId, missing);
-        checkIndexed(loader, newNumbers);
+        checkIndexed(newNumbers);
         // A compaction can drop the delta base of an object in any other segment.
         checkContent(
                 loader,
@@ -254,7 +254,7 @@ final class PoolChecker {
         checkInvariant(actual.equals(expected), "P6: the bitmap of %s has %s, expected %s", subject, actual, expected);
     }
 
-    private void checkIndexed(ObjectLoader loader, RoaringBitmap numbers) {
+    private void checkIndexed(RoaringBitmap numbers) {
         RoaringBitmap unindexed = numbers.clone();
         services.index()
                 .readCells(
