@@ -4,6 +4,7 @@ import dev.packtable.cluster.client.AdminClient;
 import dev.packtable.cluster.client.ClusterConnection;
 import dev.packtable.cluster.client.ContentClient;
 import dev.packtable.cluster.client.MetadataClient;
+import dev.packtable.cluster.client.RemovalRisk;
 import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.proto.ClientRecord;
 import dev.packtable.cluster.rpc.EventLoops;

@@ -2,7 +2,6 @@ package dev.packtable.cluster.client;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.packtable.cluster.RemovalRisk;
 import dev.packtable.cluster.placement.ClusterReports;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;

@@ -1,6 +1,6 @@
 package dev.packtable.cluster.simulation;
 
-import dev.packtable.cluster.RemovalRisk;
+import dev.packtable.cluster.client.RemovalRisk;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.packtable.cluster.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.packtable.cluster.RemovalRisk;
+import dev.packtable.cluster.client.RemovalRisk;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.table.Cell;
 import dev.packtable.table.DataLossException;

@@ -1,6 +1,6 @@
 package dev.packtable.cluster.simulation;
 
-import dev.packtable.cluster.RemovalRisk;
+import dev.packtable.cluster.client.RemovalRisk;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.LogEntryRecord;
 import dev.packtable.table.Cell;

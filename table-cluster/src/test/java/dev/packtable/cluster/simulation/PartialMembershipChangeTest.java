@@ -6,8 +6,8 @@ import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.packtable.cluster.RemovalRisk;
 import dev.packtable.cluster.client.AdminClient;
+import dev.packtable.cluster.client.RemovalRisk;
 import dev.packtable.cluster.proto.RaftEnvelope;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.table.UnavailableException;

@@ -1,4 +1,4 @@
-package dev.packtable.cluster;
+package dev.packtable.cluster.client;
 
 /** What an operator can accept in the removal of a node. */
 public enum RemovalRisk {
