@@ -1,7 +1,5 @@
 package dev.packtable.bench.host;
 
-import static org.eclipse.jgit.lib.Constants.R_HEADS;
-
 import dev.packtable.bench.report.Report;
 import dev.packtable.bench.usage.ProcessUsage;
 import dev.packtable.testkit.client.Endpoint;
@@ -11,10 +9,9 @@ import dev.packtable.testkit.process.Directories;
 import dev.packtable.testkit.process.Parallel;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 
 /** A local packtable cluster as a system under test. */
-public record PacktableHost(LocalCluster cluster) implements GitHost {
+public record PacktableHost(LocalCluster cluster) implements RestGitHost {
     public static final int REPLICA_COUNT = 3;
     public static final String WRITTEN_BYTES_METRIC = "packtable_chunk_written_bytes_total";
 
@@ -37,22 +34,6 @@ public record PacktableHost(LocalCluster cluster) implements GitHost {
     }
 
     @Override
-    public void createRepository(String name, String defaultRefName) throws IOException {
-        getRestClient().createRepository(name);
-        getRestClient().updateRepository(name, Map.of("default_branch", defaultRefName.substring(R_HEADS.length())));
-    }
-
-    @Override
-    public void forkRepository(String parent, String name) throws IOException {
-        getRestClient().forkRepository(parent, name);
-    }
-
-    @Override
-    public void deleteRepository(String name) throws IOException {
-        getRestClient().deleteRepository(name);
-    }
-
-    @Override
     public GitHost getImportHost() {
         return cluster.getLargeFrontendCount() == 0 ? this : new LargeFrontends(this);
     }
@@ -63,10 +44,6 @@ public record PacktableHost(LocalCluster cluster) implements GitHost {
             peakBytes = Math.max(peakBytes, ProcessUsage.readPeakResidentBytes(node.pid()));
         }
         return (double) peakBytes / (1 << 20);
-    }
-
-    public RestClient getRestClient() {
-        return new RestClient(pickEndpoint());
     }
 
     /** Returns the sum of a metric over the front ends. */

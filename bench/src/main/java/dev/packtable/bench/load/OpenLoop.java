@@ -10,21 +10,19 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
 
 /** The hosting mix with open-loop arrivals: a slow server delays no arrival, and latency runs from the schedule. */
 public final class OpenLoop {
     public static final int CLONES_PER_BURST = 12;
 
-    /** A quarter of the full clones arrive in bursts, and every run has at least one burst. */
+    /** A quarter of the full clones arrive in bursts, and every run of 12 units has at least one burst. */
     public static final int CLONES_PER_BURST_INTERVAL = 4 * CLONES_PER_BURST;
 
     /** A push builds its pack this long before its arrival. */
-    private static final Duration PREPARATION_TIME = Duration.ofMillis(20);
+    public static final Duration PREPARATION_TIME = Duration.ofMillis(20);
 
-    record Arrival(long offsetNanos, RequestKind kind) {}
+    public record Arrival(long offsetNanos, RequestKind kind) {}
 
     private OpenLoop() {}
 
@@ -33,27 +31,25 @@ public final class OpenLoop {
         int unitCount = Math.max(CLONES_PER_BURST, (int) Math.ceil(unitsPerSecond * duration.toMillis() / 1e3));
         List<Arrival> arrivals =
                 scheduleArrivals(unitCount, (long) (unitCount / unitsPerSecond * 1e9), new SplittableRandom());
+        Measurement.Load load = measurement -> {
+            long originNanos = System.nanoTime() + PREPARATION_TIME.toNanos();
+            try (RequestThreads threads = new RequestThreads()) {
+                for (Arrival arrival : arrivals) {
+                    long startNanos = originNanos + arrival.offsetNanos();
+                    Timing.sleepUntil(startNanos - PREPARATION_TIME.toNanos());
+                    threads.startRequest(
+                            arrival.kind(), () -> sendRequest(measurement, target, arrival.kind(), startNanos));
+                }
+            }
+        };
         return new MixResult(
-                target.getName(), unitsPerSecond, unitCount, Measurement.measureLoad(target.server(), measurement -> {
-                    // Virtual threads are not preempted, so one that hashes a large pack would delay the small
-                    // requests.
-                    try (ExecutorService cloneThreads = Executors.newCachedThreadPool();
-                            ExecutorService virtualThreads = Executors.newVirtualThreadPerTaskExecutor()) {
-                        long originNanos = System.nanoTime();
-                        for (Arrival arrival : arrivals) {
-                            Timing.sleepUntil(originNanos + arrival.offsetNanos());
-                            long startNanos = originNanos + arrival.offsetNanos() + PREPARATION_TIME.toNanos();
-                            (arrival.kind().isClone() ? cloneThreads : virtualThreads)
-                                    .execute(() -> sendRequest(measurement, target, arrival.kind(), startNanos));
-                        }
-                    }
-                }));
+                target.getName(), unitsPerSecond, unitCount, Measurement.measureLoad(target.server(), load));
     }
 
     /** Uniformly random times for a fixed count are a Poisson process, given that count. */
-    static List<Arrival> scheduleArrivals(int unitCount, long durationNanos, RandomGenerator random) {
+    public static List<Arrival> scheduleArrivals(int unitCount, long durationNanos, RandomGenerator random) {
         List<Arrival> arrivals = new ArrayList<>();
-        int burstCount = Math.max(1, unitCount / CLONES_PER_BURST_INTERVAL);
+        int burstCount = unitCount < CLONES_PER_BURST ? 0 : Math.max(1, unitCount / CLONES_PER_BURST_INTERVAL);
         for (int burst = 0; burst < burstCount; burst++) {
             arrivals.addAll(Collections.nCopies(
                     CLONES_PER_BURST,

@@ -5,7 +5,7 @@ import picocli.CommandLine.Option;
 
 /** The limits within which a rate of the hosting mix counts as sustained. */
 public final class ServiceLimits {
-    static final double MAX_REFUSED_FRACTION = 0.001;
+    public static final double MAX_REFUSED_FRACTION = 0.001;
 
     @Option(names = "--poll-limit", paramLabel = "MS", description = "The limit on the p99 of a ref poll.")
     private double pollMillis = 100;
@@ -26,9 +26,9 @@ public final class ServiceLimits {
             names = "--clone-rate-limit",
             paramLabel = "MB_PER_S",
             description = "The lowest allowed rate of any full clone.")
-    double minCloneMegabytesPerSecond = 100;
+    public double minCloneMegabytesPerSecond = 100;
 
-    double getLimitMillis(RequestKind kind) {
+    public double getLimitMillis(RequestKind kind) {
         return kind.isClone() ? firstByteMillis : kind == RequestKind.POLL ? pollMillis : fetchMillis;
     }
 }

@@ -10,7 +10,7 @@ import dev.packtable.bench.load.Target;
 import dev.packtable.bench.report.Goal;
 import dev.packtable.bench.report.Report;
 import dev.packtable.bench.testbed.Testbed;
-import dev.packtable.bench.usage.CompilerUsage;
+import dev.packtable.bench.usage.ThreadUsage;
 import dev.packtable.bench.workload.HostedRepository;
 import dev.packtable.bench.workload.RequestKind;
 import dev.packtable.testkit.process.Parallel;
@@ -128,9 +128,10 @@ record CloneScenarios(Testbed testbed) {
     private void cloneConcurrently(String label, Goal goal, Target target, List<HostedRepository> forks)
             throws IOException {
         List<Long> pids = target.server().getProcessIds();
-        CompilerUsage compilerUsage = CompilerUsage.readUsage(pids);
+        ThreadUsage threadUsage = ThreadUsage.readUsage(pids);
         Measurement measurement = ClosedLoop.sendToEach(target, RequestKind.CLONE, forks, forks.size());
-        double compilerSeconds = CompilerUsage.readUsage(pids).getSecondsSince(compilerUsage);
+        double compilerSeconds =
+                ThreadUsage.readUsage(pids).getSecondsSince(threadUsage).compiler();
         Report.Section section = testbed.getReport().getSection(label, target.getName());
         section.addValue("time to last byte, ms", goal, measurement.getSeconds() * 1e3);
         section.addValue("CPU per clone, ms", goal, measurement.getCpuMillisPerRequest());

@@ -51,7 +51,7 @@ final class DuplicateScenario {
 
     DuplicateScenario(Testbed testbed) throws IOException {
         this.testbed = testbed;
-        history = testbed.getHistories().loadBigHistory();
+        history = testbed.loadBigHistory();
         gitDirectory = Files.createTempDirectory(testbed.getScratchDirectory(), "duplicates");
         git = testbed.getSettings().getStockGit().withArguments("-C", gitDirectory);
         git.run("clone", "--quiet", "--bare", "--shared", history.gitDirectory(), ".");

@@ -34,7 +34,7 @@ record ImportScenarios(Testbed testbed) {
     private static final int FORK_COUNT = 200;
 
     void measureImport() throws IOException {
-        BaseHistory history = testbed.getHistories().loadBigHistory();
+        BaseHistory history = testbed.loadBigHistory();
         testbed.runAlternately(testbed.getHosts(), host -> {
             Report.Section section = testbed.getReport().getSection("import", host.getName());
             Pool pool = Pool.createModel(Testbed.createOwnerName("import"), history, 0, 0);

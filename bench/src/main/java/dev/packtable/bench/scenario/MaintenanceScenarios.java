@@ -61,10 +61,7 @@ record MaintenanceScenarios(Testbed testbed) {
         Settings settings = testbed.getSettings();
         Report.Section section = testbed.getReport().getSubjectSection("GC");
         Pool pool = Pool.createModel(
-                Testbed.createOwnerName("gc"),
-                testbed.getHistories().loadBigHistory(),
-                settings.forkCount,
-                settings.seed);
+                Testbed.createOwnerName("gc"), testbed.loadBigHistory(), settings.forkCount, settings.seed);
         pool.createRepositories(host, settings.forkCommitCount);
         List<HostedRepository> survivors = IntStream.range(0, pool.members().size())
                 .filter(i -> i % 2 == 1)

@@ -68,7 +68,7 @@ record MixScenarios(Testbed testbed) {
         List<Target> targets = testbed.loadWarmTargets();
         runDegraded(() -> {
             for (double rate : getFixedRates()) {
-                testbed.runAlternately(targets, target -> measureFixedRate("mix", target, rate, 0));
+                testbed.runAlternately(targets, target -> measureFixedRate(target, rate));
             }
         });
     }
@@ -117,21 +117,17 @@ record MixScenarios(Testbed testbed) {
         }
     }
 
-    List<Double> getFixedRates() {
+    private List<Double> getFixedRates() {
         return testbed.getSettings().rates.isEmpty() ? DEFAULT_FIXED_RATES : testbed.getSettings().rates;
     }
 
-    void measureFixedRate(String label, Target target, double rate, int minUnitCount) throws IOException {
-        MixResult result = offerMix(target, rate, minUnitCount);
-        String prefix = label + " at " + Report.formatNumber(rate) + "/s";
+    private void measureFixedRate(Target target, double rate) throws IOException {
+        MixResult result = offerMix(target, rate, 0);
+        String prefix = "mix at " + Report.formatNumber(rate) + "/s";
         reportRun(prefix, result);
         if (target.getName().equals(Report.SUBJECT)) {
             LocalCluster cluster = testbed.getPacktable().cluster();
-            reportBalance(
-                    prefix + ", front ends",
-                    cluster.getFrontends()
-                            .subList(0, target.server().getEndpoints().size()),
-                    result);
+            reportBalance(prefix + ", front ends", cluster.getFrontends(), result);
             reportBalance(prefix + ", storage nodes", cluster.getStorageNodes(), result);
         }
     }

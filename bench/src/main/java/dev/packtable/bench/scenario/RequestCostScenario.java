@@ -12,12 +12,13 @@ import dev.packtable.bench.report.Goal;
 import dev.packtable.bench.report.Report;
 import dev.packtable.bench.testbed.Settings;
 import dev.packtable.bench.testbed.Testbed;
-import dev.packtable.bench.usage.CompilerUsage;
+import dev.packtable.bench.usage.ThreadUsage;
 import dev.packtable.bench.workload.HostedRepository;
 import dev.packtable.bench.workload.Pool;
 import dev.packtable.bench.workload.Population;
 import dev.packtable.bench.workload.RequestKind;
 import dev.packtable.testkit.cluster.LocalCluster;
+import dev.packtable.testkit.process.Parallel;
 import dev.packtable.testkit.process.Progress;
 import dev.packtable.testkit.process.Timing;
 import java.io.IOException;
@@ -99,7 +100,7 @@ record RequestCostScenario(Testbed testbed) {
         }
     }
 
-    static double measureIdleCores(GitServer server) throws IOException {
+    private static double measureIdleCores(GitServer server) throws IOException {
         Measurement idle = Measurement.measureLoad(server, _ -> Timing.sleep(IDLE_DURATION));
         return idle.getServerCpuSeconds() / idle.getSeconds();
     }
@@ -108,13 +109,13 @@ record RequestCostScenario(Testbed testbed) {
         Progress.log("creating a pool of %,d forks", forkCount);
         Settings settings = testbed.getSettings();
         GitHost importHost = testbed.getPacktable().getImportHost();
-        Pool pool = Pool.createModel(
-                Testbed.createOwnerName("cost"), testbed.getHistories().loadBigHistory(), forkCount, settings.seed);
+        Pool pool =
+                Pool.createModel(Testbed.createOwnerName("cost"), testbed.loadBigHistory(), forkCount, settings.seed);
         pool.createRepositories(importHost, settings.forkCommitCount);
         List<HostedRepository> activeForks = IntStream.rangeClosed(1, activeCount)
                 .mapToObj(index -> pool.members().get(forkCount / activeCount * index))
                 .toList();
-        ScaleScenarios.pushActiveCommits(importHost, activeForks);
+        Parallel.forEach(activeForks, fork -> fork.pushRecentHistory(importHost));
         return new SampledPool(forkCount, new Target(importHost, new Population(List.of(pool))), activeForks);
     }
 
@@ -122,9 +123,10 @@ record RequestCostScenario(Testbed testbed) {
         List<LocalCluster.Node> frontends = testbed.getPacktable().cluster().getFrontends();
         Map<String, Double> before = LocalCluster.sumMetrics(frontends);
         List<Long> pids = testbed.getPacktable().getProcessIds();
-        CompilerUsage compilerUsage = CompilerUsage.readUsage(pids);
+        ThreadUsage threadUsage = ThreadUsage.readUsage(pids);
         Measurement measurement = pool.sendRequests(kind, testbed.getSettings().getRunDuration());
-        double compilerSeconds = CompilerUsage.readUsage(pids).getSecondsSince(compilerUsage);
+        double compilerSeconds =
+                ThreadUsage.readUsage(pids).getSecondsSince(threadUsage).compiler();
         double storageSeconds =
                 StorageLoad.summarizeCpuSeconds(testbed, measurement).getSum();
         Map<String, Double> after = LocalCluster.sumMetrics(frontends);

@@ -26,8 +26,6 @@ record RequestScenarios(Testbed testbed) {
     /** Few enough that no request waits for a core on 16 server cores. */
     static final int CLIENT_COUNT = 8;
 
-    private static final int PUSH_RATE_CLIENT_COUNT = 256;
-
     void measureSmallRequests() throws IOException {
         for (RequestKind kind : List.of(RequestKind.POLL, RequestKind.FETCH, RequestKind.PUSH)) {
             testbed.runAlternately(
@@ -68,27 +66,6 @@ record RequestScenarios(Testbed testbed) {
                                 millis);
                     });
         }
-    }
-
-    void measurePushRate() throws IOException {
-        List<Target> targets = testbed.loadTargetPerHost();
-        testbed.runOnAllCpus(() -> testbed.runAlternately(targets, this::saturateWithPushes));
-    }
-
-    private void saturateWithPushes(Target target) throws IOException {
-        Measurement measurement = ClosedLoop.sendForDuration(
-                target,
-                List.of(RequestKind.PUSH),
-                ClosedLoop.pickUniformly(target.population().getBigPool().members()),
-                PUSH_RATE_CLIENT_COUNT,
-                testbed.getSettings().getRunDuration());
-        Report.Section section = testbed.getReport().getSection("small pushes into one pool", target.getName());
-        section.addValue("per second", Goal.atLeast(2000), measurement.getSuccessCount() / measurement.getSeconds());
-        section.addValue("p99, ms", measurement.getStatistics(RequestKind.PUSH).getLatencyMillis(99));
-        section.addValue("CPU, ms", measurement.getCpuMillisPerRequest());
-        section.addValue("cores used by the clients", measurement.getClientCpuSeconds() / measurement.getSeconds());
-        section.addValue("failed", (double) measurement.getFailureCount());
-        measurement.getErrorExamples().forEach(testbed.getReport()::addNote);
     }
 
     /** Every call with the same {@code count} picks the same ranks. */

@@ -23,7 +23,6 @@ public enum Scenario {
     MIX,
     LONG_MIX,
     FAULTS,
-    PUSH_RATE,
     SAMPLE_PACKS,
     COLD_CLONES,
     CLONE_STORM,
@@ -32,8 +31,6 @@ public enum Scenario {
     FIXED_RATES,
     OVERLOAD,
     GC,
-    SCALE,
-    STEADY_MIX,
     REQUEST_COST,
     CONCURRENT_DUPLICATES;
 
@@ -57,7 +54,6 @@ public enum Scenario {
             case MIX -> new MixScenarios(testbed).measureSustainedRates();
             case LONG_MIX -> new MixScenarios(testbed).confirmSustainedRate();
             case FAULTS -> new FaultScenarios(testbed).measureFaults();
-            case PUSH_RATE -> new RequestScenarios(testbed).measurePushRate();
             case SAMPLE_PACKS -> new StockClientScenarios(testbed).verifySamplePacks();
             case COLD_CLONES -> new CloneScenarios(testbed).measureColdClones();
             case CLONE_STORM -> new CloneStormScenario(testbed).measureCloneStorm();
@@ -66,8 +62,6 @@ public enum Scenario {
             case FIXED_RATES -> new MixScenarios(testbed).measureFixedRates();
             case OVERLOAD -> new FaultScenarios(testbed).measureOverload();
             case GC -> testbed.runWithImportHeap(new MaintenanceScenarios(testbed)::measureGarbageCollection);
-            case SCALE -> new ScaleScenarios(testbed).measureAtScale();
-            case STEADY_MIX -> new ScaleScenarios(testbed).offerSteadyMix();
             case REQUEST_COST -> testbed.runWithImportHeap(new RequestCostScenario(testbed)::measureRequestCosts);
             case CONCURRENT_DUPLICATES ->
                 testbed.runWithImportHeap(new DuplicateScenario(testbed)::measureConcurrentPushes);

@@ -30,7 +30,7 @@ record StockClientScenarios(Testbed testbed) {
     /** Pushes through one front end, forks, pushes again, and clones through another with a storage node killed. */
     void verifyRoundTrip() throws IOException {
         PacktableHost host = testbed.getPacktable();
-        BaseHistory history = testbed.getHistories().loadBigHistory();
+        BaseHistory history = testbed.loadBigHistory();
         Endpoint writer = host.getEndpoints().getFirst();
         String owner = Testbed.createOwnerName("round-trip");
         Path source = cloneRepository(history.gitDirectory().toString());

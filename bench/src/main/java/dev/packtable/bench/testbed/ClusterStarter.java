@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Starts packtable with the memory and the network of the {@link Settings}, and stops it on close. */
-final class ClusterStarter implements Closeable {
+public final class ClusterStarter implements Closeable {
     /** The share of a machine that {@code bin/packtable frontend} gives to the heap. */
     private static final int HEAP_PERCENT = 30;
 
@@ -31,9 +31,12 @@ final class ClusterStarter implements Closeable {
     }
 
     int getDefaultHeapMebibytes() {
-        return Objects.requireNonNullElse(
-                settings.frontendHeapMebibytes,
-                Math.max(MIN_HEAP_MEBIBYTES, settings.frontendMebibytes * HEAP_PERCENT / 100));
+        return Objects.requireNonNullElse(settings.frontendHeapMebibytes, getHeapMebibytes(settings.frontendMebibytes));
+    }
+
+    /** Returns the heap of a front end on a machine with {@code memoryMebibytes}. */
+    public static int getHeapMebibytes(int memoryMebibytes) {
+        return Math.max(MIN_HEAP_MEBIBYTES, memoryMebibytes * HEAP_PERCENT / 100);
     }
 
     void startCluster() throws IOException {

@@ -87,12 +87,6 @@ public final class Settings {
     public int forkCommitCount = 50;
 
     @Option(
-            names = "--medium-pools",
-            paramLabel = "N",
-            description = "More fork networks, each with a tenth of --objects.")
-    int mediumPoolCount = 0;
-
-    @Option(
             names = "--small-repositories",
             paramLabel = "N",
             description = "Unrelated repositories of 500 to 5,000 objects.")
@@ -256,13 +250,12 @@ public final class Settings {
 
     /** Describes everything that the stored repositories depend on. */
     String describeDataset() {
-        return "dataset version 1: %s, seed %d, %d forks of %d commits, %d medium pools, %d small repositories, %d ageing pushes"
+        return "dataset version 1: %s, seed %d, %d forks of %d commits, %d small repositories, %d ageing pushes"
                 .formatted(
                         source != null ? source.getFileName() : objectCount + " objects",
                         seed,
                         forkCount,
                         forkCommitCount,
-                        mediumPoolCount,
                         smallRepositoryCount,
                         ageingPushCount);
     }

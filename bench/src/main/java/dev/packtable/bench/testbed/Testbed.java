@@ -13,6 +13,8 @@ import dev.packtable.bench.report.Report;
 import dev.packtable.bench.testbed.Settings.SystemName;
 import dev.packtable.bench.usage.CpuAffinity;
 import dev.packtable.bench.usage.ProcessUsage;
+import dev.packtable.bench.workload.BaseHistory;
+import dev.packtable.bench.workload.Pool;
 import dev.packtable.bench.workload.Population;
 import dev.packtable.bench.workload.RequestKind;
 import dev.packtable.testkit.cluster.LocalCluster;
@@ -62,7 +64,7 @@ public final class Testbed implements Closeable {
     public Testbed(Settings settings, Report report) throws IOException {
         this.settings = settings;
         this.report = report;
-        histories = new BaseHistories(settings);
+        histories = new BaseHistories(settings.resolvePath("sources"), settings.getStockGit());
         scratchDirectory = Files.createTempDirectory(Files.createDirectories(settings.resolvePath("")), "scratch");
         resources.push(() -> Directories.deleteRecursively(scratchDirectory));
     }
@@ -82,7 +84,7 @@ public final class Testbed implements Closeable {
                                 settings.serverCpus,
                                 settings.clientCpus,
                                 settings.useTls ? "; TLS" : ""));
-        histories.loadBigHistory();
+        loadBigHistory();
         pinProcesses(settings.serverCpus, settings.clientCpus);
         if (settings.systems.contains(SystemName.PACKTABLE)) {
             hosts.add(startPacktable());
@@ -102,6 +104,12 @@ public final class Testbed implements Closeable {
 
     public BaseHistories getHistories() {
         return histories;
+    }
+
+    public BaseHistory loadBigHistory() throws IOException {
+        return settings.source == null
+                ? histories.loadGeneratedHistory(settings.objectCount, settings.seed)
+                : histories.loadCopiedHistory(settings.source);
     }
 
     public Path getScratchDirectory() {
@@ -125,7 +133,7 @@ public final class Testbed implements Closeable {
         if (targets.isEmpty()) {
             Map<GitHost, Population> populations = new LinkedHashMap<>();
             for (GitHost host : hosts) {
-                populations.put(host, histories.createPopulation());
+                populations.put(host, createPopulation());
             }
             runOnAllCpus(() -> Parallel.forEach(
                     hosts,
@@ -204,8 +212,7 @@ public final class Testbed implements Closeable {
 
     /** Runs {@code task} with front ends that can import the big history, and restarts the cluster twice if it must. */
     public void runWithImportHeap(Parallel.Task task) throws IOException {
-        int heapMebibytes =
-                Math.toIntExact((histories.loadBigHistory().readObjectCount() * IMPORT_HEAP_BYTES_PER_OBJECT) >> 20);
+        int heapMebibytes = Math.toIntExact((loadBigHistory().readObjectCount() * IMPORT_HEAP_BYTES_PER_OBJECT) >> 20);
         if (starter == null
                 || hasImportHeap
                 || heapMebibytes <= starter.getDefaultHeapMebibytes()
@@ -262,6 +269,18 @@ public final class Testbed implements Closeable {
                 Progress.log("cannot stop a server: %s", e);
             }
         }
+    }
+
+    /** Returns a model of every repository before its first push. */
+    private Population createPopulation() throws IOException {
+        Pool[] pools = new Pool[1 + settings.smallRepositoryCount];
+        Parallel.forEachIndex(Runtime.getRuntime().availableProcessors(), pools.length, index -> {
+            long seed = settings.seed * 100_000 + index;
+            pools[index] = index == 0
+                    ? Pool.createModel("big", loadBigHistory(), settings.forkCount, settings.seed)
+                    : Pool.createModel("small-" + index, histories.loadSmallHistory(seed), 0, seed);
+        });
+        return new Population(List.of(pools));
     }
 
     private void pinProcesses(String serverCpus, String clientCpus) throws IOException {

@@ -18,12 +18,12 @@ import java.util.Set;
 
 /** Reads the CPU time and memory of processes from {@code /proc}. */
 public final class ProcessUsage {
-    private static final double TICKS_PER_SECOND = 100;
+    static final double TICKS_PER_SECOND = 100;
 
     /** Indexes into {@code /proc/PID/stat}, counted from the field after the command name. */
     private static final int PARENT_FIELD = 1;
 
-    private static final int FIRST_TIME_FIELD = 11;
+    static final int FIRST_TIME_FIELD = 11;
     private static final int TIME_FIELD_COUNT = 4;
 
     private static final Duration IDLE_INTERVAL = Duration.ofMillis(500);
@@ -88,11 +88,6 @@ public final class ProcessUsage {
         return readField(pid, "status", "VmHWM:") << 10;
     }
 
-    /** Returns the resident set size, with each shared page divided among the processes that map it. */
-    public static long readProportionalBytes(long pid) throws IOException {
-        return readField(pid, "smaps_rollup", "Pss:") << 10;
-    }
-
     private static long readField(long pid, String fileName, String fieldName) throws IOException {
         return Files.readAllLines(Path.of("/proc/" + pid, fileName)).stream()
                 .filter(line -> line.startsWith(fieldName))
@@ -110,14 +105,18 @@ public final class ProcessUsage {
         return entries;
     }
 
+    static String[] readStatFields(Path processDirectory) throws IOException {
+        String stat = Files.readString(processDirectory.resolve("stat"), ISO_8859_1);
+        return stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+    }
+
     private static Optional<Entry> readEntry(Path directory) {
-        String stat;
+        String[] fields;
         try {
-            stat = Files.readString(directory.resolve("stat"), ISO_8859_1);
+            fields = readStatFields(directory);
         } catch (IOException e) {
             return Optional.empty(); // The process exited after it was listed.
         }
-        String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
         long ticks = Arrays.stream(fields, FIRST_TIME_FIELD, FIRST_TIME_FIELD + TIME_FIELD_COUNT)
                 .mapToLong(Long::parseLong)
                 .sum();

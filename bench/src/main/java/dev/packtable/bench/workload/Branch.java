@@ -12,6 +12,11 @@ import dev.packtable.testkit.client.WrongAnswerException;
 import dev.packtable.testkit.pack.PackEntry;
 import dev.packtable.testkit.pack.PackOutput;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,7 +27,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +42,24 @@ final class Branch {
     private static final int MIN_OBJECTS_PER_PUSH = 5;
     private static final int MAX_OBJECTS_PER_PUSH = 50;
     private static final int MAX_REPLAYED_COMMITS = 1_000_000;
+    private static final int MEAN_ENTRY_HEADER_BYTES = 10;
 
     /**
      * The branch after {@code index} commits.
      *
      * @param added the objects that it reaches beyond the base history
      * @param snapshotChange its commit, trees and blobs, minus those of the base history's tip
+     * @param replacedIndexes for each object that the commit replaced, the index of the revision that added it
      */
-    record Revision(int index, ObjectId id, ObjectSet added, ObjectSet addedBlobs, ObjectSet snapshotChange) {}
+    record Revision(
+            int index,
+            ObjectId id,
+            ObjectSet added,
+            ObjectSet addedBlobs,
+            ObjectSet snapshotChange,
+            IntList replacedIndexes) {}
+
+    private record Acknowledgement(Revision revision, long epochMillis) {}
 
     private record ThinEntry(PackEntry entry, ObjectId baseId) {}
 
@@ -52,6 +70,12 @@ final class Branch {
     private final long seed;
     private final WorkTree workTree;
     private final List<Revision> revisions = Collections.synchronizedList(new ArrayList<>());
+    private final Object2IntMap<ObjectId> snapshotIndexesById = new Object2IntOpenHashMap<>(0);
+
+    /** The first element is the revision at which this process took over the branch. */
+    private final List<Acknowledgement> acknowledgements = new ArrayList<>();
+
+    private final AtomicInteger confirmedIndex = new AtomicInteger();
     private volatile Revision acknowledged;
 
     /** The pack from {@link #acknowledged} to the last revision. It is sent again until it is known to be applied. */
@@ -62,8 +86,9 @@ final class Branch {
         this.refName = refName;
         this.seed = HashCommon.murmurHash3(seed);
         workTree = new WorkTree(base.snapshot(), new SplittableRandom(this.seed));
-        acknowledged = new Revision(0, base.getTip(), ObjectSet.EMPTY, ObjectSet.EMPTY, ObjectSet.EMPTY);
+        acknowledged = new Revision(0, base.getTip(), ObjectSet.EMPTY, ObjectSet.EMPTY, ObjectSet.EMPTY, IntList.of());
         revisions.add(acknowledged);
+        acknowledgements.add(new Acknowledgement(acknowledged, 0));
     }
 
     Revision getAcknowledged() {
@@ -95,6 +120,102 @@ final class Branch {
             appendCommit(null);
         }
         acknowledged = getLastRevision();
+        acknowledgements.set(0, new Acknowledgement(acknowledged, 0));
+    }
+
+    /** Generates the next {@code commitCount} commits, which another process will push. */
+    void predictCommits(int commitCount) {
+        for (int i = 0; i < commitCount; i++) {
+            appendCommit(null);
+        }
+    }
+
+    /** Makes any later advertisement of a revision before {@code advertised} a wrong answer. */
+    void confirmRevision(Revision advertised) {
+        if (advertised.index() > confirmedIndex.get()) {
+            confirmedIndex.accumulateAndGet(advertised.index(), Math::max);
+        }
+    }
+
+    /** Returns the newest revision that was acknowledged or confirmed. */
+    Revision getNewestKnown() {
+        return getRevision(Math.max(confirmedIndex.get(), acknowledged.index()));
+    }
+
+    /** Plans the fetch of {@code tip} by a client that is {@code commitsBehind}, or has only the base history. */
+    FetchPlan planIncrementalFetch(Revision tip, int commitsBehind) {
+        Revision have = getRevision(Math.max(0, tip.index() - commitsBehind));
+        return new FetchPlan(
+                List.of(tip.id()),
+                listHaves(have),
+                List.of("include-tag"),
+                tip.added().minus(have.added()));
+    }
+
+    FetchPlan planDepthOneClone(Revision tip) {
+        return new FetchPlan(
+                List.of(tip.id()),
+                List.of(),
+                FetchPlan.DEPTH_ONE_OPTIONS,
+                base.awaitExpectedObjects().depthOne().plus(tip.snapshotChange()));
+    }
+
+    /** Returns the haves of the first round of negotiation, for a client whose newest commit is {@code have}. */
+    private List<ObjectId> listHaves(Revision have) {
+        Stream<ObjectId> ownCommits = IntStream.iterate(have.index(), i -> i > 0, i -> i - 1)
+                .mapToObj(i -> getRevision(i).id());
+        return Stream.concat(ownCommits, base.recentCommits().stream())
+                .limit(BaseHistory.HAVE_COUNT)
+                .toList();
+    }
+
+    /** Plans the depth-1 fetch of {@code tip} into a depth-1 clone. The expected set has only its count. */
+    FetchPlan planShallowUpdate(Revision tip, int commitsBehind) {
+        Revision have = getRevision(Math.max(0, tip.index() - commitsBehind));
+        // Each object of the old snapshot that a later commit replaced has exactly one successor in the new snapshot.
+        int objectCount = 0;
+        for (int index = have.index() + 1; index <= tip.index(); index++) {
+            IntList replacedIndexes = getRevision(index).replacedIndexes();
+            for (int i = 0; i < replacedIndexes.size(); i++) {
+                objectCount += replacedIndexes.getInt(i) <= have.index() ? 1 : 0;
+            }
+        }
+        return new FetchPlan(
+                List.of(tip.id()),
+                List.of(have.id()),
+                List.of("include-tag", "shallow " + have.id().name(), "deepen 1"),
+                new ObjectSet(objectCount, 0));
+    }
+
+    /** Returns the values that this process gave the ref, oldest first. No push may be in progress. */
+    List<PushLog.Tip> listTips() {
+        List<Acknowledgement> pushes = new ArrayList<>(acknowledgements);
+        if (pendingPack != null) {
+            pushes.add(new Acknowledgement(getLastRevision(), Long.MAX_VALUE));
+        }
+        return pushes.stream()
+                .map(push -> new PushLog.Tip(
+                        getRefValue(push.revision()).name(),
+                        push.epochMillis(),
+                        push.revision().added().count(),
+                        push.revision().snapshotChange().count()))
+                .toList();
+    }
+
+    /** Prepares one or more commits as one pack of about {@code packBytes}. No pack may be pending. */
+    void preparePackOfSize(int packBytes) throws IOException {
+        List<ThinEntry> entries = new ArrayList<>();
+        int byteCount = 0;
+        int commitBytes;
+        do {
+            int firstIndex = entries.size();
+            appendCommit(entries);
+            commitBytes = entries.subList(firstIndex, entries.size()).stream()
+                    .mapToInt(thin -> thin.entry().deflated().length + MEAN_ENTRY_HEADER_BYTES)
+                    .sum();
+            byteCount += commitBytes;
+        } while (byteCount + commitBytes / 2 < packBytes);
+        pendingPack = encodePack(entries);
     }
 
     /** Prepares the commits of {@code pushCount} small pushes as one pack, unless a pack is pending. */
@@ -129,7 +250,7 @@ final class Branch {
     /** Sends the pending pack, and returns its size. */
     int sendPush(GitClient client) throws IOException {
         byte[] pack = getPendingPack();
-        Revision current = findAdvertised(client.listRefsForPush(), acknowledged);
+        Revision current = findAdvertised(client.listRefsForPush(refName).refs(), acknowledged);
         Revision last = getLastRevision();
         if (current.index() < last.index()) {
             Map<String, String> rejections =
@@ -148,6 +269,7 @@ final class Branch {
 
     void acknowledgePush() {
         acknowledged = getLastRevision();
+        acknowledgements.add(new Acknowledgement(acknowledged, System.currentTimeMillis()));
         pendingPack = null;
     }
 
@@ -163,7 +285,7 @@ final class Branch {
         Revision parent = getLastRevision();
         int index = parent.index() + 1;
         RandomGenerator random = new SplittableRandom(seed + index);
-        CommitRecorder recorder = new CommitRecorder(entries);
+        CommitRecorder recorder = new CommitRecorder(index, entries);
         ObjectId tree = workTree.applyChange(random, recorder);
         byte[] commit = SourceText.formatCommit(
                 random, tree, List.of(parent.id()), base.snapshot().epochSecond() + index);
@@ -175,7 +297,8 @@ final class Branch {
                 id,
                 parent.added().plus(recorder.added),
                 parent.addedBlobs().plus(recorder.addedBlobs),
-                parent.snapshotChange().plus(recorder.added).minus(recorder.replaced)));
+                parent.snapshotChange().plus(recorder.added).minus(recorder.replaced),
+                new IntImmutableList(recorder.replacedIndexes)));
     }
 
     private static byte[] encodePack(List<ThinEntry> entries) throws IOException {
@@ -198,13 +321,16 @@ final class Branch {
         return bytes.toByteArray();
     }
 
-    private static final class CommitRecorder implements WorkTree.ObjectListener {
+    private final class CommitRecorder implements WorkTree.ObjectListener {
+        private final int index;
+        private final IntList replacedIndexes = new IntArrayList();
         private final @Nullable List<ThinEntry> entries;
         private ObjectSet added = ObjectSet.EMPTY;
         private ObjectSet addedBlobs = ObjectSet.EMPTY;
         private ObjectSet replaced = ObjectSet.EMPTY;
 
-        CommitRecorder(@Nullable List<ThinEntry> entries) {
+        CommitRecorder(int index, @Nullable List<ThinEntry> entries) {
+            this.index = index;
             this.entries = entries;
         }
 
@@ -214,6 +340,8 @@ final class Branch {
             added = added.plus(object);
             addedBlobs = type == OBJ_BLOB ? addedBlobs.plus(object) : addedBlobs;
             replaced = replaced.plus(ObjectSet.of(oldVersion.id()));
+            replacedIndexes.add(snapshotIndexesById.removeInt(oldVersion.id()));
+            snapshotIndexesById.put(newVersion.id(), index);
             if (entries != null) {
                 entries.add(new ThinEntry(
                         PackEntry.encodeAgainst(type, newVersion.content(), oldVersion.content()), oldVersion.id()));

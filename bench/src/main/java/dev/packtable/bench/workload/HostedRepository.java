@@ -22,16 +22,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
-import org.jspecify.annotations.Nullable;
 
 /** The clients of one repository: its base history plus the branches that they push to. Thread-safe. */
 public final class HostedRepository {
     /** Half of the pushes go to the default branch. A push whose branch is busy takes the next idle one. */
     private static final int TOPIC_BRANCH_COUNT = 3;
+
+    static final String TOPIC_BRANCH_PREFIX = R_HEADS + "bench-topic-";
 
     private static final int MAX_BRANCH_COUNT = 16;
     private static final int MAX_COMMITS_BEHIND = 50;
@@ -41,10 +40,6 @@ public final class HostedRepository {
     private final BaseHistory base;
     private final long seed;
     private final Map<Integer, Branch> branches = new ConcurrentHashMap<>();
-
-    /** What a fetch sends, and the objects that it must receive. */
-    private record FetchPlan(
-            Collection<ObjectId> wants, List<ObjectId> haves, List<String> options, ObjectSet expected) {}
 
     private record Advertisement(Map<String, ObjectId> refs, Revision defaultTip, List<Revision> tips) {
         ObjectSet sumTips(ObjectSet initial, Function<Revision, ObjectSet> objects) {
@@ -95,7 +90,8 @@ public final class HostedRepository {
                 if (kind == RequestKind.POLL) {
                     return new Transfer(0, 0);
                 }
-                ReceivedPack pack = fetchPack(client, planFetch(kind, advertisement, commitsBehind), null);
+                ReceivedPack pack =
+                        planFetch(kind, advertisement, commitsBehind).fetchPack(client, name, null);
                 return new Transfer(pack.byteCount(), pack.firstByteNanos());
             }
         };
@@ -138,11 +134,48 @@ public final class HostedRepository {
         }
     }
 
+    /** Returns what another process needs to check its own answers. No push may be in progress. */
+    public PushLog createPushLog() {
+        Map<String, List<PushLog.Tip>> tipsByRef = new HashMap<>();
+        branches.values().forEach(branch -> tipsByRef.put(branch.refName, branch.listTips()));
+        Map<String, ObjectId> fixedRefs = new HashMap<>(base.refs());
+        fixedRefs.remove(base.defaultBranch());
+        BaseHistory.ExpectedObjects objects = base.awaitExpectedObjects();
+        return new PushLog(
+                name,
+                base.defaultBranch(),
+                PushLog.hashRefs(fixedRefs),
+                objects.full().count(),
+                objects.depthOne().count(),
+                tipsByRef);
+    }
+
+    /** Checks that every acknowledged push is listed, and fetches the commits of all branches. */
+    public void verifyPushes(GitServer server) throws IOException {
+        try (GitClient client = server.connect(name)) {
+            Advertisement advertisement = listRefs(client);
+            List<ObjectId> wants =
+                    advertisement.tips().stream().map(Revision::id).toList();
+            new FetchPlan(
+                            wants,
+                            List.of(base.getTip()),
+                            List.of(),
+                            advertisement.sumTips(ObjectSet.EMPTY, Revision::added))
+                    .fetchPack(client, name, null);
+        }
+    }
+
+    /** Pushes enough commits to the default branch that a fetch can be the largest distance behind. */
+    public void pushRecentHistory(GitServer server) throws IOException {
+        Retry.callUntilAccepted(
+                () -> prepareCommits(server, 0, MAX_COMMITS_BEHIND).execute());
+    }
+
     SavedPack savePack(RequestKind kind, GitServer server, WritableByteChannel output) throws IOException {
         try (GitClient client = server.connect(name)) {
             Advertisement advertisement = listRefs(client);
             FetchPlan plan = planFetch(kind, advertisement, MAX_COMMITS_BEHIND / 2);
-            fetchPack(client, plan, output);
+            plan.fetchPack(client, name, output);
             Revision tip = advertisement.defaultTip();
             return new SavedPack(tip.id(), Math.max(0, tip.index() - MAX_COMMITS_BEHIND / 2), plan.expected());
         }
@@ -151,25 +184,10 @@ public final class HostedRepository {
     /** Saves the thin pack from the base history to commit {@code index} of the default branch. */
     void saveCommits(GitServer server, int index, WritableByteChannel output) throws IOException {
         try (GitClient client = server.connect(name)) {
-            fetchPack(client, planIncrementalFetch(getBranch(0).getRevision(index), index), output);
+            getBranch(0)
+                    .planIncrementalFetch(getBranch(0).getRevision(index), index)
+                    .fetchPack(client, name, output);
         }
-    }
-
-    private ReceivedPack fetchPack(GitClient client, FetchPlan plan, @Nullable WritableByteChannel copy)
-            throws IOException {
-        ReceivedPack pack = client.fetchPack(plan.wants(), plan.haves(), plan.options(), copy);
-        if (pack.objectCount() != plan.expected().count()) {
-            throw new WrongAnswerException(
-                    "%s: a fetch with %d wants, %d haves and options %s has %d objects, expected %d"
-                            .formatted(
-                                    name,
-                                    plan.wants().size(),
-                                    plan.haves().size(),
-                                    plan.options(),
-                                    pack.objectCount(),
-                                    plan.expected().count()));
-        }
-        return pack;
     }
 
     private FetchPlan planFetch(RequestKind kind, Advertisement advertisement, int commitsBehind) {
@@ -192,27 +210,10 @@ public final class HostedRepository {
                         List.of(),
                         List.of("include-tag"),
                         objects.singleBranch().plus(tip.added()));
-            case DEPTH_ONE ->
-                new FetchPlan(
-                        List.of(tip.id()),
-                        List.of(),
-                        List.of("include-tag", "deepen 1"),
-                        objects.depthOne().plus(tip.snapshotChange()));
-            case FETCH -> planIncrementalFetch(tip, commitsBehind);
-            case PUSH, POLL -> throw new IllegalArgumentException("kind " + kind + " fetches no pack");
+            case DEPTH_ONE -> getBranch(0).planDepthOneClone(tip);
+            case FETCH -> getBranch(0).planIncrementalFetch(tip, commitsBehind);
+            default -> throw new IllegalArgumentException("kind " + kind + " is no clone or incremental fetch");
         };
-    }
-
-    private FetchPlan planIncrementalFetch(Revision tip, int commitsBehind) {
-        Branch branch = getBranch(0);
-        Revision have = branch.getRevision(Math.max(0, tip.index() - commitsBehind));
-        Stream<ObjectId> ownCommits = IntStream.iterate(have.index(), i -> i > 0, i -> i - 1)
-                .mapToObj(i -> branch.getRevision(i).id());
-        List<ObjectId> haves = Stream.concat(ownCommits, base.recentCommits().stream())
-                .limit(BaseHistory.HAVE_COUNT)
-                .toList();
-        return new FetchPlan(
-                List.of(tip.id()), haves, List.of("include-tag"), tip.added().minus(have.added()));
     }
 
     /** Lists the refs, and checks that they include every push acknowledged before the request, and nothing else. */
@@ -273,6 +274,6 @@ public final class HostedRepository {
     }
 
     private String getRefName(int branchIndex) {
-        return branchIndex == 0 ? base.defaultBranch() : R_HEADS + "bench-topic-" + branchIndex;
+        return branchIndex == 0 ? base.defaultBranch() : TOPIC_BRANCH_PREFIX + branchIndex;
     }
 }

@@ -19,8 +19,9 @@ import org.eclipse.jgit.internal.storage.file.PackIndex;
 
 /** Fetches a sample pack, runs {@code git index-pack --strict} on it, and compares its object IDs with the model's. */
 public record PackVerifier(Subprocess stockGit, Path scratchDirectory) {
-    public static final List<RequestKind> KINDS =
-            Stream.of(RequestKind.values()).filter(RequestKind::fetchesPack).toList();
+    public static final List<RequestKind> KINDS = Stream.of(RequestKind.values())
+            .filter(kind -> kind.isClone() || kind == RequestKind.FETCH)
+            .toList();
 
     public void verifyPack(RequestKind kind, HostedRepository repository, GitServer server) throws IOException {
         Path gitDirectory = Files.createTempDirectory(scratchDirectory, "sample");

@@ -2,13 +2,11 @@ package dev.packtable.bench.workload;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /** The repositories on one host, with Zipf popularity of exponent 1. Thread-safe. */
 public final class Population {
@@ -16,26 +14,28 @@ public final class Population {
     private static final int OTHER_POOL_RANK_INTERVAL = 4;
 
     private final List<Pool> pools;
-    private final List<HostedRepository> ranking = new ArrayList<>();
-    private final double[] cumulativeWeights;
+    private final List<HostedRepository> ranking;
+    private final ZipfDistribution popularity;
 
     /** The first of {@code pools} is the big pool. */
     public Population(List<Pool> pools) {
         this.pools = pools;
-        Queue<HostedRepository> big = new ArrayDeque<>(getBigPool().members());
-        List<HostedRepository> others = new ArrayList<>();
-        pools.subList(1, pools.size()).forEach(pool -> others.addAll(pool.members()));
+        ranking = rankMembers(pools.stream().map(Pool::members).toList());
+        popularity = new ZipfDistribution(ranking.size());
+    }
+
+    /** Orders the members of {@code pools}, the first of which is the big pool, by descending popularity. */
+    public static <T> List<T> rankMembers(List<List<T>> pools) {
+        Queue<T> big = new ArrayDeque<>(pools.getFirst());
+        List<T> others = new ArrayList<>();
+        pools.subList(1, pools.size()).forEach(others::addAll);
         Collections.shuffle(others, new SplittableRandom(0));
+        List<T> ranking = new ArrayList<>();
         while (!big.isEmpty() || !others.isEmpty()) {
             boolean isOtherRank = (ranking.size() + 1) % OTHER_POOL_RANK_INTERVAL == 0;
             ranking.add(big.isEmpty() || (isOtherRank && !others.isEmpty()) ? others.removeLast() : big.remove());
         }
-        cumulativeWeights = IntStream.rangeClosed(1, ranking.size())
-                .mapToDouble(rank -> 1.0 / rank)
-                .toArray();
-        for (int i = 1; i < cumulativeWeights.length; i++) {
-            cumulativeWeights[i] += cumulativeWeights[i - 1];
-        }
+        return ranking;
     }
 
     public Pool getBigPool() {
@@ -58,7 +58,6 @@ public final class Population {
     }
 
     public HostedRepository pickRepository(RandomGenerator random) {
-        int index = Arrays.binarySearch(cumulativeWeights, random.nextDouble(cumulativeWeights[ranking.size() - 1]));
-        return ranking.get(index < 0 ? -index - 1 : index);
+        return ranking.get(popularity.pickRank(random));
     }
 }

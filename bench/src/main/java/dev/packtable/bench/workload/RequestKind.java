@@ -12,7 +12,13 @@ public enum RequestKind {
     FETCH("incremental fetch", 25),
     POLL("ref poll", 70),
     SINGLE_BRANCH("single-branch clone", 0),
-    BLOBLESS("blobless clone", 0);
+    BLOBLESS("blobless clone", 0),
+    SHALLOW_UPDATE("depth-1 update", 0),
+    BLOB("single blob", 0),
+    CREATE_BRANCH("branch creation", 0),
+    FORCE_PUSH("force push", 0),
+    DELETE_BRANCH("branch deletion", 0),
+    DEFAULT_BRANCH_PUSH("default-branch push", 0);
 
     private final String label;
     private final int countPerUnit;
@@ -34,11 +40,19 @@ public enum RequestKind {
     }
 
     public boolean fetchesPack() {
-        return this != PUSH && this != POLL;
+        return !isPush() && this != POLL;
+    }
+
+    public boolean isPush() {
+        return this == PUSH
+                || this == CREATE_BRANCH
+                || this == FORCE_PUSH
+                || this == DELETE_BRANCH
+                || this == DEFAULT_BRANCH_PUSH;
     }
 
     public boolean isClone() {
-        return fetchesPack() && this != FETCH;
+        return this == CLONE || this == DEPTH_ONE || this == SINGLE_BRANCH || this == BLOBLESS;
     }
 
     public String getLabel() {

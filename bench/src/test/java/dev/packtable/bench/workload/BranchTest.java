@@ -9,7 +9,10 @@ import dev.packtable.testkit.process.Subprocess;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +49,23 @@ class BranchTest {
                     .isEqualTo(tip.added().minus(tip.addedBlobs()));
             assertThat(ObjectSet.listObjects(git, "--no-walk", tip.id().name()))
                     .isEqualTo(base.awaitExpectedObjects().depthOne().plus(tip.snapshotChange()));
+        }
+    }
+
+    @Test
+    void shallowUpdateExpectsTheObjectsThatOnlyTheNewSnapshotHas() throws IOException {
+        Subprocess git = Subprocess.forGit("git").withArguments("-C", gitDirectory);
+        Branch branch = new Branch(base, REF_NAME, 4);
+        branch.prepareCommits(60);
+        git.withArguments("index-pack", "--fix-thin", "--stdin").runWithInput(branch.getPendingPack());
+        Subprocess listSnapshot = git.withArguments("rev-list", "--objects", "--no-object-names", "--no-walk");
+
+        for (int commitsBehind : List.of(1, 7, 60, 1000)) {
+            FetchPlan plan = branch.planShallowUpdate(branch.getRevision(60), commitsBehind);
+            Set<String> missing = new HashSet<>(
+                    listSnapshot.run(branch.getRevision(60).id().name()).lines().toList());
+            listSnapshot.run(plan.haves().getFirst().name()).lines().forEach(missing::remove);
+            assertThat(plan.expected().count()).isEqualTo(missing.size());
         }
     }
 

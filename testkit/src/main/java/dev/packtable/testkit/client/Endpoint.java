@@ -11,6 +11,7 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
@@ -30,6 +31,10 @@ public record Endpoint(URI url, String token, SocketFactory socketFactory, Durat
         return new Endpoint(url, token, socketFactory, newTimeout);
     }
 
+    public Endpoint withToken(String newToken) {
+        return new Endpoint(url, newToken, socketFactory, timeout);
+    }
+
     /** Returns the URL of a repository for stock git, with credentials. */
     public String getGitUrl(String repository) {
         return url.toString().replace("://", "://bench:" + token + "@") + "/" + repository + ".git";
@@ -37,6 +42,16 @@ public record Endpoint(URI url, String token, SocketFactory socketFactory, Durat
 
     /** Returns a factory of TLS sockets that trust only the PEM certificate in {@code certificateFile}. */
     public static SocketFactory createTlsSocketFactory(Path certificateFile) throws IOException {
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, createTrustManagers(certificateFile), null);
+            return context.getSocketFactory();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    public static TrustManager[] createTrustManagers(Path certificateFile) throws IOException {
         try (InputStream certificate = Files.newInputStream(certificateFile)) {
             KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
             trustStore.load(null);
@@ -44,9 +59,7 @@ public record Endpoint(URI url, String token, SocketFactory socketFactory, Durat
                     "server", CertificateFactory.getInstance("X.509").generateCertificate(certificate));
             TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trust.init(trustStore);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
-            return context.getSocketFactory();
+            return trust.getTrustManagers();
         } catch (GeneralSecurityException e) {
             throw new IOException("cannot trust the certificate " + certificateFile, e);
         }

@@ -1,5 +1,7 @@
 package dev.packtable.testkit.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -16,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.hc.core5.http.ContentType;
@@ -49,19 +52,36 @@ public final class GitClient implements Closeable {
 
     private final HttpConnection connection;
     private final String path;
+    private final @Nullable Consumer<HttpConnection> pool;
     private boolean hasCapabilities;
+    private boolean isResponsePending;
+    private long refsListedNanos;
+
+    /** The advertised refs that have a prefix, and the number of other lines. */
+    public record RefSelection(Map<String, ObjectId> refs, int omittedCount) {}
 
     /** Connects to the repository {@code owner/name}. */
     public GitClient(Endpoint endpoint, String repository) throws IOException {
-        connection = new HttpConnection(endpoint);
+        this(new HttpConnection(endpoint), repository, null);
+    }
+
+    /** {@code pool} receives the connection on close, unless a request has failed. */
+    GitClient(HttpConnection connection, String repository, @Nullable Consumer<HttpConnection> pool) {
+        this.connection = connection;
+        this.pool = pool;
         path = "/" + repository + ".git";
+    }
+
+    /** Returns the {@link System#nanoTime} at which the last list of refs ended, or 0. */
+    public long getRefsListedNanos() {
+        return refsListedNanos;
     }
 
     /** Runs ls-refs. No prefix means all refs. */
     public Map<String, ObjectId> listRefs(String... prefixes) throws IOException {
         List<String> arguments = new ArrayList<>(List.of("peel", "symrefs"));
         Stream.of(prefixes).forEach(prefix -> arguments.add("ref-prefix " + prefix));
-        return readRefs(sendCommand("ls-refs", arguments));
+        return readRefs(sendCommand("ls-refs", arguments), "").refs();
     }
 
     /**
@@ -89,9 +109,14 @@ public final class GitClient implements Closeable {
 
     /** Reads the receive-pack advertisement, as stock git does before each push. */
     public Map<String, ObjectId> listRefsForPush() throws IOException {
+        return listRefsForPush("").refs();
+    }
+
+    /** Reads the receive-pack advertisement, and parses only the refs whose names start with {@code prefix}. */
+    public RefSelection listRefsForPush(String prefix) throws IOException {
         PacketReader reader = requestAdvertisement("git-receive-pack", V0_HEADERS);
         WrongAnswerException.checkEqual("service header", List.of("# service=git-receive-pack"), reader.readLines());
-        return readRefs(reader);
+        return readRefs(reader, prefix);
     }
 
     /**
@@ -114,7 +139,11 @@ public final class GitClient implements Closeable {
 
     @Override
     public void close() throws IOException {
-        connection.close();
+        if (pool == null || isResponsePending) {
+            connection.close();
+        } else {
+            pool.accept(connection);
+        }
     }
 
     private Map<String, String> sendPush(
@@ -132,18 +161,16 @@ public final class GitClient implements Closeable {
             commands.writeTo(output);
             packWriter.execute(output);
         });
-        return readRejections(
-                updates,
-                new PacketReader(connection.sendRequest("POST", path + "/git-receive-pack", V0_HEADERS, body)));
+        return readRejections(updates, sendRequest("POST", "/git-receive-pack", V0_HEADERS, body));
     }
 
-    private static Map<String, String> readRejections(List<RefUpdate> updates, PacketReader reader) throws IOException {
+    private Map<String, String> readRejections(List<RefUpdate> updates, PacketReader reader) throws IOException {
         ByteArrayOutputStream report = new ByteArrayOutputStream();
         WritableByteChannel reportChannel = Channels.newChannel(report);
         for (ByteBuffer data = reader.readSideBandData(); data != null; data = reader.readSideBandData()) {
             reportChannel.write(data);
         }
-        reader.readEnd();
+        finishResponse(reader);
         List<String> lines = new PacketReader(new ByteArrayInputStream(report.toByteArray())).readLines();
         WrongAnswerException.checkEqual("lines of the status report", 1 + updates.size(), lines.size());
         Map<String, String> rejections = new HashMap<>();
@@ -164,7 +191,7 @@ public final class GitClient implements Closeable {
             line = reader.readLine();
         } while (line != null && !line.equals("packfile"));
         ReceivedPack pack = line == null ? null : ReceivedPack.drainPack(reader, copy);
-        reader.readEnd();
+        finishResponse(reader);
         return pack;
     }
 
@@ -188,8 +215,7 @@ public final class GitClient implements Closeable {
             packets.writeString(argument + "\n");
         }
         packets.end();
-        return new PacketReader(
-                connection.sendRequest("POST", path + "/git-upload-pack", V2_HEADERS, encodeRequest(request)));
+        return sendRequest("POST", "/git-upload-pack", V2_HEADERS, encodeRequest(request));
     }
 
     private static HttpEntity encodeRequest(ByteArrayOutputStream request) throws IOException {
@@ -204,22 +230,39 @@ public final class GitClient implements Closeable {
     }
 
     private PacketReader requestAdvertisement(String service, Map<String, String> headers) throws IOException {
-        return new PacketReader(connection.sendRequest("GET", path + "/info/refs?service=" + service, headers, null));
+        return sendRequest("GET", "/info/refs?service=" + service, headers, null);
+    }
+
+    private PacketReader sendRequest(
+            String method, String suffix, Map<String, String> headers, @Nullable HttpEntity body) throws IOException {
+        isResponsePending = true;
+        return new PacketReader(connection.sendRequest(method, path + suffix, headers, body));
+    }
+
+    private void finishResponse(PacketReader reader) throws IOException {
+        reader.readEnd();
+        isResponsePending = false;
     }
 
     /** Reads {@code ID SP name}, which attributes follow in v2 and capabilities in v0. */
-    private static Map<String, ObjectId> readRefs(PacketReader reader) throws IOException {
+    private RefSelection readRefs(PacketReader reader, String prefix) throws IOException {
         Map<String, ObjectId> refs = new LinkedHashMap<>();
-        for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-
+        byte[] prefixBytes = prefix.getBytes(UTF_8);
+        int omittedCount = 0;
+        for (String line; (line = reader.readLineIfMatching(HEX_LENGTH + 1, prefixBytes)) != null; ) {
+            if (line.isEmpty()) {
+                omittedCount++;
+                continue;
+            }
             int end = HEX_LENGTH + 1;
             while (end < line.length() && line.charAt(end) > ' ') {
                 end++;
             }
             refs.put(line.substring(HEX_LENGTH + 1, end), ObjectId.fromString(line.substring(0, HEX_LENGTH)));
         }
-        reader.readEnd();
+        finishResponse(reader);
+        refsListedNanos = System.nanoTime();
         refs.remove("capabilities^{}");
-        return refs;
+        return new RefSelection(refs, omittedCount);
     }
 }

@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.Map;
 import java.util.zip.GZIPInputStream;
+import javax.net.ssl.SSLSocket;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
@@ -29,12 +30,14 @@ public final class HttpConnection implements Closeable {
             Http1Config.custom().setBufferSize(16 << 10).build();
 
     private final Endpoint endpoint;
+    private String token;
     private DefaultBHttpClientConnection connection;
     private boolean isReusable = true;
     private InputStream responseBody = InputStream.nullInputStream();
 
     public HttpConnection(Endpoint endpoint) throws IOException {
         this.endpoint = endpoint;
+        token = endpoint.token();
         connection = openConnection(endpoint);
     }
 
@@ -48,6 +51,9 @@ public final class HttpConnection implements Closeable {
                     new InetSocketAddress(
                             endpoint.url().getHost(), endpoint.url().getPort()),
                     timeoutMillis);
+            if (socket instanceof SSLSocket tlsSocket) {
+                tlsSocket.startHandshake();
+            }
             DefaultBHttpClientConnection connection = new DefaultBHttpClientConnection(CONFIG);
             connection.bind(socket);
             return connection;
@@ -55,6 +61,11 @@ public final class HttpConnection implements Closeable {
             socket.close();
             throw e;
         }
+    }
+
+    /** Replaces the endpoint's token for the following requests. */
+    void setToken(String newToken) {
+        token = newToken;
     }
 
     /**
@@ -74,7 +85,7 @@ public final class HttpConnection implements Closeable {
         ClassicHttpRequest request =
                 new BasicClassicHttpRequest(method, null, null, endpoint.url().getRawPath() + path);
         request.addHeader("Host", endpoint.url().getAuthority());
-        request.addHeader("Authorization", "Bearer " + endpoint.token());
+        request.addHeader("Authorization", "Bearer " + token);
         headers.forEach(request::addHeader);
         if (body != null) {
             request.addHeader("Content-Type", body.getContentType());

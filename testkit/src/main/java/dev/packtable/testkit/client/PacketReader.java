@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
@@ -34,9 +35,23 @@ final class PacketReader {
     @Nullable
     String readLine() throws IOException {
         int length = readPacket();
+        return length < 0 ? null : decodeLine(length);
+    }
+
+    /** Like {@link #readLine}, but returns an empty string for a line without {@code infix} at {@code offset}. */
+    @Nullable
+    String readLineIfMatching(int offset, byte[] infix) throws IOException {
+        int length = readPacket();
         if (length < 0) {
             return null;
         }
+        int end = offset + infix.length;
+        boolean isMatch = end <= length && Arrays.equals(buffer, offset, end, infix, 0, infix.length);
+        boolean isError = length > 0 && buffer[0] == 'E';
+        return isMatch || isError ? decodeLine(length) : "";
+    }
+
+    private String decodeLine(int length) throws RefusedException {
         String line = new String(buffer, 0, length > 0 && buffer[length - 1] == '\n' ? length - 1 : length, UTF_8);
         if (line.startsWith("ERR ")) {
             throw new RefusedException(200, line);

@@ -26,8 +26,16 @@ public record PackEntry(ObjectId id, int type, boolean isDelta, int inflatedSize
     /** Pooled instead of thread-local, because callers run on short-lived virtual threads. */
     private static final Queue<Deflater> DEFLATERS = new ConcurrentLinkedQueue<>();
 
+    private static final Queue<Deflater> STORING_DEFLATERS = new ConcurrentLinkedQueue<>();
+
     public static PackEntry encodeWhole(int type, byte[] content) {
         return new PackEntry(hashObject(type, content), type, false, content.length, deflateBytes(content));
+    }
+
+    /** Encodes {@code content} in stored blocks, which is what deflate makes of random bytes at ten times the cost. */
+    public static PackEntry encodeUncompressed(int type, byte[] content) {
+        byte[] stored = deflateBytes(content, STORING_DEFLATERS, Deflater.NO_COMPRESSION);
+        return new PackEntry(hashObject(type, content), type, false, content.length, stored);
     }
 
     /** Encodes a delta against {@code base} if that saves half of the size, which is the rule of git pack-objects. */
@@ -51,7 +59,11 @@ public record PackEntry(ObjectId id, int type, boolean isDelta, int inflatedSize
     }
 
     public static byte[] deflateBytes(byte[] data) {
-        Deflater deflater = Objects.requireNonNullElseGet(DEFLATERS.poll(), Deflater::new);
+        return deflateBytes(data, DEFLATERS, Deflater.DEFAULT_COMPRESSION);
+    }
+
+    private static byte[] deflateBytes(byte[] data, Queue<Deflater> pool, int level) {
+        Deflater deflater = Objects.requireNonNullElseGet(pool.poll(), () -> new Deflater(level));
         deflater.setInput(data);
         deflater.finish();
         byte[] buffer = new byte[data.length + data.length / 8 + 64];
@@ -60,7 +72,7 @@ public record PackEntry(ObjectId id, int type, boolean isDelta, int inflatedSize
             length += deflater.deflate(buffer, length, buffer.length - length);
         }
         deflater.reset();
-        DEFLATERS.add(deflater);
+        pool.add(deflater);
         return Arrays.copyOf(buffer, length);
     }
 }

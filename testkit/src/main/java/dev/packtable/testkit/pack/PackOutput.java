@@ -3,10 +3,12 @@ package dev.packtable.testkit.pack;
 import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
 import static org.eclipse.jgit.lib.Constants.OBJ_REF_DELTA;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.zip.CRC32;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -23,6 +25,17 @@ public final class PackOutput {
         this.output = output;
         header.put(Constants.PACK_SIGNATURE).putInt(2).putInt(objectCount);
         writeHeaderAndData(new byte[0]);
+    }
+
+    /** Returns a pack of {@code entries}, none of which is a delta. */
+    public static byte[] encodePack(List<PackEntry> entries) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        PackOutput pack = new PackOutput(bytes, entries.size());
+        for (PackEntry entry : entries) {
+            pack.writeWhole(entry);
+        }
+        pack.writeTrailer();
+        return bytes.toByteArray();
     }
 
     /** Returns the offset of the next entry. */
