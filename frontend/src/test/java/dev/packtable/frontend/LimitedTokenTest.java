@@ -44,7 +44,7 @@ final class LimitedTokenTest extends FrontendTestBase {
         String before = read("refs").getText();
 
         for (String refspec : List.of("main", "main:other", "main:own", "main:owner/a", "main:refs/tags/v1/a")) {
-            runFailingGit(formatPush(token, refspec));
+            assertThat(runFailingGit(formatPush(token, refspec))).contains(DENIAL);
         }
         runFailingGit(formatPush(token, ":refs/heads/other"));
         runFailingGit(formatPush(token, "--atomic main:own/a main:new"));
@@ -124,6 +124,27 @@ final class LimitedTokenTest extends FrontendTestBase {
             }
         }
         frontend.sendGet(token, "/api/v1" + APP, Grant.REPOSITORY_ID_HEADER, id).assertStatus(403);
+    }
+
+    @Test
+    void firstPushDoesNotMoveHead() throws Exception {
+        String path = "/repositories/acme/empty";
+        String push = "-C work push -q " + frontend.getGitUrl(createLimitedToken(Permission.ADMIN), "acme/empty");
+        frontend.callApi("POST", "/repositories", "{'name':'acme/empty'}").assertStatus(201);
+
+        runGit(push + " main:own/a");
+        assertThat(frontend.callApi("GET", path, "")
+                        .getJson()
+                        .get("default_branch")
+                        .asText())
+                .isEqualTo("main");
+
+        runGit("-C work push -q " + frontend.getGitUrl(ADMIN_TOKEN, "acme/empty") + " main:trunk");
+        assertThat(frontend.callApi("GET", path, "")
+                        .getJson()
+                        .get("default_branch")
+                        .asText())
+                .isEqualTo("trunk");
     }
 
     @Test

@@ -105,6 +105,8 @@ final class SshTransportTest extends TransportTestBase {
 
         assertThat(key.get("refs")).hasToString("[\"refs/heads/own/*\"]");
         assertThat(runFailingGit(push + " main main:own/a")).contains("main -> main (the grant's refs do not include");
+        commitFile("large", generateRandomContent(4 << 20));
+        assertThat(runFailingGit(push + " main")).contains("main -> main (the grant's refs do not include");
         assertThat(read("refs").getJson().findValuesAsText("name")).containsExactly("refs/heads/own/a");
         for (String refs : List.of("'refs/heads/a'", "[1]", "[null]", "['main']")) {
             frontend.callApi("PATCH", path, "{'refs':" + refs + "}").assertStatus(400);

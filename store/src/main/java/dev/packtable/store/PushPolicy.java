@@ -1,6 +1,7 @@
 package dev.packtable.store;
 
 import java.util.Map;
+import java.util.Optional;
 
 /** The caller's veto over a push. */
 @FunctionalInterface
@@ -12,6 +13,16 @@ public interface PushPolicy {
      * only if {@link PendingPush#quarantine} has thrown.
      */
     Map<String, String> findRejections(PendingPush push);
+
+    /** Returns why the pusher may not change {@code refName}, if so. It runs before any other check, and may not read storage. */
+    default Optional<String> findDenial(String refName) {
+        return Optional.empty();
+    }
+
+    /** Returns whether a pushed branch may replace a default branch that nobody has chosen. */
+    default boolean canChangeDefaultBranch() {
+        return true;
+    }
 
     /** Throws if the pusher has lost its access. It runs just before each attempt to commit. */
     default void checkAccess() {}

@@ -192,9 +192,8 @@ public record Grant(
     }
 
     /** Returns the error for a repository that is missing or unreadable. It depends only on the grant and {@code name}. */
-    public RuntimeException explainNotFound(RepositoryName name) {
-        RepositoryNotFoundException error = new RepositoryNotFoundException(name);
-        return isBound(name) ? new ProblemException(Problem.NOT_FOUND, error.getMessage() + NAME_REUSE_HINT) : error;
+    RepositoryNotFoundException explainNotFound(RepositoryName name) {
+        return new RepositoryNotFoundException(name, isBound(name) ? NAME_REUSE_HINT : "");
     }
 
     public boolean isClusterAdmin() {

@@ -10,13 +10,12 @@ import dev.packtable.store.RefCommand;
 import dev.packtable.store.Repository;
 import java.net.URI;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,23 +129,19 @@ public final class PushAuthorizer {
 
         @Override
         public Map<String, String> findRejections(PendingPush push) {
-            Map<String, String> rejections = new HashMap<>(proposal.listRefNames().stream()
-                    .filter(name -> !writableRefs.matches(name))
-                    .collect(Collectors.toMap(name -> name, _ -> REF_DENIAL, (first, _) -> first)));
-            List<RefCommand> allowed = push.commands().stream()
-                    .filter(command -> !rejections.containsKey(command.name()))
-                    .toList();
-            if (callback != null && !allowed.isEmpty() && (rejections.isEmpty() || !proposal.isAtomic())) {
-                PendingPush allowedPush = new PendingPush(
-                        push.repositoryId(),
-                        allowed,
-                        push.nonFastForwardRefNames(),
-                        push.objectSizes(),
-                        push.quarantine());
-                rejections.putAll(callback.findRejections(
-                        repository.getSettings().name(), grant, allowedPush, proposal.options()));
-            }
-            return rejections;
+            return callback == null
+                    ? Map.of()
+                    : callback.findRejections(repository.getSettings().name(), grant, push, proposal.options());
+        }
+
+        @Override
+        public Optional<String> findDenial(String refName) {
+            return writableRefs.matches(refName) ? Optional.empty() : Optional.of(REF_DENIAL);
+        }
+
+        @Override
+        public boolean canChangeDefaultBranch() {
+            return !writableRefs.isLimited();
         }
 
         @Override

@@ -37,6 +37,10 @@ final class CommandSet {
     CommandSet(PushRequest request) {
         this.request = request;
         pending = request.commands();
+        for (RefCommand command : pending) {
+            request.policy().findDenial(command.name()).ifPresent(reason -> rejections.put(command.name(), reason));
+        }
+        removeRejected();
         Set<String> names = new HashSet<>();
         rejectIf(command -> !names.add(command.name()), "the push has several commands for this ref");
         rejectIf(command -> !RefNames.isValid(command.name()), "funny refname");

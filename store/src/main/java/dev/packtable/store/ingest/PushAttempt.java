@@ -1,6 +1,7 @@
 package dev.packtable.store.ingest;
 
 import dev.packtable.store.ProgressListener;
+import dev.packtable.store.PushRequest;
 import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.maintenance.IndexRebuild;
 import dev.packtable.store.pool.ObjectLoader;
@@ -18,7 +19,7 @@ record PushAttempt(
         PackIndex packIndex,
         ThinBases bases,
         PushDefects defects,
-        String subject,
+        PushRequest request,
         SegmentStager stager,
         PoolTransaction transaction,
         ProgressListener listener) {
@@ -120,7 +121,7 @@ record PushAttempt(
             IndexRebuild.rebuildIndex(services, snapshot.getLoader());
             return Retry.fromStart(commands, /* isFirst= */ false);
         }
-        PushCommitter committer = new PushCommitter(services, snapshot.state(), staged, subject);
+        PushCommitter committer = new PushCommitter(services, snapshot.state(), staged, request);
         StagedRefs refs = committer.stageRefs(earlierRefs);
         commands.checkAccess();
         return committer.tryCommit(refs, transaction)

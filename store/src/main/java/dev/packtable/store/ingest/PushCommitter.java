@@ -3,6 +3,7 @@ package dev.packtable.store.ingest;
 import static org.eclipse.jgit.lib.Constants.R_HEADS;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.PushRequest;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Publishes a staged push on top of {@code state}: one conditional write for its segment, refs and ref log record. */
-record PushCommitter(StoreServices services, RepositoryState state, StagedPush push, String subject) {
+record PushCommitter(StoreServices services, RepositoryState state, StagedPush push, PushRequest request) {
     /**
      * Stores the refs as a layer, or returns null if the overlay can hold them. It reuses {@code earlierRefs} if it can, so
      * that frequent small pushes do not starve a push of many refs.
@@ -56,7 +57,7 @@ record PushCommitter(StoreServices services, RepositoryState state, StagedPush p
         }
         chooseDefaultBranch(refs == null ? state.getRecord() : refs.record())
                 .ifPresent(changed -> SettingsChanges.addChange(write, state, changed));
-        RefLog.append(services, write, state, push.commands(), subject);
+        RefLog.append(services, write, state, push.commands(), request.subject());
         push.segment().ifPresent(segment -> segment.addTo(write, loader));
         if (push.hasDroppedHistory()) {
             write.put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY);
@@ -78,7 +79,9 @@ record PushCommitter(StoreServices services, RepositoryState state, StagedPush p
         return push.commands().stream()
                 .filter(command -> !command.isDelete()
                         && command.name().startsWith(R_HEADS)
-                        && !settings.hasHiddenPrefix(command.name()))
+                        && !settings.hasHiddenPrefix(command.name())
+                        && (request.policy().canChangeDefaultBranch()
+                                || command.name().equals(settings.getHeadTarget())))
                 .min(CommandSet.orderByDefaultBranch(state))
                 .map(command -> record.toBuilder()
                         .setDefaultBranch(Codecs.encodeRefName(command.name().substring(R_HEADS.length())))

@@ -138,15 +138,7 @@ public final class PushProcessor {
             packIndex.getPack().setPool(snapshot.getLoader());
             defects.setState(snapshot.state());
             switch (new PushAttempt(
-                            services,
-                            snapshot,
-                            packIndex,
-                            bases,
-                            defects,
-                            request.subject(),
-                            stager,
-                            transaction,
-                            progress)
+                            services, snapshot, packIndex, bases, defects, request, stager, transaction, progress)
                     .run(retry.get())) {
                 case PushAttempt.Finished finished -> {
                     defects.listWarnings().forEach(progress::onWarning);

@@ -45,6 +45,9 @@ final class PushOperation extends Operation {
     private final RepositoryName sourceName;
     private final CommandFactory commandFactory;
     private final Set<String> vetoedRefNames = new HashSet<>();
+    /** Whether the vetoes are those of a grant that is limited to refs, and not those of a callback. */
+    private boolean isLimited;
+
     private ModelRepository target;
     private ModelRepository source;
     private int requestStateIndex;
@@ -205,6 +208,7 @@ final class PushOperation extends Operation {
         }
         if (!isValid && random.nextBoolean(commands.size() == 2 ? 0.4 : 0.05)) {
             vetoedRefNames.addAll(random.selectSubset(refNames, 0.4));
+            isLimited = random.nextBoolean();
         }
         request = new PushRequest(
                 commands,
@@ -214,6 +218,16 @@ final class PushOperation extends Operation {
                     @Override
                     public Map<String, String> findRejections(PendingPush push) {
                         return applyPolicy(store, push);
+                    }
+
+                    @Override
+                    public Optional<String> findDenial(String refName) {
+                        return Optional.of("vetoed").filter(_ -> isLimited && vetoedRefNames.contains(refName));
+                    }
+
+                    @Override
+                    public boolean canChangeDefaultBranch() {
+                        return !isLimited;
                     }
 
                     // A client that could open a private source has a grant.
@@ -240,7 +254,7 @@ final class PushOperation extends Operation {
         quarantine.ifPresent(opened -> checkQuarantine(store, opened));
         return commands.stream()
                 .map(RefCommand::name)
-                .filter(vetoedRefNames::contains)
+                .filter(refName -> !isLimited && vetoedRefNames.contains(refName))
                 .collect(Collectors.toMap(refName -> refName, _ -> "vetoed"));
     }
 
@@ -319,6 +333,7 @@ final class PushOperation extends Operation {
         List<String> branches = appliedCommands.stream()
                 .filter(command ->
                         !command.isDelete() && command.name().startsWith(R_HEADS) && !before.isHidden(command.name()))
+                .filter(command -> !isLimited || command.name().equals(before.getHeadTarget()))
                 .map(command -> command.name().substring(R_HEADS.length()))
                 .toList();
         if (before.chosenDefaultBranch() != null || branches.isEmpty()) {
