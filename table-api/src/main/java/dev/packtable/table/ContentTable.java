@@ -1,6 +1,7 @@
 package dev.packtable.table;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,18 @@ public interface ContentTable {
      * @throws MissingCellException if only a quorum answered, with that result; {@link #repair} throws it too
      */
     List<byte[]> read(List<CellKey> keys, CellVerifier verifier);
+
+    /**
+     * Like {@link #read}, for a caller that streams large values and reuses their memory. Each value is at the start of its
+     * own array from {@code receiver}. Adjacent rows share a request, and these requests delay no other call.
+     */
+    default List<ByteBuffer> readBulk(List<CellKey> keys, BulkReceiver receiver) {
+        return read(keys, (key, value) -> receiver.isValid(key, ByteBuffer.wrap(value))).stream()
+                .map(value -> ByteBuffer.wrap(receiver.allocateArray(value.length))
+                        .put(value)
+                        .flip())
+                .toList();
+    }
 
     /**
      * Returns each row's cells in column order, in the order of {@code rows}. The result is merged from a read quorum:

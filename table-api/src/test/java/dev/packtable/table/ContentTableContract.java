@@ -42,6 +42,7 @@ public abstract class ContentTableContract {
         table.write(List.of());
         table.delete(List.of(), table.getDeletionFence());
         assertThat(table.read(List.of(), CHECKSUM_ONLY)).isEmpty();
+        assertBulkValues(List.of());
         assertThat(table.readRows(List.of())).isEmpty();
         assertThat(table.repair(List.of())).isEqualTo(new RepairReport(0, List.of()));
     }
@@ -51,8 +52,14 @@ public abstract class ContentTableContract {
     protected void readsWhatWasWritten(int cellCount, int valueSize) {
         List<Cell> cells = createCells(random, createBytes(random, 8), cellCount, valueSize);
         table.write(cells);
+        assertBulkValues(cells);
         assertValues(table.read(getKeys(cells), CHECKSUM_ONLY), cells);
         assertRows(table.readRows(getRows(cells)), cells);
+    }
+
+    private void assertBulkValues(List<Cell> cells) {
+        ExpectedCells receiver = new ExpectedCells(cells);
+        receiver.checkAndOverwrite(table.readBulk(getKeys(cells), receiver));
     }
 
     @Test
@@ -61,6 +68,7 @@ public abstract class ContentTableContract {
         cells.addAll(List.copyOf(cells.subList(0, 20)));
         table.write(cells);
         table.write(cells);
+        assertBulkValues(cells);
         assertValues(table.read(getKeys(cells), CHECKSUM_ONLY), cells);
         assertRows(table.readRows(getRows(cells)), cells);
     }
@@ -118,6 +126,9 @@ public abstract class ContentTableContract {
         List<Cell> cells = createCells(random, 1, 10);
         table.write(cells);
         assertThatThrownBy(() -> table.read(getKeys(cells), (_, _) -> false)).isInstanceOf(DataLossException.class);
+        assertThatThrownBy(
+                        () -> assertBulkValues(List.of(new Cell(cells.getFirst().key(), new byte[10]))))
+                .isInstanceOf(DataLossException.class);
     }
 
     @Test

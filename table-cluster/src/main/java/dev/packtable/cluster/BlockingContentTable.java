@@ -2,12 +2,14 @@ package dev.packtable.cluster;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.client.ContentClient;
+import dev.packtable.table.BulkReceiver;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.CellVerifier;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.RepairReport;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,11 @@ record BlockingContentTable(ContentClient client) implements ContentTable {
     @Override
     public List<byte[]> read(List<CellKey> keys, CellVerifier verifier) {
         return TableClient.await(scheduler -> client.read(scheduler, keys, verifier));
+    }
+
+    @Override
+    public List<ByteBuffer> readBulk(List<CellKey> keys, BulkReceiver receiver) {
+        return TableClient.await(scheduler -> client.readBulk(scheduler, keys, receiver));
     }
 
     @Override

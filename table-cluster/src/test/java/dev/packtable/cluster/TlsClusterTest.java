@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellVerifier;
 import dev.packtable.table.ContentTable;
+import dev.packtable.table.ExpectedCells;
 import dev.packtable.table.TestCells;
 import dev.packtable.table.UnavailableException;
 import io.netty.pkitesting.X509Bundle;
@@ -123,6 +124,8 @@ class TlsClusterTest {
 
             IntStream.of(1, 2, 3).forEach(cluster::stopNode);
             cluster.startNode(3);
+            ExpectedCells receiver = new ExpectedCells(cells);
+            receiver.checkAndOverwrite(chunks.readBulk(TestCells.getKeys(cells), receiver));
             TestCells.assertValues(chunks.read(TestCells.getKeys(cells), CellVerifier.CHECKSUM_ONLY), cells);
             assertOneNodeIsNoQuorum(cluster, network, cluster.getMember(3));
             cluster.startNode(2);

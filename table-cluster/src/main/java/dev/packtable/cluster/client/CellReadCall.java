@@ -11,9 +11,10 @@ import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.table.CellKey;
-import dev.packtable.table.CellVerifier;
 import dev.packtable.table.DataLossException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,46 +24,47 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Reads known cells from one replica, turns to others for what is missing or corrupt, and repairs those copies. */
-final class CellReadCall extends ReplicaCall {
+@SuppressWarnings("ByteBufferBackingArray") // A value starts at index 0 of its array.
+abstract class CellReadCall extends ReplicaCall {
     /** One requested cell. Its value outlives an attempt. */
     static final class Slot {
         final CellKey cellKey;
         final ByteString key;
-        byte @Nullable [] value;
+
+        @Nullable
+        ByteBuffer value;
 
         Slot(CellKey cellKey, ByteString key) {
             this.cellKey = cellKey;
             this.key = key;
         }
 
+        /** Copies the value, since a reader may reuse its array while a repair is still being sent. */
         ContentCell toCell() {
-            return ContentKeys.createCell(key, requireNonNull(value));
+            return ContentKeys.createCell(
+                    key, Arrays.copyOf(requireNonNull(value).array(), value.limit()));
         }
     }
 
     private final List<Slot> slots;
-    private final CellVerifier verifier;
     private final IdentityHashMap<Request, List<Slot>> requestedSlots = new IdentityHashMap<>(2);
     private final Map<String, List<Slot>> slotsToRepair = new LinkedHashMap<>();
 
-    private CellReadCall(Attempt attempt, List<Slot> slots, CellVerifier verifier) {
+    CellReadCall(Attempt attempt, List<Slot> slots) {
         super(attempt);
         this.slots = slots;
-        this.verifier = verifier;
     }
 
+    /** {@code checksum} is the one that the replica has stored with {@code value}. */
+    abstract boolean isValid(Slot slot, ByteBuffer value, int checksum);
+
     /** Clients without a zone prefer the same replica of a key, so that only one page cache needs to hold it. */
-    private CompletableFuture<Done> start() {
+    final CompletableFuture<Done> read() {
         return sendWithHedging(1, slots.getFirst().key.hashCode(), slots.size());
     }
 
-    static CompletableFuture<Done> read(Attempt attempt, List<Slot> slots) {
-        return new CellReadCall(attempt, slots, CellVerifier.CHECKSUM_ONLY).start();
-    }
-
-    static CompletableFuture<Done> readAndRepair(Attempt attempt, List<Slot> slots, CellVerifier verifier) {
-        CellReadCall call = new CellReadCall(attempt, slots, verifier);
-        return call.start().whenComplete((_, _) -> call.startRepairs());
+    final CompletableFuture<Done> readAndRepair() {
+        return read().whenComplete((_, _) -> startRepairs());
     }
 
     private static List<Slot> selectMissing(List<Slot> candidates) {
@@ -87,7 +89,7 @@ final class CellReadCall extends ReplicaCall {
         FoundCells found = reply.response().getFoundCells();
         for (int index = 0; index < found.getKeyIndexesCount(); index++) {
             Slot slot = requested.get(found.getKeyIndexes(index));
-            byte[] value = reply.getReceivedBytes(index);
+            ByteBuffer value = reply.getReceivedBuffer(index);
             if (slot.value == null && isValid(slot, value, found.getChecksums(index))) {
                 slot.value = value;
             }
@@ -96,12 +98,6 @@ final class CellReadCall extends ReplicaCall {
             slotsToRepair.put(nodeId, selectMissing(requested));
         }
         return reply.response().getCurrent();
-    }
-
-    private boolean isValid(Slot slot, byte[] value, int checksum) {
-        return verifier.equals(CellVerifier.CHECKSUM_ONLY)
-                ? ContentKeys.computeChecksum(slot.key, value) == checksum
-                : verifier.isValid(slot.cellKey, value);
     }
 
     @Override

@@ -30,6 +30,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,7 +52,11 @@ public final class ClusterConnection implements NodeCaller {
     /** By group ID, the node that last answered as leader. */
     final Map<Long, String> leaderIds = new ConcurrentHashMap<>();
 
-    final HedgeDelays hedgeDelays = new HedgeDelays();
+    final HedgeDelays hedgeDelays = new HedgeDelays(Duration.ofMillis(10));
+
+    /** A bulk read takes milliseconds of the network, and its caller has read ahead. */
+    final HedgeDelays bulkHedgeDelays = new HedgeDelays(Duration.ofMillis(50));
+
     final ClientRecord self;
     final NodeHealth health;
     final RetryThrottle retries;
@@ -249,9 +255,18 @@ public final class ClusterConnection implements NodeCaller {
 
     @Override
     public CompletableFuture<Reply> call(String nodeId, Request request, Duration timeout) {
+        return trackCall(nodeId, node -> transport.call(node, getMap().addClusterId(request), timeout));
+    }
+
+    /** See {@link Transport#callBulk}. */
+    CompletableFuture<Reply> callBulk(String nodeId, Request request, Duration timeout, IntFunction<byte[]> allocator) {
+        return trackCall(nodeId, node -> transport.callBulk(node, getMap().addClusterId(request), timeout, allocator));
+    }
+
+    private CompletableFuture<Reply> trackCall(String nodeId, Function<NodeRecord, CompletableFuture<Reply>> sender) {
         NodeRecord node = requireNonNull(getMap().findNode(nodeId));
         requests.increment();
-        return transport.call(node, getMap().addClusterId(request), timeout).thenApply(reply -> {
+        return sender.apply(node).thenApply(reply -> {
             if (!reply.isFromNode()) {
                 health.markSlow(nodeId);
             } else if (reply.response().getMapEpoch() > getMap().getEpoch()

@@ -9,6 +9,7 @@ import dev.packtable.cluster.proto.ScanKeys;
 import dev.packtable.cluster.proto.WriteCells;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.runtime.Scheduler;
+import dev.packtable.table.BulkReceiver;
 import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.CellVerifier;
@@ -17,6 +18,7 @@ import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.RepairReport;
 import dev.packtable.table.UnavailableException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -119,17 +121,34 @@ public final class ContentClient {
     }
 
     public CompletableFuture<List<byte[]>> read(Scheduler scheduler, List<CellKey> keys, CellVerifier verifier) {
+        return runCellReads(
+                scheduler,
+                keys,
+                (attempt, batch) -> new PointReadCall(attempt, batch, verifier).readAndRepair(),
+                ByteBuffer::array);
+    }
+
+    public CompletableFuture<List<ByteBuffer>> readBulk(
+            Scheduler scheduler, List<CellKey> keys, BulkReceiver receiver) {
+        return runCellReads(
+                scheduler,
+                keys,
+                (attempt, batch) -> new BulkReadCall(attempt, batch, receiver).readAndRepair(),
+                value -> value);
+    }
+
+    private <T> CompletableFuture<List<T>> runCellReads(
+            Scheduler scheduler,
+            List<CellKey> keys,
+            BiFunction<Attempt, List<CellReadCall.Slot>, CompletableFuture<Done>> action,
+            Function<ByteBuffer, T> valueConverter) {
         List<CellReadCall.Slot> slots = keys.stream()
                 .map(key -> new CellReadCall.Slot(key, ContentKeys.encode(tableId, key)))
                 .toList();
-        return runBatches(
-                        scheduler,
-                        slots,
-                        slot -> slot.key,
-                        MAX_READ_BATCH,
-                        (attempt, batch) -> CellReadCall.readAndRepair(attempt, batch, verifier))
-                .thenApply(_ ->
-                        slots.stream().map(slot -> requireNonNull(slot.value)).toList());
+        return runBatches(scheduler, slots, slot -> slot.key, MAX_READ_BATCH, action)
+                .thenApply(_ -> slots.stream()
+                        .map(slot -> valueConverter.apply(requireNonNull(slot.value)))
+                        .toList());
     }
 
     public CompletableFuture<List<List<Cell>>> readRows(Scheduler scheduler, List<ByteString> rows) {

@@ -9,11 +9,15 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * double the load of a cluster that is overloaded. Large batches are tracked apart from small reads. Thread-safe.
  */
 final class HedgeDelays {
-    private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long KEY_ALLOWANCE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
     private static final int MAX_SMALL_READ_KEYS = 64;
 
     private final AtomicLongArray meanNanos = new AtomicLongArray(2);
+    private final long minDelayNanos;
+
+    HedgeDelays(Duration minDelay) {
+        minDelayNanos = minDelay.toNanos();
+    }
 
     private static int getSizeClass(int keyCount) {
         return keyCount <= MAX_SMALL_READ_KEYS ? 0 : 1;
@@ -27,6 +31,6 @@ final class HedgeDelays {
 
     Duration getDelay(int keyCount) {
         return Duration.ofNanos(
-                Math.max(MIN_DELAY_NANOS + keyCount * KEY_ALLOWANCE_NANOS, 4 * meanNanos.get(getSizeClass(keyCount))));
+                Math.max(minDelayNanos + keyCount * KEY_ALLOWANCE_NANOS, 4 * meanNanos.get(getSizeClass(keyCount))));
     }
 }

@@ -11,6 +11,7 @@ import dev.packtable.cluster.runtime.Batches;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.runtime.Futures;
 import dev.packtable.table.CellKey;
+import dev.packtable.table.CellVerifier;
 import dev.packtable.table.DataLossException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -125,7 +126,8 @@ final class RepairCall extends ReplicaCall {
         List<CellReadCall.Slot> slots = batch.stream()
                 .map(cell -> new CellReadCall.Slot(ContentKeys.decode(cell.key), cell.key))
                 .toList();
-        return CellReadCall.read(attempt, slots)
+        return new PointReadCall(attempt, slots, CellVerifier.CHECKSUM_ONLY)
+                .read()
                 // A delete can land after the check. The refusal repeats the check, which reports the cell as lost.
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         Futures.unwrap(failure) instanceof DataLossException

@@ -51,6 +51,14 @@ abstract class ReplicaCall {
     /** May throw an unchecked exception to fail the call. */
     abstract boolean isSatisfied();
 
+    CompletableFuture<Reply> callReplica(String nodeId, Request request) {
+        return attempt.call(nodeId, request);
+    }
+
+    HedgeDelays getHedgeDelays() {
+        return attempt.cluster().hedgeDelays;
+    }
+
     /** Returns a requested cell of which no replica has reported a good copy. */
     Optional<CellKey> findMissingKey() {
         return Optional.empty();
@@ -99,7 +107,7 @@ abstract class ReplicaCall {
         if (remainingIds.isEmpty()) {
             return;
         }
-        attempt.getScheduler().schedule(attempt.cluster().hedgeDelays.getDelay(hedgedKeyCount), () -> {
+        attempt.getScheduler().schedule(getHedgeDelays().getDelay(hedgedKeyCount), () -> {
             if (!result.isDone()) {
                 outstandingIds.forEach(attempt.cluster().health::markSlow);
                 sendToNextReplica();
@@ -118,7 +126,7 @@ abstract class ReplicaCall {
         Request request = createRequest();
         long startNanos = attempt.getScheduler().getNanoTime();
         outstandingIds.add(nodeId);
-        attempt.getScheduler().onSuccess(attempt.call(nodeId, request), reply -> {
+        attempt.getScheduler().onSuccess(callReplica(nodeId, request), reply -> {
             if (!result.isDone()) {
                 outstandingIds.remove(nodeId);
                 if (hedgedKeyCount > 0) {
@@ -131,7 +139,7 @@ abstract class ReplicaCall {
 
     private void recordReadReply(String nodeId, Reply reply, long latencyNanos) {
         if (reply.response().getComplete()) {
-            attempt.cluster().hedgeDelays.recordLatency(latencyNanos, hedgedKeyCount);
+            getHedgeDelays().recordLatency(latencyNanos, hedgedKeyCount);
         } else if (reply.isOk()) {
             attempt.cluster().health.markCatchingUp(nodeId);
         }

@@ -234,8 +234,9 @@ public final class CellCopier {
         FoundCells found = reply.response().getFoundCells();
         List<ContentCell> copies = new ArrayList<>();
         for (int index = 0; index < found.getKeyIndexesCount(); index++) {
-            ContentCell cell =
-                    ContentKeys.createCell(keys.getKeys(found.getKeyIndexes(index)), reply.getReceivedBytes(index));
+            ContentCell cell = ContentKeys.createCell(
+                    keys.getKeys(found.getKeyIndexes(index)),
+                    reply.getReceivedBuffer(index).array());
             if (cell.getChecksum() == found.getChecksums(index)) {
                 copies.add(cell);
             }

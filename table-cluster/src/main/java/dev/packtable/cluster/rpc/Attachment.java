@@ -9,11 +9,10 @@ public sealed interface Attachment {
     /** Frees an attachment that will not be sent. */
     default void release() {}
 
-    /** The only form in which an attachment is received. */
-    record Bytes(byte[] array) implements Attachment {
-        @Override
-        public int size() {
-            return array.length;
+    /** The first {@code size} bytes of {@code array}. It is the only form in which an attachment is received. */
+    record Bytes(byte[] array, int size) implements Attachment {
+        public Bytes(byte[] array) {
+            this(array, array.length);
         }
     }
 

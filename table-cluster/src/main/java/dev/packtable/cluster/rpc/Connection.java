@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +37,12 @@ final class Connection {
     /** Counted in timeout checks and not in time, so that a pause of this process does not close its connections. */
     private static final int MAX_CHECKS_WITHOUT_RESPONSE = 16;
 
-    /** {@code reply} is null for a request that has no response. */
-    record Call(Request request, @Nullable CompletableFuture<Reply> reply, long deadlineNanos) {
+    /** {@code reply} is null for a request that has no response. {@code allocator} supplies the arrays of attachments. */
+    record Call(
+            Request request,
+            @Nullable CompletableFuture<Reply> reply,
+            long deadlineNanos,
+            IntFunction<byte[]> allocator) {
         void fail(Status status, String error) {
             if (reply != null) {
                 reply.complete(Reply.ofError(status, error));
@@ -45,7 +50,7 @@ final class Connection {
         }
     }
 
-    private record SentCall(CompletableFuture<Reply> reply, long deadlineNanos) {}
+    private record SentCall(CompletableFuture<Reply> reply, long deadlineNanos, IntFunction<byte[]> allocator) {}
 
     private final @Nullable String nodeId;
     private final InetSocketAddress address;
@@ -106,7 +111,7 @@ final class Connection {
         } else if (call.reply() == null) {
             FrameCodec.write(target, Frame.ofRequest(0, call.request()));
         } else {
-            sentCalls.put(++lastCallId, new SentCall(call.reply(), call.deadlineNanos()));
+            sentCalls.put(++lastCallId, new SentCall(call.reply(), call.deadlineNanos(), call.allocator()));
             FrameCodec.write(target, Frame.ofRequest(lastCallId, call.request()));
         }
     }
@@ -161,18 +166,26 @@ final class Connection {
                             created.alloc(), address.getHostString(), address.getPort()));
         }
         Hello hello = identity.hello().toBuilder()
-                .setContentTraffic(trafficClass == TrafficClass.CONTENT)
+                .setContentTraffic(trafficClass != TrafficClass.CONTROL)
+                .setBulkTraffic(trafficClass == TrafficClass.BULK)
                 .build();
         created.pipeline()
                 .addLast(new Handshake.Client(credentials, hello, nodeId, this::finishHandshake, this::recordError));
     }
 
     private void finishHandshake(Channel authenticated, Hello peer) {
-        FrameCodec.install(authenticated, peer, new ResponseHandler());
+        FrameCodec.install(authenticated, peer, this::allocateAttachment, new ResponseHandler());
         channel = authenticated;
         lastError = "connection closed";
         recordResponse();
         takeUnsentCalls().forEach(this::start);
+    }
+
+    /** Each attachment counts as a response, since a slow network can take seconds for one frame. */
+    private byte[] allocateAttachment(long callId, int sizeBytes) {
+        recordResponse();
+        SentCall call = sentCalls.get(callId);
+        return call == null ? new byte[sizeBytes] : call.allocator().apply(sizeBytes);
     }
 
     private List<Call> takeUnsentCalls() {

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A process's network threads: one for {@link TrafficClass#CONTROL}, which is also its {@link Scheduler}, and a few for
- * {@link TrafficClass#CONTENT}. Each starts on first use.
+ * each other class. Each starts on first use.
  */
 public final class EventLoops implements Scheduler, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EventLoops.class);
@@ -28,9 +28,11 @@ public final class EventLoops implements Scheduler, AutoCloseable {
     private final EventLoopGroup controlGroup = createGroup("table-control", 1);
     private final EventLoop controlLoop = controlGroup.next();
     private final EventLoopGroup contentGroup;
+    private final EventLoopGroup bulkGroup;
 
     public EventLoops(int contentThreadCount) {
         contentGroup = createGroup("table-content", contentThreadCount);
+        bulkGroup = createGroup("table-bulk", contentThreadCount);
     }
 
     private static EventLoopGroup createGroup(String name, int threadCount) {
@@ -47,7 +49,11 @@ public final class EventLoops implements Scheduler, AutoCloseable {
     }
 
     EventLoop selectLoop(TrafficClass trafficClass) {
-        return trafficClass == TrafficClass.CONTROL ? controlLoop : contentGroup.next();
+        return switch (trafficClass) {
+            case CONTROL -> controlLoop;
+            case CONTENT -> contentGroup.next();
+            case BULK -> bulkGroup.next();
+        };
     }
 
     /** Runs {@code task} on {@code loop}, at once if that is the current thread. Returns false after shutdown. */
@@ -96,7 +102,7 @@ public final class EventLoops implements Scheduler, AutoCloseable {
     /** Closes every connection and listening socket, and waits for the threads to end. */
     @Override
     public void close() {
-        for (EventLoopGroup group : List.of(controlGroup, contentGroup)) {
+        for (EventLoopGroup group : List.of(controlGroup, contentGroup, bulkGroup)) {
             var _ = group.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
         }
     }

@@ -35,24 +35,39 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int HEADER_CHECKSUM_OFFSET = SIZE_CHECKSUM_OFFSET + Integer.BYTES;
     private static final int CHECKED_PREFIX_BYTES = HEADER_CHECKSUM_OFFSET + Integer.BYTES;
 
+    /** Returns an array of at least {@code sizeBytes}, for an attachment of the frame with {@code callId}. */
+    interface AttachmentAllocator {
+        byte[] allocateArray(long callId, int sizeBytes);
+    }
+
+    private final AttachmentAllocator allocator;
+
     /** Includes the checksums, if the peer sends them. */
     private final byte[] sizePrefix;
 
-    private byte[] part;
+    private Attachment.Bytes part;
     private boolean atFrameStart = true;
     private int filledBytes;
     private @Nullable FrameHeader header;
     private final List<Attachment> attachments = new ArrayList<>();
 
-    private FrameCodec(Hello peer) {
+    private FrameCodec(Hello peer, AttachmentAllocator allocator) {
+        this.allocator = allocator;
         sizePrefix = new byte[peer.getSendsChecksums() ? CHECKED_PREFIX_BYTES : Integer.BYTES];
-        part = sizePrefix;
+        part = new Attachment.Bytes(sizePrefix);
     }
 
     /** Makes an authenticated {@code channel} deliver frames to {@code frameHandler}. */
     static void install(Channel channel, Hello peer, ChannelHandler frameHandler) {
+        install(channel, peer, (_, sizeBytes) -> new byte[sizeBytes], frameHandler);
+    }
+
+    static void install(Channel channel, Hello peer, AttachmentAllocator allocator, ChannelHandler frameHandler) {
         channel.pipeline()
-                .addLast(new FlushConsolidationHandler(MAX_FRAMES_PER_FLUSH, true), new FrameCodec(peer), frameHandler);
+                .addLast(
+                        new FlushConsolidationHandler(MAX_FRAMES_PER_FLUSH, true),
+                        new FrameCodec(peer, allocator),
+                        frameHandler);
     }
 
     /** Must be called on the channel's event loop, so that the parts of two frames do not interleave. */
@@ -66,7 +81,7 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
 
     private static ByteBuf toBuffer(Attachment attachment) {
         return switch (attachment) {
-            case Attachment.Bytes bytes -> Unpooled.wrappedBuffer(bytes.array());
+            case Attachment.Bytes bytes -> Unpooled.wrappedBuffer(bytes.array(), 0, bytes.size());
             case Attachment.Direct direct -> direct.buffer();
         };
     }
@@ -88,10 +103,10 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf input) throws IOException {
         while (input.isReadable()) {
-            int count = Math.min(input.readableBytes(), part.length - filledBytes);
-            input.readBytes(part, filledBytes, count);
+            int count = Math.min(input.readableBytes(), part.size() - filledBytes);
+            input.readBytes(part.array(), filledBytes, count);
             filledBytes += count;
-            while (filledBytes == part.length) {
+            while (filledBytes == part.size()) {
                 part = finishPart(context);
                 filledBytes = 0;
             }
@@ -99,29 +114,31 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** Consumes the filled part and returns the array for the next one. */
-    private byte[] finishPart(ChannelHandlerContext context) throws IOException {
+    private Attachment.Bytes finishPart(ChannelHandlerContext context) throws IOException {
         if (atFrameStart) {
             verifyChecksum(
                     ByteBuffer.wrap(sizePrefix, 0, Math.min(sizePrefix.length, SIZE_CHECKSUM_OFFSET)),
                     SIZE_CHECKSUM_OFFSET);
             atFrameStart = false;
-            return allocatePart(ByteBuffer.wrap(sizePrefix).getInt() - (sizePrefix.length - Integer.BYTES));
+            int headerBytes = ByteBuffer.wrap(sizePrefix).getInt() - (sizePrefix.length - Integer.BYTES);
+            return new Attachment.Bytes(new byte[checkPartSize(headerBytes)]);
         }
         if (header == null) {
-            verifyChecksum(ByteBuffer.wrap(part), HEADER_CHECKSUM_OFFSET);
-            header = FrameHeader.parseFrom(part);
+            verifyChecksum(ByteBuffer.wrap(part.array()), HEADER_CHECKSUM_OFFSET);
+            header = FrameHeader.parseFrom(part.array());
         } else {
-            attachments.add(new Attachment.Bytes(part));
+            attachments.add(part);
         }
         if (attachments.size() < header.getAttachmentSizesCount()) {
-            return allocatePart(header.getAttachmentSizes(attachments.size()));
+            int sizeBytes = checkPartSize(header.getAttachmentSizes(attachments.size()));
+            return new Attachment.Bytes(allocator.allocateArray(header.getCallId(), sizeBytes), sizeBytes);
         }
         Frame frame = new Frame(header, List.copyOf(attachments));
         header = null;
         attachments.clear();
         atFrameStart = true;
         context.fireChannelRead(frame);
-        return sizePrefix;
+        return new Attachment.Bytes(sizePrefix);
     }
 
     private void verifyChecksum(ByteBuffer bytes, int checksumOffset) throws IOException {
@@ -137,10 +154,10 @@ final class FrameCodec extends SimpleChannelInboundHandler<ByteBuf> {
         return (int) checksum.getValue();
     }
 
-    private static byte[] allocatePart(int size) throws IOException {
+    private static int checkPartSize(int size) throws IOException {
         if (size < 0 || size > MAX_PART_BYTES) {
             throw new IOException("frame part of " + size + " bytes exceeds the limit of " + MAX_PART_BYTES);
         }
-        return new byte[size];
+        return size;
     }
 }

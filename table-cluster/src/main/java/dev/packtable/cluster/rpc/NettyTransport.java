@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 
 /** A {@link Transport} over TCP, with one lazily opened connection for each node and traffic class. */
 public final class NettyTransport implements Transport {
@@ -27,22 +28,43 @@ public final class NettyTransport implements Transport {
 
     @Override
     public CompletableFuture<Reply> call(NodeRecord node, Request request, Duration timeout) {
+        return startCall(node, TrafficClass.of(request), request, timeout, byte[]::new);
+    }
+
+    @Override
+    public CompletableFuture<Reply> callBulk(
+            NodeRecord node, Request request, Duration timeout, IntFunction<byte[]> allocator) {
+        return startCall(node, TrafficClass.BULK, request, timeout, allocator);
+    }
+
+    private CompletableFuture<Reply> startCall(
+            NodeRecord node,
+            TrafficClass trafficClass,
+            Request request,
+            Duration timeout,
+            IntFunction<byte[]> allocator) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
-        submit(node, new Connection.Call(request, reply, System.nanoTime() + timeout.toNanos()));
+        submit(
+                node,
+                trafficClass,
+                new Connection.Call(request, reply, System.nanoTime() + timeout.toNanos(), allocator));
         return reply;
     }
 
     @Override
     public void send(NodeRecord node, Request request) {
-        submit(node, new Connection.Call(request, null, System.nanoTime() + SEND_TIMEOUT.toNanos()));
+        submit(
+                node,
+                TrafficClass.of(request),
+                new Connection.Call(request, null, System.nanoTime() + SEND_TIMEOUT.toNanos(), byte[]::new));
     }
 
-    private void submit(NodeRecord node, Connection.Call call) {
+    private void submit(NodeRecord node, TrafficClass trafficClass, Connection.Call call) {
         Route route = new Route(
                 node.getId(),
                 node.getHost(),
                 node.getPort(),
-                TrafficClass.of(call.request()),
+                trafficClass,
                 call.request().getPing().getAnyNode());
         connections.computeIfAbsent(route, this::createConnection).submit(call);
     }

@@ -2,7 +2,10 @@ package dev.packtable.cluster.rpc;
 
 import dev.packtable.cluster.proto.Response;
 import dev.packtable.cluster.proto.Status;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** A response and its attachments. */
 public record Reply(Response response, List<Attachment> attachments) {
@@ -36,7 +39,20 @@ public record Reply(Response response, List<Attachment> attachments) {
         return response;
     }
 
-    public byte[] getReceivedBytes(int attachmentIndex) {
-        return ((Attachment.Bytes) attachments.get(attachmentIndex)).array();
+    Reply copyAttachments(IntFunction<byte[]> allocator) {
+        List<Attachment> copies = new ArrayList<>();
+        for (int index = 0; index < attachments.size(); index++) {
+            ByteBuffer value = getReceivedBuffer(index);
+            byte[] array = allocator.apply(value.limit());
+            value.get(array, 0, value.limit());
+            copies.add(new Attachment.Bytes(array, value.limit()));
+        }
+        return new Reply(response, copies);
+    }
+
+    /** The buffer spans its whole array, except in the reply to {@link Transport#callBulk}. */
+    public ByteBuffer getReceivedBuffer(int attachmentIndex) {
+        Attachment.Bytes bytes = (Attachment.Bytes) attachments.get(attachmentIndex);
+        return ByteBuffer.wrap(bytes.array(), 0, bytes.size());
     }
 }

@@ -23,6 +23,10 @@ public final class RpcServer extends ChannelInitializer<Channel> {
     private final LocalIdentity identity;
     private final RequestHandler handler;
 
+    /** By default, the JVM allows as much direct memory as heap. */
+    private final BulkReadBudget bulkBudget =
+            new BulkReadBudget(Runtime.getRuntime().maxMemory() / 4);
+
     private RpcServer(EventLoops loops, LocalIdentity identity, RequestHandler handler) {
         this.loops = loops;
         this.identity = identity;
@@ -63,14 +67,15 @@ public final class RpcServer extends ChannelInitializer<Channel> {
 
     /** The client sends nothing until it has {@code proof}, so no request is in flight while the thread changes. */
     private void moveToEventLoop(Channel channel, Hello peer, ByteBuf proof) {
-        TrafficClass trafficClass = peer.getContentTraffic() ? TrafficClass.CONTENT : TrafficClass.CONTROL;
+        TrafficClass trafficClass = TrafficClass.of(peer);
         SslHandler tls = channel.pipeline().get(SslHandler.class);
-        if (tls != null && trafficClass == TrafficClass.CONTENT) {
+        if (tls != null && trafficClass != TrafficClass.CONTROL) {
             // Encrypts each value into one buffer, instead of regrouping the values into pieces of 16 KiB.
             tls.setWrapDataSize(0);
         }
         Runnable serve = () -> {
-            FrameCodec.install(channel, peer, new ServerConnection(handler, trafficClass, peer.getNodeId()));
+            FrameCodec.install(
+                    channel, peer, new ServerConnection(handler, trafficClass, peer.getNodeId(), bulkBudget));
             channel.writeAndFlush(proof);
         };
         if (trafficClass == TrafficClass.CONTROL) {

@@ -4,6 +4,7 @@ import dev.packtable.cluster.proto.FrameHeader;
 import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.runtime.Futures;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -29,10 +30,12 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     private final RequestHandler handler;
     private final TrafficClass trafficClass;
     private final String peerId;
+    private final BulkReadBudget bulkBudget;
     private final Queue<FrameHeader> waitingReads = new ArrayDeque<>();
     private int runningReadCount;
 
-    ServerConnection(RequestHandler handler, TrafficClass trafficClass, String peerId) {
+    ServerConnection(RequestHandler handler, TrafficClass trafficClass, String peerId, BulkReadBudget bulkBudget) {
+        this.bulkBudget = bulkBudget;
         this.handler = handler;
         this.trafficClass = trafficClass;
         this.peerId = peerId;
@@ -45,7 +48,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         Request request = header.getRequest();
         if (!header.hasRequest()) {
             FrameCodec.write(channel, Frame.KEEPALIVE);
-        } else if (TrafficClass.of(request) != trafficClass) {
+        } else if (!trafficClass.accepts(request)) {
             throw new IOException(
                     "request " + request.getBodyCase() + " does not belong to traffic class " + trafficClass);
         } else if (!isSentBy(request, peerId)) {
@@ -87,9 +90,24 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
 
     private void startWaitingReads(Channel channel) {
         while (runningReadCount < MAX_RUNNING_READS && channel.isWritable() && !waitingReads.isEmpty()) {
-            runningReadCount++;
-            startRequest(channel, waitingReads.remove());
+            FrameHeader header = waitingReads.remove();
+            if (trafficClass != TrafficClass.BULK || bulkBudget.tryAcquire(countBulkCells(header))) {
+                runningReadCount++;
+                startRequest(channel, header);
+            } else {
+                FrameCodec.write(
+                        channel,
+                        Frame.ofReply(
+                                header.getCallId(),
+                                Reply.ofError(Status.TOO_LARGE, "the node has too many unsent responses")));
+            }
         }
+    }
+
+    private int countBulkCells(FrameHeader header) {
+        return trafficClass == TrafficClass.BULK
+                ? header.getRequest().getReadCells().getKeysCount()
+                : 0;
     }
 
     private void startRequest(Channel channel, FrameHeader header) {
@@ -99,9 +117,14 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         if (callId == 0 && !isRead) {
             return;
         }
+        int bulkCellCount = countBulkCells(header);
         Futures.onSuccess(result, reply -> {
             Runnable respond = () -> {
                 FrameCodec.write(channel, Frame.ofReply(callId, reply));
+                if (bulkCellCount > 0) {
+                    // Writes complete in order, so this one completes once the response has been sent or dropped.
+                    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> bulkBudget.release(bulkCellCount));
+                }
                 if (isRead) {
                     runningReadCount--;
                     scheduleWaitingReads(channel);

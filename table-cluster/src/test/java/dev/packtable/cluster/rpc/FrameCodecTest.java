@@ -32,7 +32,7 @@ class FrameCodecTest {
         return bytes;
     }
 
-    private static Frame decodeFrame(byte[] bytes, boolean expectsChecksums) {
+    static Frame decodeFrame(byte[] bytes, boolean expectsChecksums) {
         EmbeddedChannel receiver = new EmbeddedChannel();
         FrameCodec.install(
                 receiver,

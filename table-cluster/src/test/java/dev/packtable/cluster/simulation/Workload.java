@@ -6,6 +6,7 @@ import dev.packtable.table.Cell;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.CellVerifier;
 import dev.packtable.table.Condition;
+import dev.packtable.table.ExpectedCells;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.Mutation;
 import dev.packtable.table.RangeQuery;
@@ -164,6 +165,12 @@ final class Workload {
             return client.content
                     .scanKeys(client.process, new KeyRange(key.row(), ByteString.EMPTY), null, 3)
                     .thenAccept(keys -> check("QuorumReadSeesAcknowledgedWrites", keys.contains(key)));
+        }
+        if (simulation.random.nextBoolean()) {
+            ExpectedCells receiver = new ExpectedCells(cells);
+            return client.content
+                    .readBulk(client.process, TestCells.getKeys(cells), receiver)
+                    .thenAccept(receiver::checkAndOverwrite);
         }
         return client.content
                 .read(client.process, TestCells.getKeys(cells), CellVerifier.CHECKSUM_ONLY)

@@ -1,0 +1,24 @@
+package dev.packtable.cluster.client;
+
+import dev.packtable.cluster.placement.ContentKeys;
+import dev.packtable.table.CellVerifier;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Reads each value into a new array of its exact size. */
+@SuppressWarnings("ByteBufferBackingArray") // A value starts at index 0 of its array.
+final class PointReadCall extends CellReadCall {
+    private final CellVerifier verifier;
+
+    PointReadCall(Attempt attempt, List<Slot> slots, CellVerifier verifier) {
+        super(attempt, slots);
+        this.verifier = verifier;
+    }
+
+    @Override
+    boolean isValid(Slot slot, ByteBuffer value, int checksum) {
+        return verifier.equals(CellVerifier.CHECKSUM_ONLY)
+                ? ContentKeys.computeChecksum(slot.key, value.array()) == checksum
+                : verifier.isValid(slot.cellKey, value.array());
+    }
+}
