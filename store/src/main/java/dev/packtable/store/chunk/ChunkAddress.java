@@ -39,6 +39,11 @@ public sealed interface ChunkAddress {
 
     /** A cell of the chunk table. */
     record Stored(CellKey key, int size) implements ChunkAddress, SharedCache.Key<byte[]> {
+        /** Returns the SHA-256 of the chunk. */
+        public ByteString getId() {
+            return ChunkRows.getId(key.row());
+        }
+
         public PoolId getPool() {
             return WriteId.parse(key.column()).pool();
         }

@@ -8,7 +8,7 @@ import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.proto.ChunkPointer;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.runtime.StoreRuntime;
-import dev.packtable.store.support.Codecs;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.ContentTable;
@@ -16,6 +16,8 @@ import dev.packtable.table.DataLossException;
 import dev.packtable.table.MissingCellException;
 import dev.packtable.table.RepairReport;
 import io.micrometer.core.instrument.Counter;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,18 +25,28 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** Reads chunks, and verifies each against its ID before any byte is used or cached. Thread-safe. */
+/** Reads chunks, and verifies each against its ID or checksum before any byte is used or cached. Thread-safe. */
 public final class ChunkStore {
     public static final int MAX_CHUNK_BYTES = 256 << 10;
+
+    private static final int HEAP_BYTES_PER_FREE_ARRAY_BYTE = 64;
+
+    /** A pack that exceeds the cache may take the space of chunks that no request has read for this long. */
+    private static final Duration MIN_UNUSED_TIME = Duration.ofMinutes(10);
 
     private final ContentTable table;
     private final StoreRuntime runtime;
     private final SharedCache cache;
     private final OffHeapChunkCache offHeapCache;
     private final Predicate<WriteId> isReferenced;
+    private final BiPredicate<ByteString, ByteBuffer> cachedRowCheck;
+    private final BulkChunkReader bulkReader;
+    private final AtomicLong nextEvictionNanos;
     private final Counter readBytes;
     private final Counter writtenBytes;
 
@@ -45,22 +57,37 @@ public final class ChunkStore {
             OffHeapChunkCache offHeapCache,
             Predicate<WriteId> isReferenced,
             StoreRuntime runtime) {
+        this(table, cache, offHeapCache, isReferenced, runtime, ChunkRows::matchesChecksum);
+    }
+
+    private ChunkStore(
+            ContentTable table,
+            SharedCache cache,
+            OffHeapChunkCache offHeapCache,
+            Predicate<WriteId> isReferenced,
+            StoreRuntime runtime,
+            BiPredicate<ByteString, ByteBuffer> cachedRowCheck) {
+        this.cachedRowCheck = cachedRowCheck;
         this.runtime = runtime;
         this.isReferenced = isReferenced;
         this.table = table;
         this.cache = cache;
         this.offHeapCache = offHeapCache;
+        bulkReader = new BulkChunkReader(
+                (addresses, receiver) -> readTable(addresses, keys -> table.readBulk(keys, receiver)),
+                cache,
+                offHeapCache,
+                new ChunkArrays(
+                        runtime.getThreshold(Threshold.CHUNK_BYTES),
+                        runtime.getHeapBytes() / HEAP_BYTES_PER_FREE_ARRAY_BYTE));
+        nextEvictionNanos = new AtomicLong(runtime.getMonotonicNanos());
         readBytes = runtime.getMetrics().counter("packtable.chunk.read.bytes");
         writtenBytes = runtime.getMetrics().counter("packtable.chunk.written.bytes");
     }
 
-    /** Returns a reader of the same table that uses {@code caches}. */
+    /** Returns a reader of the same table that uses {@code caches}, and verifies IDs instead of checksums. */
     public ChunkStore withCaches(StoreCaches caches) {
-        return new ChunkStore(table, caches.bulk(), caches.offHeap(), isReferenced, runtime);
-    }
-
-    static ByteString computeId(byte[] chunk) {
-        return UnsafeByteOperations.unsafeWrap(Codecs.createDigest("SHA-256").digest(chunk));
+        return new ChunkStore(table, caches.bulk(), caches.offHeap(), isReferenced, runtime, ChunkRows::matchesId);
     }
 
     public ChunkWriter createWriter(WriteId writeId) {
@@ -93,21 +120,9 @@ public final class ChunkStore {
         return resolveAll(addresses, stored -> cache.getAll(stored, this::readThroughOffHeapCache));
     }
 
-    /** Like {@link #readAll}, but caches only off the heap. */
-    public List<byte[]> readAllForStreaming(List<ChunkAddress> addresses) {
-        return resolveAll(addresses, stored -> cache.getAllWithoutCaching(stored, this::readThroughOffHeapCache));
-    }
-
-    /**
-     * Like {@link #readAllForStreaming} for one chunk, without an allocation if it is cached. Returns an array that starts
-     * with the chunk: {@code buffer} or another one.
-     */
-    public byte[] readForStreaming(ChunkAddress address, byte[] buffer) {
-        return address instanceof ChunkAddress.Stored stored
-                        && stored.size() <= buffer.length
-                        && offHeapCache.tryRead(stored, buffer)
-                ? buffer
-                : readAllForStreaming(List.of(address)).getFirst();
+    /** Like {@link #readAll} for a large pack. It caches only off the heap, and allocates nothing once leases are closed. */
+    public List<ChunkLease> leaseAll(List<ChunkAddress> addresses, CachePriority priority) {
+        return bulkReader.leaseAll(addresses, priority);
     }
 
     public boolean isCached(ChunkAddress address) {
@@ -124,6 +139,16 @@ public final class ChunkStore {
     public void evictOtherWrites(PoolId pool, Set<ByteString> writeIds) {
         offHeapCache.removeIf(address -> address.getPool().equals(pool)
                 && !writeIds.contains(address.key().column()));
+    }
+
+    /** Frees the off-heap cache of chunks that have long been unused. Most calls do nothing. */
+    public void evictUnusedChunks() {
+        long nowNanos = runtime.getMonotonicNanos();
+        long dueNanos = nextEvictionNanos.get();
+        if (nowNanos - dueNanos >= 0
+                && nextEvictionNanos.compareAndSet(dueNanos, nowNanos + MIN_UNUSED_TIME.toNanos())) {
+            offHeapCache.evictUnused();
+        }
     }
 
     /** See {@link ContentTable#getGeneration}. */
@@ -148,9 +173,9 @@ public final class ChunkStore {
         }
     }
 
-    /** Reads chunks that will not be needed again, bypassing the cache. */
+    /** Reads chunks that will not be needed again, bypassing the cache, and verifies their IDs. */
     public List<byte[]> readOnce(List<ChunkAddress> addresses) {
-        return resolveAll(addresses, this::readCells);
+        return resolveAll(addresses, stored -> readCells(stored, ChunkRows::matchesId));
     }
 
     /** Writes the chunks of {@code value} again and returns true, if {@code content} has their sizes and IDs. */
@@ -163,7 +188,7 @@ public final class ChunkStore {
         for (ChunkPointer pointer : value.getPartsList()) {
             parts.add(content.substring(offset, offset + pointer.getSize()).toByteArray());
             offset += pointer.getSize();
-            if (!computeId(parts.getLast()).equals(pointer.getId())) {
+            if (!ChunkRows.matchesId(pointer.getId(), ByteBuffer.wrap(parts.getLast()))) {
                 return false;
             }
         }
@@ -222,7 +247,7 @@ public final class ChunkStore {
                 missing.add(address);
             }
         }
-        List<byte[]> cells = missing.isEmpty() ? List.of() : readCells(missing);
+        List<byte[]> cells = missing.isEmpty() ? List.of() : readCells(missing, cachedRowCheck);
         for (int i = 0; i < cells.size(); i++) {
             offHeapCache.add(missing.get(i), cells.get(i));
             chunks.put(missing.get(i), cells.get(i));
@@ -232,11 +257,15 @@ public final class ChunkStore {
                 .toList();
     }
 
-    private List<byte[]> readCells(List<ChunkAddress.Stored> addresses) {
+    private List<byte[]> readCells(List<ChunkAddress.Stored> addresses, BiPredicate<ByteString, ByteBuffer> rowCheck) {
+        return readTable(
+                addresses, keys -> table.read(keys, (key, value) -> rowCheck.test(key.row(), ByteBuffer.wrap(value))));
+    }
+
+    private <T> T readTable(List<ChunkAddress.Stored> addresses, Function<List<CellKey>, T> reader) {
         readBytes.increment(addresses.stream().mapToDouble(ChunkAddress::size).sum());
-        List<CellKey> keys = addresses.stream().map(ChunkAddress.Stored::key).toList();
         try {
-            return table.read(keys, (key, value) -> computeId(value).equals(key.row()));
+            return reader.apply(addresses.stream().map(ChunkAddress.Stored::key).toList());
         } catch (DataLossException e) {
             throw classifyAbsence(e.getKey(), e);
         } catch (MissingCellException e) {

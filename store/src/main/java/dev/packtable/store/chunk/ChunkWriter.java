@@ -17,6 +17,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Stores the chunks of one write, in parallel batches. Not thread-safe. They are durable after {@link #flush}. */
 public final class ChunkWriter {
@@ -40,9 +41,18 @@ public final class ChunkWriter {
         this.writtenBytesCounter = writtenBytesCounter;
     }
 
+    /** Writes a chunk whose row is its ID. */
     public ChunkPointer write(byte[] chunk) {
-        ByteString id = ChunkStore.computeId(chunk);
-        keys.add(new CellKey(id, writeId));
+        return writeCell(ChunkRows.computeId(ByteBuffer.wrap(chunk)), chunk);
+    }
+
+    /** Writes a chunk next to the previous ones of {@code sequence}. Requires cluster version 4. */
+    public ChunkPointer write(byte[] chunk, ChunkSequence sequence) {
+        return writeCell(sequence.createRow(ByteBuffer.wrap(chunk)), chunk);
+    }
+
+    private ChunkPointer writeCell(ByteString row, byte[] chunk) {
+        keys.add(new CellKey(row, writeId));
         batch.add(new Cell(keys.getLast(), chunk));
         batchBytes += chunk.length;
         writtenBytes += chunk.length;
@@ -52,16 +62,16 @@ public final class ChunkWriter {
             List<Cell> cells = takeBatch();
             runningBatches.add(Tasks.start(runtime, Executors.callable(() -> cellWriter.accept(cells))));
         }
-        return ChunkPointer.newBuilder().setId(id).setSize(chunk.length).build();
+        return ChunkPointer.newBuilder().setId(row).setSize(chunk.length).build();
     }
 
-    /** Splits {@code content} into chunks. */
-    public List<ChunkPointer> writeParts(ByteBuffer content) {
+    /** Splits {@code content} into chunks, and passes each to {@code partWriter}. */
+    public List<ChunkPointer> writeParts(ByteBuffer content, Function<byte[], ChunkPointer> partWriter) {
         List<ChunkPointer> parts = new ArrayList<>();
         for (ByteBuffer input = content.duplicate(); input.hasRemaining(); ) {
             byte[] part = new byte[Math.min(input.remaining(), runtime.getThreshold(Threshold.CHUNK_BYTES))];
             input.get(part);
-            parts.add(write(part));
+            parts.add(partWriter.apply(part));
         }
         return parts;
     }
@@ -69,7 +79,7 @@ public final class ChunkWriter {
     public StoredValue writeValue(ByteString content) {
         return StoredValue.newBuilder()
                 .setWriteId(writeId)
-                .addAllParts(writeParts(content.asReadOnlyByteBuffer()))
+                .addAllParts(writeParts(content.asReadOnlyByteBuffer(), this::write))
                 .build();
     }
 

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Predicate;
 
@@ -42,19 +43,37 @@ public final class OffHeapChunkCache implements AutoCloseable {
         return entries.asMap().containsKey(address);
     }
 
-    /** Copies a chunk to the start of {@code destination}, and returns whether it was cached. */
     boolean tryRead(ChunkAddress.Stored address, byte[] destination) {
-        Entry entry = entries.getIfPresent(address);
+        return tryRead(address, destination, CachePriority.NORMAL);
+    }
+
+    /** Copies a chunk to the start of {@code destination}, and returns whether it was cached. */
+    boolean tryRead(ChunkAddress.Stored address, byte[] destination, CachePriority priority) {
+        Entry entry = priority == CachePriority.LOW
+                ? entries.policy().getIfPresentQuietly(address)
+                : entries.getIfPresent(address);
         return entry != null && entry.tryRead(destination, address.size());
     }
 
-    /** Offers a verified chunk. The cache may refuse it. */
     void add(ChunkAddress.Stored address, byte[] chunk) {
+        add(address, ChunkLease.of(chunk), CachePriority.NORMAL);
+    }
+
+    /** Offers a verified chunk. The cache may refuse it. */
+    void add(ChunkAddress.Stored address, ChunkLease chunk, CachePriority priority) {
         // A read trusts the address's size, so a longer one would return bytes of the page's previous chunk.
-        int[] pages = chunk.length == address.size() ? memory.tryWrite(chunk) : null;
+        if (chunk.getSizeBytes() != address.size() || (priority == CachePriority.LOW && isFull())) {
+            return;
+        }
+        int[] pages = memory.tryWrite(chunk.getArray(), chunk.getSizeBytes());
         if (pages != null) {
             entries.put(address, new Entry(pages));
         }
+    }
+
+    /** Removes the chunks that were neither added nor read since the previous call. */
+    void evictUnused() {
+        entries.asMap().values().removeIf(entry -> !entry.isUsed.getAndSet(false));
     }
 
     /** Returns whether a new chunk probably has to replace another. */
@@ -89,6 +108,7 @@ public final class OffHeapChunkCache implements AutoCloseable {
     private final class Entry {
         private final int[] pages;
         private final StampedLock lock = new StampedLock();
+        private final AtomicBoolean isUsed = new AtomicBoolean(true);
         private boolean isFreed;
 
         Entry(int[] pages) {
@@ -96,6 +116,7 @@ public final class OffHeapChunkCache implements AutoCloseable {
         }
 
         boolean tryRead(byte[] destination, int byteCount) {
+            isUsed.set(true);
             long stamp = lock.readLock();
             try {
                 if (!isFreed) {

@@ -25,9 +25,9 @@ final class OffHeapPages implements AutoCloseable {
         slabs = new MemorySegment[Math.ceilDiv(maxPageCount, PAGES_PER_SLAB)];
     }
 
-    /** Copies {@code bytes} into free pages and returns their indexes, or null if too few are free. */
-    int @Nullable [] tryWrite(byte[] bytes) {
-        int[] pages = tryAllocate(Math.max(1, Math.ceilDiv(bytes.length, PAGE_BYTES)));
+    /** Copies the first {@code byteCount} of {@code bytes} into free pages and returns their indexes, or null if too few are free. */
+    int @Nullable [] tryWrite(byte[] bytes, int byteCount) {
+        int[] pages = tryAllocate(Math.max(1, Math.ceilDiv(byteCount, PAGE_BYTES)));
         for (int i = 0; pages != null && i < pages.length; i++) {
             int start = i * PAGE_BYTES;
             MemorySegment.copy(
@@ -36,7 +36,7 @@ final class OffHeapPages implements AutoCloseable {
                     getSlab(pages[i]),
                     ValueLayout.JAVA_BYTE,
                     getOffset(pages[i]),
-                    Math.min(PAGE_BYTES, bytes.length - start));
+                    Math.min(PAGE_BYTES, byteCount - start));
         }
         return pages;
     }

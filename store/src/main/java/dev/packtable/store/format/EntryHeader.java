@@ -108,6 +108,27 @@ public record EntryHeader(
         return output.flip();
     }
 
+    /**
+     * Appends to {@code output} the header of the delta at {@code offset} of {@code stored}, as an offset delta with
+     * {@code baseDistance}. Returns the offset of that delta's payload.
+     */
+    public static int rewriteAsOffsetDelta(byte[] stored, int offset, long baseDistance, ByteBuffer output) {
+        int first = stored[offset++];
+        output.put((byte) ((first & ~(7 << 4)) | (OBJ_OFS_DELTA << 4)));
+        for (int last = first; (last & CONTINUATION_BIT) != 0; ) {
+            last = stored[offset++];
+            output.put((byte) last);
+        }
+        writeDistance(output, baseDistance, 0);
+        if (((first >> 4) & 7) == OBJ_REF_DELTA) {
+            return offset + OBJECT_ID_LENGTH;
+        }
+        while ((stored[offset] & CONTINUATION_BIT) != 0) {
+            offset++;
+        }
+        return offset + 1;
+    }
+
     private static void writeDistance(ByteBuffer output, long distance, int flag) {
         if (distance > VALUE_MASK) {
             writeDistance(output, (distance >>> 7) - 1, CONTINUATION_BIT);

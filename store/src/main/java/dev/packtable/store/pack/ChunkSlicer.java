@@ -2,6 +2,7 @@ package dev.packtable.store.pack;
 
 import static dev.packtable.store.format.DeltaSource.NO_BASE;
 
+import dev.packtable.store.chunk.ChunkLease;
 import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.pool.StoreServices;
@@ -45,20 +46,27 @@ final class ChunkSlicer {
     /** By number of an omitted base, the first selected entry that is a delta against it. */
     private final Int2IntMap firstEntriesByOmittedBase = new Int2IntOpenHashMap(0);
 
-    private final long[] outputOffsets;
-    private int runStart;
-    private int runEnd;
+    private final EntryCopier copier;
+    private final List<ChunkLease> firstContinuations;
     private byte @Nullable [] localIndex;
 
-    ChunkSlicer(StoreServices services, PackPlan plan, ChunkSelection selection, DataChunk chunk, PackOutput output) {
+    /** {@code firstContinuations} are those that the caller has read ahead, if any. */
+    ChunkSlicer(
+            StoreServices services,
+            PackPlan plan,
+            ChunkSelection selection,
+            DataChunk chunk,
+            List<ChunkLease> firstContinuations,
+            PackOutput output) {
         this.services = services;
+        this.firstContinuations = firstContinuations;
         this.plan = plan;
         this.selection = selection;
         this.chunk = chunk;
         this.output = output;
         entries = selection.entries();
         candidates = new NewDeltaCandidates(services.runtime(), plan, chunk);
-        outputOffsets = new long[entries.length()];
+        copier = new EntryCopier(plan, chunk, entries.length(), output);
     }
 
     /**
@@ -90,13 +98,13 @@ final class ChunkSlicer {
         for (int start = entries.nextSetBit(0); start >= 0; start = entries.nextSetBit(start)) {
             int end = entries.nextClearBit(start);
             while (start < end) {
-                start = copyUnchangedEntries(start, end);
+                start = hasContinuations() ? start : copier.copyEntries(start, end);
                 if (start < end) {
                     writeEntry(start++);
                 }
             }
         }
-        flushRun();
+        output.flush();
         return new ChunkSelection(selection.chunk(), deferredEntries);
     }
 
@@ -120,42 +128,21 @@ final class ChunkSlicer {
         return first < entry && readInfo(entry).size() >= MIN_BYTES_FOR_SIBLING_DELTA ? first : NO_BASE;
     }
 
-    /** Copies selected entries from {@code start} until one may need a change, and returns its index or {@code end}. */
-    private int copyUnchangedEntries(int start, int end) throws IOException {
-        if (hasContinuations()) {
-            return start;
-        }
-        int firstUsableBase = plan.allowsOffsetDeltas() ? start : end;
-        long shift = getPosition() - chunk.getOffset(start);
-        int entry = start;
-        for (; entry < end && !plan.qualifiesForNewDelta(chunk.getEntrySize(entry)); entry++) {
-            int localBase = chunk.getLocalBase(entry);
-            if (localBase >= 0 ? localBase < firstUsableBase : chunk.getBaseNumber(entry) != NO_BASE) {
-                break;
-            }
-            addEntry(entry, chunk.getOffset(entry) + shift);
-        }
-        if (entry > start) {
-            copyThrough(entry - 1, chunk.getOffset(start));
-        }
-        return entry;
-    }
-
     private void writeEntry(int entry) throws IOException {
         int base = chunk.getBaseNumber(entry);
         int localBase = chunk.getLocalBase(entry);
-        boolean isLocalBaseWritten = localBase >= 0 && outputOffsets[localBase] != PackOffsets.UNKNOWN;
+        boolean isLocalBaseWritten = localBase >= 0 && copier.getOutputOffset(localBase) != PackOffsets.UNKNOWN;
         if (isLocalBaseWritten || base == NO_BASE || isUsableBase(base)) {
             int storedBytes = chunk.getEntrySize(entry) + selection.chunk().getContinuationBytes();
             if (!plan.qualifiesForNewDelta(storedBytes)
                     || !isNewDeltaCandidate(entry)
                     || !tryWriteNewDelta(entry, storedBytes)) {
-                writeStoredPayload(entry, isLocalBaseWritten ? outputOffsets[localBase] : output.getOffset(base));
+                writeStoredPayload(
+                        entry, isLocalBaseWritten ? copier.getOutputOffset(localBase) : output.getOffset(base));
             }
         } else if (plan.isSelected(base) && !output.isWritten(base)) {
             deferredEntries.set(entry);
         } else {
-            flushRun();
             int sibling = isBaseOmitted(entry) ? findSiblingBase(entry) : NO_BASE;
             if (!(plan.isThin() && tryWriteNewDelta(entry, Integer.MAX_VALUE))
                     && !(sibling != NO_BASE && tryWriteSiblingDelta(entry, sibling))) {
@@ -164,8 +151,7 @@ final class ChunkSlicer {
         }
     }
 
-    private boolean isNewDeltaCandidate(int entry) throws IOException {
-        flushRun();
+    private boolean isNewDeltaCandidate(int entry) {
         return candidates.contains(entry, readInfo(entry));
     }
 
@@ -183,10 +169,9 @@ final class ChunkSlicer {
             copyEntry(entry, baseOffset);
             return;
         }
-        var continuations = ContinuationReader.open(
-                services.runtime(), services.scratch(), plan, chunk.getNumber(entry), selection.chunk());
+        var continuations =
+                ContinuationReader.open(services, plan, chunk.getNumber(entry), selection.chunk(), firstContinuations);
         copyEntry(entry, baseOffset);
-        flushRun();
         continuations.copyTo(output);
     }
 
@@ -194,24 +179,28 @@ final class ChunkSlicer {
     private void copyEntry(int entry, long baseOffset) throws IOException {
         int localBase = chunk.getLocalBase(entry);
         long distance = computeDistance(baseOffset);
-        if (distance == (localBase >= 0 ? chunk.getOffset(entry) - chunk.getOffset(localBase) : 0)) {
-            addEntry(entry, getPosition());
-            copyThrough(entry, chunk.getOffset(entry));
+        int start = chunk.getOffset(entry);
+        if (distance == 0 && localBase >= 0) {
+            Payload payload = chunk.getPayload(entry);
+            startEntry(
+                    entry,
+                    List.of(
+                            EntryHeader.ofRefDelta(
+                                            payload.inflatedSize(),
+                                            readInfo(localBase).id())
+                                    .encode(),
+                            payload.deflated()));
             return;
         }
-        flushRun();
-        Payload payload = chunk.getPayload(entry);
-        EntryHeader header = distance > 0
-                ? EntryHeader.ofOffsetDelta(payload.inflatedSize(), distance)
-                : EntryHeader.ofRefDelta(
-                        payload.inflatedSize(), readInfo(localBase).id());
-        startEntry(entry, List.of(header.encode()));
-        copyThrough(entry, payload.deflated().position());
+        copier.addEntry(entry, output.getPosition());
+        output.write(
+                chunk.getBytes(),
+                distance == 0 ? start : output.writeOffsetDeltaHeader(chunk.getBytes(), start, distance),
+                chunk.getOffset(entry + 1));
     }
 
     /** Writes a new delta if there is one of under {@code limitBytes}. */
     private boolean tryWriteNewDelta(int entry, int limitBytes) throws IOException {
-        flushRun();
         ThinDeltaEncoder.Delta delta = new ThinDeltaEncoder(services, plan).encode(readInfo(entry), this::isUsableBase);
         if (delta == null || delta.entry().getSizeBytes() >= limitBytes) {
             return false;
@@ -226,7 +215,7 @@ final class ChunkSlicer {
         if (delta == null) {
             return false;
         }
-        writeNewDelta(entry, delta.entry(), outputOffsets[sibling]);
+        writeNewDelta(entry, delta.entry(), copier.getOutputOffset(sibling));
         return true;
     }
 
@@ -253,39 +242,14 @@ final class ChunkSlicer {
 
     /** Returns the distance from a base to the next entry, or 0 if that entry cannot be an offset delta. */
     private long computeDistance(long baseOffset) {
-        return baseOffset != PackOffsets.UNKNOWN && plan.allowsOffsetDeltas() ? getPosition() - baseOffset : 0;
+        return baseOffset != PackOffsets.UNKNOWN && plan.allowsOffsetDeltas() ? output.getPosition() - baseOffset : 0;
     }
 
-    private long getPosition() {
-        return output.getPosition() + (runEnd - runStart);
-    }
-
-    private void addEntry(int entry, long offset) {
-        outputOffsets[entry] = offset;
-        output.addEntry(chunk.getNumber(entry), offset);
-    }
-
-    /** Writes the leading {@code parts} of an entry. The run must have been flushed. */
+    /** Writes the leading {@code parts} of an entry. */
     private void startEntry(int entry, List<ByteBuffer> parts) throws IOException {
-        addEntry(entry, output.getPosition());
+        copier.addEntry(entry, output.getPosition());
         for (ByteBuffer part : parts) {
             output.write(part);
-        }
-    }
-
-    /** Copies the bytes from offset {@code start} to the end of {@code entry}. */
-    private void copyThrough(int entry, int start) throws IOException {
-        if (start != runEnd) {
-            flushRun();
-            runStart = start;
-        }
-        runEnd = chunk.getOffset(entry + 1);
-    }
-
-    private void flushRun() throws IOException {
-        if (runEnd > runStart) {
-            output.write(ByteBuffer.wrap(chunk.getBytes(), runStart, runEnd - runStart));
-            runStart = runEnd;
         }
     }
 

@@ -2,20 +2,24 @@ package dev.packtable.store.pack;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.chunk.ChunkLease;
 import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.Mutex;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.segment.DataChunkAddress;
-import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.table.DataLossException;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies one payload that spans continuation chunks. One thread calls it, and it synchronizes with its own watcher.
@@ -26,35 +30,39 @@ import java.util.concurrent.CompletableFuture;
  * dropped it. See journal/large-objects.md.
  */
 final class ContinuationReader {
-    private static final int WINDOW_CHUNK_COUNT = 6;
+    /** {@code releaser} runs once {@code bytes} have been written. */
+    private record Part(ByteBuffer bytes, Runnable releaser) {}
 
-    private final ScratchSpace scratch;
-
+    private final StoreServices services;
     private final PoolRefresher refresher;
+    private final ReadStrategy strategy;
     private final int number;
     private final StoreRuntime runtime;
     private final Mutex mutex;
-    private final Queue<ByteBuffer> bufferedParts = new ArrayDeque<>();
+    private final Queue<Part> bufferedParts = new ArrayDeque<>();
     private ObjectLoader loader;
     private List<ChunkAddress> chunks;
     private int readChunkCount;
 
-    private ContinuationReader(
-            StoreRuntime runtime, ScratchSpace scratch, PackPlan plan, int number, List<ChunkAddress> chunks) {
-        this.scratch = scratch;
+    /** The running read of the chunks from {@link #readChunkCount}. */
+    private @Nullable CompletableFuture<List<ChunkLease>> nextWindow;
+
+    private ContinuationReader(StoreServices services, PackPlan plan, int number, List<ChunkAddress> chunks) {
+        this.services = services;
         refresher = plan.getRefresher();
+        strategy = plan.getReadStrategy();
         loader = plan.getLoader();
         this.number = number;
         this.chunks = chunks;
-        this.runtime = runtime;
+        runtime = services.runtime();
         mutex = new Mutex(runtime);
     }
 
-    /** Starts to read the payload of object {@code number}. The caller must not have written the entry's header yet. */
+    /** Starts to read the payload of object {@code number}, after {@code firstChunks}. The caller must not have written the entry's header yet. */
     static ContinuationReader open(
-            StoreRuntime runtime, ScratchSpace scratch, PackPlan plan, int number, DataChunkAddress address) {
-        ContinuationReader reader = new ContinuationReader(runtime, scratch, plan, number, address.continuations());
-        reader.bufferWindow();
+            StoreServices services, PackPlan plan, int number, DataChunkAddress address, List<ChunkLease> firstChunks) {
+        ContinuationReader reader = new ContinuationReader(services, plan, number, address.continuations());
+        reader.bufferChunks(firstChunks.isEmpty() ? reader.prepareWindowRead(0).get() : firstChunks);
         if (reader.hasUnreadChunks()) {
             reader.followCompactions(reader.refresher.getRecentLoader());
         }
@@ -68,8 +76,9 @@ final class ContinuationReader {
             runtime.startIoTask(() -> watchCompactions(completion));
         }
         try {
-            for (ByteBuffer part = takePart(); part.hasRemaining(); part = takePart()) {
-                output.write(part);
+            for (Optional<Part> part = takePart(); part.isPresent(); part = takePart()) {
+                output.write(part.get().bytes());
+                part.get().releaser().run();
             }
         } finally {
             completion.complete(true);
@@ -77,8 +86,8 @@ final class ContinuationReader {
         output.setAtEntryBoundary(true);
     }
 
-    /** Returns an empty buffer at the end of the payload. */
-    private ByteBuffer takePart() {
+    /** Returns nothing at the end of the payload. */
+    private Optional<Part> takePart() {
         return mutex.callLocked(() -> {
             while (bufferedParts.isEmpty() && hasUnreadChunks()) {
                 try {
@@ -89,7 +98,10 @@ final class ContinuationReader {
                     }
                 }
             }
-            return bufferedParts.isEmpty() ? ByteBuffer.allocate(0) : bufferedParts.remove();
+            if (strategy.isStreamed() && nextWindow == null && hasUnreadChunks()) {
+                nextWindow = Tasks.start(runtime, prepareWindowRead(readChunkCount)::get);
+            }
+            return Optional.ofNullable(bufferedParts.poll());
         });
     }
 
@@ -123,6 +135,7 @@ final class ContinuationReader {
         if (isIdentical) {
             loader = current;
             chunks = copy;
+            nextWindow = null;
         }
         return isIdentical;
     }
@@ -132,34 +145,46 @@ final class ContinuationReader {
     }
 
     private void bufferWindow() {
-        List<byte[]> window = readWindow(readChunkCount);
-        window.forEach(chunk -> bufferedParts.add(ByteBuffer.wrap(chunk)));
+        CompletableFuture<List<ChunkLease>> running = nextWindow;
+        nextWindow = null;
+        bufferChunks(running == null ? prepareWindowRead(readChunkCount).get() : Tasks.getResult(runtime, running));
+    }
+
+    private void bufferChunks(List<ChunkLease> window) {
+        for (ChunkLease chunk : window) {
+            bufferedParts.add(new Part(ByteBuffer.wrap(chunk.getArray(), 0, chunk.getSizeBytes()), chunk::close));
+        }
         readChunkCount += window.size();
     }
 
     private void spoolUnreadChunks() {
-        ByteBuffer spool = scratch.allocate(chunks.stream()
-                .skip(readChunkCount)
-                .mapToInt(ChunkAddress::size)
-                .sum());
+        ByteBuffer spool = services.scratch()
+                .allocate(chunks.stream()
+                        .skip(readChunkCount)
+                        .mapToInt(ChunkAddress::size)
+                        .sum());
         for (int index = readChunkCount; index < chunks.size(); ) {
-            List<byte[]> window = readWindow(index);
-            window.forEach(spool::put);
+            List<ChunkLease> window = prepareWindowRead(index).get();
+            window.forEach(chunk -> spool.put(chunk.getArray(), 0, chunk.getSizeBytes()));
+            window.forEach(ChunkLease::close);
             index += window.size();
         }
-        bufferedParts.add(spool.flip());
+        bufferedParts.add(new Part(spool.flip(), () -> {}));
+        nextWindow = null;
         readChunkCount = chunks.size();
         runtime.getMetrics().counter("packtable.fetch.spooled.bytes").increment(spool.remaining());
     }
 
-    private List<byte[]> readWindow(int start) {
-        int end = Math.min(chunks.size(), start + WINDOW_CHUNK_COUNT);
-        return loader.readChunks(chunks.subList(start, end));
+    /** Returns a read of the chunks from index {@code start}, which may run on any thread. */
+    private Supplier<List<ChunkLease>> prepareWindowRead(int start) {
+        List<ChunkAddress> window =
+                chunks.subList(start, Math.min(chunks.size(), start + strategy.getContinuationWindowSize()));
+        return () -> strategy.leaseChunks(services.chunks(), window, strategy.isStreamed());
     }
 
     private static List<ByteString> listChunkIds(List<ChunkAddress> chunks) {
         return chunks.stream()
-                .map(chunk -> ((ChunkAddress.Stored) chunk).key().row())
+                .map(chunk -> ((ChunkAddress.Stored) chunk).getId())
                 .toList();
     }
 }

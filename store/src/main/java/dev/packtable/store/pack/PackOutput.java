@@ -1,17 +1,23 @@
 package dev.packtable.store.pack;
 
+import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.PackHeader;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.util.ArrayList;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The destination of a pack's entries. It knows which objects it has received, and at which offsets. Not thread-safe. */
 final class PackOutput {
+    private static final int MAX_BUFFER_BYTES = 32 << 10;
+
     private final OutputStream output;
+
+    /** Joins headers and short payloads, since each write to {@link #output} passes through a hash and a lock. */
+    private final ByteBuffer buffer;
+
     private final List<PackOffsets> offsetsOfEarlierPlans = new ArrayList<>();
     private PackOffsets offsets;
     private long position = PackHeader.BYTES;
@@ -19,6 +25,7 @@ final class PackOutput {
 
     PackOutput(OutputStream output, PackPlan plan) {
         this.output = output;
+        buffer = ByteBuffer.allocate(Math.clamp(plan.getEstimatedBytes(), EntryHeader.MAX_BYTES, MAX_BUFFER_BYTES));
         offsets = plan.createOffsets();
     }
 
@@ -61,21 +68,63 @@ final class PackOutput {
 
     /** Writes the remaining bytes of {@code bytes} without changing its position. */
     void write(ByteBuffer bytes) throws IOException {
+        if (bytes.hasArray()) {
+            write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.arrayOffset() + bytes.limit());
+            return;
+        }
+        for (int start = bytes.position(); start < bytes.limit(); ) {
+            flush();
+            int count = Math.min(bytes.limit() - start, buffer.capacity());
+            buffer.put(bytes.slice(start, count));
+            position += count;
+            start += count;
+        }
+    }
+
+    /** Writes {@code bytes} from index {@code start} to {@code end}. */
+    void write(byte[] bytes, int start, int end) throws IOException {
+        int length = end - start;
+        if (length > buffer.remaining()) {
+            flush();
+        }
+        if (length > buffer.remaining()) {
+            writeThrough(bytes, start, length);
+        } else {
+            buffer.put(bytes, start, length);
+        }
+        position += length;
+    }
+
+    /** See {@link EntryHeader#rewriteAsOffsetDelta}. */
+    int writeOffsetDeltaHeader(byte[] stored, int offset, long baseDistance) throws IOException {
+        if (buffer.remaining() < EntryHeader.MAX_BYTES) {
+            flush();
+        }
+        int start = buffer.position();
+        int payloadOffset = EntryHeader.rewriteAsOffsetDelta(stored, offset, baseDistance, buffer);
+        position += buffer.position() - start;
+        return payloadOffset;
+    }
+
+    /** Passes the buffered bytes to the stream, without flushing that. */
+    void flush() throws IOException {
+        if (buffer.position() > 0) {
+            writeThrough(buffer.array(), 0, buffer.position());
+            buffer.clear();
+        }
+    }
+
+    private void writeThrough(byte[] bytes, int offset, int length) throws IOException {
         boolean wasAtEntryBoundary = isAtEntryBoundary;
         isAtEntryBoundary = false;
-        if (bytes.hasArray()) {
-            output.write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
-        } else {
-            Channels.newChannel(output).write(bytes.duplicate());
-        }
-        position += bytes.remaining();
+        output.write(bytes, offset, length);
         isAtEntryBoundary = wasAtEntryBoundary;
     }
 
     private PackOffsets findOffsets(int number) {
-        for (PackOffsets earlier : offsetsOfEarlierPlans) {
-            if (earlier.isWritten(number)) {
-                return earlier;
+        for (int i = 0; i < offsetsOfEarlierPlans.size(); i++) {
+            if (offsetsOfEarlierPlans.get(i).isWritten(number)) {
+                return offsetsOfEarlierPlans.get(i);
             }
         }
         return offsets;

@@ -44,6 +44,7 @@ final class PackPlan {
     private final long maxUncompressedBytes;
     private final long estimatedBytes;
     private final long minBytesForNewDelta;
+    private final ReadStrategy readStrategy;
 
     PackPlan(
             StoreServices services,
@@ -61,6 +62,7 @@ final class PackPlan {
         estimatedBytes = selections.values().stream()
                 .mapToLong(ChunkSelection::estimateTotalBytes)
                 .sum();
+        readStrategy = ReadStrategy.select(estimatedBytes, services.caches(), services.runtime());
         minBytesForNewDelta = isThin()
                 ? Math.max(MIN_BYTES_FOR_NEW_DELTA, estimatedBytes / PACK_BYTES_PER_NEW_DELTA_BYTE)
                 : Long.MAX_VALUE;
@@ -88,6 +90,10 @@ final class PackPlan {
 
     long getEstimatedBytes() {
         return estimatedBytes;
+    }
+
+    ReadStrategy getReadStrategy() {
+        return readStrategy;
     }
 
     List<ChunkSelection> listSelections() {

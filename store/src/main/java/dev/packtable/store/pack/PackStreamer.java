@@ -42,6 +42,12 @@ final class PackStreamer implements PackResponse {
     }
 
     @Override
+    public long estimateHeapBytes() {
+        long windowBytes = Math.min(getEstimatedBytes(), plan.getReadStrategy().getWindowBytes());
+        return Math.max(PackResponse.super.estimateHeapBytes(), (1 << 20) + windowBytes + getObjectCount());
+    }
+
+    @Override
     public void writeTo(OutputStream output) throws IOException {
         MessageDigest digest = Codecs.createDigest("SHA-1");
         OutputStream hashedOutput = new HashingOutputStream(output, digest);

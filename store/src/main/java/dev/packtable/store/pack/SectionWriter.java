@@ -1,15 +1,13 @@
 package dev.packtable.store.pack;
 
+import dev.packtable.store.chunk.CachePriority;
 import dev.packtable.store.chunk.ChunkAddress;
-import dev.packtable.store.chunk.ChunkStore;
-import dev.packtable.store.chunk.StoreCaches;
-import dev.packtable.store.pool.ObjectLoader;
+import dev.packtable.store.chunk.ChunkLease;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
-import dev.packtable.store.segment.DataChunkAddress;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,38 +15,32 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Streams the entries of a pack with a bounded parallel prefetch. Thread-safe. Reads O(chunks) cells. */
 record SectionWriter(StoreServices services, PackPlan plan) implements TrailerCache.Section {
-    private static final int MIN_BATCH_BYTES = 512 << 10;
-
-    private static final int MAX_PREFETCHED_BATCH_COUNT = 6;
-
     /** Bounds what all prefetches re-encode, since a stored delta of a few bytes can become an entry of any size. */
     private static final int MAX_PREENCODED_BYTES = 12 << 20;
-
-    /** A larger pack would evict pages and re-encoded entries from the heap, which cost far more per byte to restore. */
-    private static final int HEAP_CACHE_BYTES_PER_PACK_BYTE = 32;
 
     /** Scanning the keys of this much cache costs less than reading one byte from storage. */
     private static final int SCANNED_CACHE_BYTES_PER_UNCACHED_BYTE = 64;
 
-    /** Writes consecutive chunks. It may have started to load them. */
-    private interface Batch {
-        void writeChunks() throws IOException;
-    }
+    /** A chunk in memory. The arrays of {@code leases} are reused once it has been written. */
+    private record LoadedChunk(ChunkSlicer slicer, List<ChunkLease> leases) {}
+
+    /** Consecutive chunks. They may be loading already, or be loaded one by one as the iterator advances. */
+    private record Batch(long storedBytes, Iterable<LoadedChunk> chunks) {}
 
     @Override
     public void writeTo(OutputStream output) throws IOException {
-        evictReplacedSegments();
+        evictObsoleteChunks();
         PackOutput pack = new PackOutput(output, plan);
         PackPlan currentPlan = plan;
         long lastFailurePosition = -1;
         while (true) {
             try {
                 new SectionWriter(services, currentPlan).writeEntries(pack);
+                pack.flush();
                 return;
             } catch (UnavailableException e) {
                 if (pack.getPosition() == lastFailurePosition) {
@@ -77,134 +69,134 @@ record SectionWriter(StoreServices services, PackPlan plan) implements TrailerCa
     private List<ChunkSelection> writePass(List<ChunkSelection> selections, PackOutput output) throws IOException {
         List<ChunkSelection> deferred = new ArrayList<>();
         Queue<Batch> pending = new ArrayDeque<>();
-        byte[] buffer = new byte[bypassesHeapCache() ? ChunkStore.MAX_CHUNK_BYTES : 0];
-        for (List<ChunkSelection> batch : splitIntoBatches(selections)) {
-            // Re-encoding the entries of a sparse selection reads its chunk again.
-            boolean isStreamed = bypassesHeapCache() && batch.stream().noneMatch(ChunkSelection::isSparse);
-            if (!pending.isEmpty() && needsPrefetch(batch)) {
-                Supplier<List<ChunkSlicer>> slicers = startPrefetch(() -> loadChunks(batch, isStreamed, output));
-                pending.add(() -> writeChunks(slicers.get(), deferred));
-            } else if (isStreamed && isCached(batch)) {
-                pending.add(() -> streamCachedChunks(batch, buffer, output, deferred));
-            } else {
-                pending.add(() -> writeChunks(loadChunks(batch, isStreamed, output), deferred));
+        long pendingBytes = 0;
+        for (List<ChunkSelection> batch : getStrategy().splitIntoBatches(selections)) {
+            long storedBytes = batch.stream()
+                    .flatMap(selection -> listLoadedChunks(selection).stream())
+                    .mapToLong(ChunkAddress::size)
+                    .sum();
+            while (pending.size() == ReadStrategy.MAX_PENDING_BATCH_COUNT
+                    || (pending.size() > 1
+                            && pendingBytes + storedBytes > getStrategy().getWindowBytes())) {
+                pendingBytes -= pending.element().storedBytes();
+                writeChunks(pending.remove(), deferred);
             }
-            if (pending.size() == MAX_PREFETCHED_BATCH_COUNT) {
-                pending.remove().writeChunks();
-            }
+            pending.add(new Batch(storedBytes, startLoading(batch, /* isNext= */ pending.isEmpty(), output)));
+            pendingBytes += storedBytes;
         }
         while (!pending.isEmpty()) {
-            pending.remove().writeChunks();
+            writeChunks(pending.remove(), deferred);
         }
         return deferred;
     }
 
-    /** Without a larger cache off the heap, only a pack that far exceeds the heap's cache bypasses it. */
-    private boolean bypassesHeapCache() {
-        StoreCaches caches = services.caches();
-        long maxPackBytes = caches.offHeapBytes() >= caches.heapBytes()
-                ? caches.heapBytes() / HEAP_CACHE_BYTES_PER_PACK_BYTE
-                : 2 * caches.heapBytes();
-        return plan.getEstimatedBytes() > maxPackBytes;
+    private Iterable<LoadedChunk> startLoading(List<ChunkSelection> batch, boolean isNext, PackOutput output) {
+        boolean isCached = isCached(batch);
+        // Waking a thread costs more than slicing a cached chunk, unless the selection is sparse and needs re-encoding.
+        if (!isNext && (!isCached || (!plan.isThin() && batch.stream().anyMatch(ChunkSelection::isSparse)))) {
+            var result = Tasks.start(getRuntime(), () -> preencodeEntries(loadChunks(batch, output)));
+            return () -> Tasks.getResult(getRuntime(), result).iterator();
+        }
+        if (isCached && getStrategy().isStreamed(batch)) {
+            // One at a time, every chunk passes through the same array, which stays in the CPU's cache.
+            return () -> batch.stream()
+                    .map(selection -> loadChunks(List.of(selection), output).getFirst())
+                    .iterator();
+        }
+        return () -> loadChunks(batch, output).iterator();
     }
 
-    /** The cache admits by frequency, so the once popular chunks of a compacted segment would keep the new ones out. */
-    private void evictReplacedSegments() {
-        ObjectLoader loader = plan.getLoader();
-        if (!bypassesHeapCache() || !services.chunks().isOffHeapCacheFull()) {
+    /**
+     * The cache admits by frequency, so the once popular chunks of a compacted segment would keep the new ones out. A pack with
+     * low priority replaces no chunk at all.
+     */
+    private void evictObsoleteChunks() {
+        if (!getStrategy().isStreamed() || !services.chunks().isOffHeapCacheFull()) {
             return;
         }
+        if (getStrategy().priority() == CachePriority.LOW) {
+            services.chunks().evictUnusedChunks();
+        }
         long uncachedBytes = plan.listSelections().stream()
-                .map(selection -> selection.chunk().data())
+                .flatMap(selection ->
+                        Stream.concat(Stream.of(selection.chunk().data()), selection.chunk().continuations().stream()))
                 .filter(address -> !services.chunks().isCached(address))
                 .mapToLong(ChunkAddress::size)
                 .sum();
         if (uncachedBytes * SCANNED_CACHE_BYTES_PER_UNCACHED_BYTE
                 > services.caches().offHeapBytes()) {
             services.chunks()
-                    .evictOtherWrites(loader.getPoolId(), loader.getManifest().listWriteIds());
+                    .evictOtherWrites(
+                            plan.getLoader().getPoolId(),
+                            plan.getLoader().getManifest().listWriteIds());
         }
-    }
-
-    /** Passes every chunk through {@code buffer}, which stays in the CPU's cache and makes no garbage. */
-    private void streamCachedChunks(
-            List<ChunkSelection> batch, byte[] buffer, PackOutput output, List<ChunkSelection> deferred)
-            throws IOException {
-        for (ChunkSelection selection : batch) {
-            ChunkAddress address = selection.chunk().data();
-            DataChunk chunk = new DataChunk(services.chunks().readForStreaming(address, buffer), address.size());
-            writeChunks(List.of(new ChunkSlicer(services, plan, selection, chunk, output)), deferred);
-        }
-    }
-
-    /** Starts with small batches for an early first byte, and continues with larger ones, which wake fewer threads. */
-    private List<List<ChunkSelection>> splitIntoBatches(List<ChunkSelection> selections) {
-        int maxBatchBytes = Math.clamp(getRuntime().getHeapBytes() / 2048, MIN_BATCH_BYTES, 3 * MIN_BATCH_BYTES);
-        List<List<ChunkSelection>> batches = new ArrayList<>();
-        int start = 0;
-        int batchBytes = 0;
-        for (int i = 0; i < selections.size(); i++) {
-            DataChunkAddress chunk = selections.get(i).chunk();
-            batchBytes += chunk.data().size() + chunk.getContinuationBytes();
-            int targetBytes = batches.size() < MAX_PREFETCHED_BATCH_COUNT ? MIN_BATCH_BYTES : maxBatchBytes;
-            if (batchBytes >= targetBytes || i == selections.size() - 1) {
-                batches.add(selections.subList(start, i + 1));
-                start = i + 1;
-                batchBytes = 0;
-            }
-        }
-        return batches;
-    }
-
-    /** Waking a thread costs more than slicing a cached chunk, unless the selection is sparse and needs re-encoding. */
-    private boolean needsPrefetch(List<ChunkSelection> batch) {
-        return (!plan.isThin() && batch.stream().anyMatch(ChunkSelection::isSparse)) || !isCached(batch);
     }
 
     private boolean isCached(List<ChunkSelection> batch) {
         return batch.stream()
-                .allMatch(selection ->
-                        services.chunks().isCached(selection.chunk().data()));
+                .flatMap(selection -> listLoadedChunks(selection).stream())
+                .allMatch(services.chunks()::isCached);
     }
 
-    private List<ChunkSlicer> loadChunks(List<ChunkSelection> batch, boolean isStreamed, PackOutput output) {
-        ChunkStore store = services.chunks();
+    /** Returns the data chunk and then its first continuations. A thin pack often replaces such a payload by a new delta. */
+    private List<ChunkAddress> listLoadedChunks(ChunkSelection selection) {
+        List<ChunkAddress> addresses = new ArrayList<>(List.of(selection.chunk().data()));
+        if (getStrategy().isStreamed() && !plan.isThin()) {
+            selection.chunk().continuations().stream()
+                    .limit(getStrategy().getContinuationWindowSize())
+                    .forEach(addresses::add);
+        }
+        return addresses;
+    }
+
+    private List<LoadedChunk> loadChunks(List<ChunkSelection> batch, PackOutput output) {
+        List<List<ChunkAddress>> groups =
+                batch.stream().map(this::listLoadedChunks).toList();
         List<ChunkAddress> addresses = new ArrayList<>();
-        batch.forEach(selection -> addresses.add(selection.chunk().data()));
+        groups.forEach(addresses::addAll);
         if (plan.isThin()) {
             // A delta against the client's object needs that object's ID, from the local index.
             batch.stream()
                     .filter(ChunkSelection::isSparse)
                     .forEach(selection -> addresses.add(selection.chunk().index()));
         }
-        List<byte[]> chunks = isStreamed ? store.readAllForStreaming(addresses) : store.readAll(addresses);
-        return IntStream.range(0, batch.size())
-                .mapToObj(i -> new ChunkSlicer(services, plan, batch.get(i), new DataChunk(chunks.get(i)), output))
-                .toList();
+        List<ChunkLease> leases = getStrategy()
+                .leaseChunks(services.chunks(), addresses, getStrategy().isStreamed(batch));
+        List<LoadedChunk> chunks = new ArrayList<>();
+        for (int i = 0, start = 0; i < batch.size(); start += groups.get(i++).size()) {
+            List<ChunkLease> group = leases.subList(start, start + groups.get(i).size());
+            DataChunk data =
+                    new DataChunk(group.getFirst().getArray(), group.getFirst().getSizeBytes());
+            chunks.add(new LoadedChunk(
+                    new ChunkSlicer(services, plan, batch.get(i), data, group.subList(1, group.size()), output),
+                    group));
+        }
+        return chunks;
     }
 
-    private StoreRuntime getRuntime() {
-        return services.runtime();
+    private static List<LoadedChunk> preencodeEntries(List<LoadedChunk> chunks) {
+        long remainingBytes = MAX_PREENCODED_BYTES / ReadStrategy.MAX_PENDING_BATCH_COUNT;
+        for (LoadedChunk chunk : chunks) {
+            remainingBytes -= chunk.slicer().preencodeEntries(remainingBytes);
+        }
+        return chunks;
     }
 
-    private Supplier<List<ChunkSlicer>> startPrefetch(Supplier<List<ChunkSlicer>> loader) {
-        var result = Tasks.start(getRuntime(), () -> {
-            List<ChunkSlicer> slicers = loader.get();
-            long remainingBytes = MAX_PREENCODED_BYTES / MAX_PREFETCHED_BATCH_COUNT;
-            for (ChunkSlicer slicer : slicers) {
-                remainingBytes -= slicer.preencodeEntries(remainingBytes);
-            }
-            return slicers;
-        });
-        return () -> Tasks.getResult(getRuntime(), result);
-    }
-
-    private static void writeChunks(List<ChunkSlicer> slicers, List<ChunkSelection> deferred) throws IOException {
-        for (ChunkSlicer slicer : slicers) {
-            ChunkSelection unwritten = slicer.writeEntries();
+    private static void writeChunks(Batch batch, List<ChunkSelection> deferred) throws IOException {
+        for (LoadedChunk chunk : batch.chunks()) {
+            ChunkSelection unwritten = chunk.slicer().writeEntries();
+            chunk.leases().forEach(ChunkLease::close);
             if (!unwritten.entries().isEmpty()) {
                 deferred.add(unwritten);
             }
         }
+    }
+
+    private ReadStrategy getStrategy() {
+        return plan.getReadStrategy();
+    }
+
+    private StoreRuntime getRuntime() {
+        return services.runtime();
     }
 }

@@ -1,7 +1,9 @@
 package dev.packtable.store.pool;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.store.chunk.CachePriority;
 import dev.packtable.store.chunk.ChunkAddress;
+import dev.packtable.store.chunk.ChunkLease;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.table.CellKey;
@@ -51,10 +53,10 @@ public final class CacheRefill implements AutoCloseable {
             Map<PoolId, Set<ByteString>> writeIdsByPool = new ConcurrentHashMap<>();
             Parallel.forEachBatch(services.runtime(), addresses.size(), BATCH_SIZE, (start, end) -> {
                 if (!services.chunks().isOffHeapCacheFull()) {
-                    services.chunks()
-                            .readAllForStreaming(List.copyOf(addresses.subList(start, end).stream()
-                                    .filter(address -> isLive(address, writeIdsByPool))
-                                    .toList()));
+                    List<ChunkAddress> batch = List.copyOf(addresses.subList(start, end).stream()
+                            .filter(address -> isLive(address, writeIdsByPool))
+                            .toList());
+                    services.chunks().leaseAll(batch, CachePriority.NORMAL).forEach(ChunkLease::close);
                 }
             });
             LOG.info(

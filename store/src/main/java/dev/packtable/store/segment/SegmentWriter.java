@@ -2,6 +2,7 @@ package dev.packtable.store.segment;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.InvalidRequestException;
+import dev.packtable.store.chunk.ChunkSequence;
 import dev.packtable.store.chunk.ChunkStore;
 import dev.packtable.store.chunk.ChunkWriter;
 import dev.packtable.store.format.DeltaSource;
@@ -46,11 +47,16 @@ public final class SegmentWriter {
     private final ScratchSpace scratch;
     private final LongBuffer locatorRows;
     private final boolean canSplitPages;
+    private final boolean canWriteRuns;
+    private final ChunkSequence dataSequence = new ChunkSequence();
+    private final ChunkSequence indexSequence = new ChunkSequence();
+    private final ChunkSequence pageSequence = new ChunkSequence();
     private int inlineBytes;
     private boolean hasTipTreeObjects;
 
     public SegmentWriter(ChunkWriter chunks, ScratchSpace scratch, int expectedObjectCount, int clusterVersion) {
         canSplitPages = ClusterVersion.V3.isEnabledAt(clusterVersion);
+        canWriteRuns = ClusterVersion.V4.isEnabledAt(clusterVersion);
         this.scratch = scratch;
         this.chunks = chunks;
         locatorRows = scratch.allocateLongs(expectedObjectCount);
@@ -71,7 +77,7 @@ public final class SegmentWriter {
         hasTipTreeObjects |= isInTipTree;
         addEntryHeader(number, type, entry, baseId);
         if (chunks.getRuntime().exceeds(Threshold.CHUNK_BYTES, entryBytes)) {
-            finishChunk(chunks.writeParts(payload));
+            finishChunk(chunks.writeParts(payload, part -> writeChunk(part, dataSequence)));
         } else {
             dataChunk.append(payload);
         }
@@ -132,8 +138,8 @@ public final class SegmentWriter {
                     "a segment exceeds the limit of " + LocatorPage.MAX_CHUNK_COUNT + " data chunks");
         }
         header.addDataChunks(DataChunkRecord.newBuilder()
-                .setData(storeChunk(dataChunk.build()))
-                .setIndex(storeChunk(localIndex.toByteArray()))
+                .setData(storeChunk(dataChunk.build(), dataSequence))
+                .setIndex(storeChunk(localIndex.toByteArray(), indexSequence))
                 .addAllContinuations(continuations)
                 .setHasTipTreeObjects(hasTipTreeObjects));
         hasTipTreeObjects = false;
@@ -160,7 +166,7 @@ public final class SegmentWriter {
         if (!canSplitPages || !chunks.getRuntime().exceeds(Threshold.CHUNK_BYTES, page.length)) {
             return storePage(firstNumber, page);
         }
-        List<ChunkPointer> parts = chunks.writeParts(ByteBuffer.wrap(page));
+        List<ChunkPointer> parts = chunks.writeParts(ByteBuffer.wrap(page), part -> writeChunk(part, pageSequence));
         return PageRecord.newBuilder()
                 .setFirstNumber(firstNumber)
                 .setPage(parts.getFirst())
@@ -171,13 +177,17 @@ public final class SegmentWriter {
     private PageRecord storePage(int firstNumber, byte[] page) {
         return PageRecord.newBuilder()
                 .setFirstNumber(firstNumber)
-                .setPage(storeChunk(page))
+                .setPage(storeChunk(page, pageSequence))
                 .build();
     }
 
-    private ChunkPointer storeChunk(byte[] chunk) {
+    private ChunkPointer writeChunk(byte[] chunk, ChunkSequence sequence) {
+        return canWriteRuns ? chunks.write(chunk, sequence) : chunks.write(chunk);
+    }
+
+    private ChunkPointer storeChunk(byte[] chunk, ChunkSequence sequence) {
         if (chunks.getRuntime().exceeds(Threshold.INLINE_CHUNK_BYTES, (long) inlineBytes + chunk.length)) {
-            return chunks.write(chunk);
+            return writeChunk(chunk, sequence);
         }
         inlineBytes += chunk.length;
         return ChunkPointer.newBuilder()
