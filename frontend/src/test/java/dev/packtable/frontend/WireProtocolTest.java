@@ -14,6 +14,7 @@ import dev.packtable.store.RepositoryName;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -125,6 +126,27 @@ final class WireProtocolTest extends FrontendTestBase {
 
         assertThat(frontend.callService("upload-pack", 2, request).getText())
                 .isEqualTo(encodeLines("acknowledgments", "ACK " + tipId, "0000"));
+    }
+
+    @Test
+    void acknowledgesNoHaveThatTheClientInfers() throws Exception {
+        List<String> ids = new ArrayList<>();
+        for (int i = 0; i < 5; i++) {
+            ids.addFirst(commitFile("README", "version " + i));
+        }
+        pushAll();
+        String haves =
+                encodeLines("have " + ids.get(1), "have " + ids.get(2), "have " + ids.get(4), "have " + tipId, "0000");
+
+        assertThat(frontend.callService("upload-pack", 2, encodeLines("command=fetch", "0001", "wait-for-done") + haves)
+                        .getText())
+                .isEqualTo(encodeLines("acknowledgments", "ACK " + ids.get(1), "ACK " + ids.get(4), "0000"));
+        assertThat(frontend.callService(
+                                "upload-pack",
+                                2,
+                                encodeLines("command=fetch", "0001", "want " + ids.getFirst()) + haves)
+                        .getText())
+                .startsWith(encodeLines("acknowledgments", "ACK " + ids.get(1), "ready", "0001"));
     }
 
     @Test

@@ -53,6 +53,9 @@ public interface Repository {
     /** Like {@link #findReachable}, for the haves of a fetch. It also prefetches what the rest of the fetch needs. */
     Set<ObjectId> findCommon(Collection<ObjectId> haves);
 
+    /** Returns {@code commonIds} without each that is, or is a parent of, an earlier one. A client infers those. */
+    List<ObjectId> omitImpliedHaves(List<ObjectId> commonIds);
+
     /** Returns whether negotiation can stop, because each wanted commit has an ancestor that the client has. */
     boolean hasCommonBase(Collection<ObjectId> wants, Collection<ObjectId> haves);
 

@@ -99,11 +99,13 @@ final class UploadPackV2 {
         haves.retainAll(repository.findCommon(haves));
         boolean isReady =
                 !isWaitingForDone && !haves.isEmpty() && repository.hasCommonBase(arguments.getWants(), haves);
+        // An acknowledgment only guides the next round, and none follows "ready".
+        List<ObjectId> acknowledgedIds = isReady ? haves.subList(0, 1) : repository.omitImpliedHaves(haves);
         writer.writeLine("acknowledgments");
         if (haves.isEmpty()) {
             writer.writeLine("NAK");
         }
-        for (ObjectId id : haves) {
+        for (ObjectId id : acknowledgedIds) {
             writer.writeLine("ACK " + id.name());
         }
         if (isReady) {

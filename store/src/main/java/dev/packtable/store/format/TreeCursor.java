@@ -83,11 +83,17 @@ public final class TreeCursor {
         return hasEntry() && Arrays.equals(tree, start, end, other.tree, other.start, other.end);
     }
 
+    /** Compares the two entries in the order of a tree. A cursor past its last entry sorts after any entry. */
+    public int compareName(TreeCursor other) {
+        return hasEntry() && other.hasEntry()
+                ? Paths.compare(tree, nameStart, nameEnd, mode, other.tree, other.nameStart, other.nameEnd, other.mode)
+                : Boolean.compare(other.hasEntry(), hasEntry());
+    }
+
     /** Skips the entries that sort before the entry of {@code other}, and returns whether one sorts equal to it. */
     public boolean seekTo(TreeCursor other) {
         for (; hasEntry(); advance()) {
-            int order = Paths.compare(
-                    tree, nameStart, nameEnd, mode, other.tree, other.nameStart, other.nameEnd, other.mode);
+            int order = compareName(other);
             if (order >= 0) {
                 return order == 0;
             }

@@ -1,6 +1,5 @@
 package dev.packtable.store.graph;
 
-import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.chunk.PoolId;
@@ -8,28 +7,21 @@ import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.SegmentEntry;
-import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.BitmapCacheKey;
-import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
 import dev.packtable.table.DataLossException;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -44,9 +36,6 @@ public final class TreeWalker {
 
     /** About this many rows of a local index cost as much as one lookup in the object index. */
     private static final int LOCAL_ROWS_PER_LOOKUP = 32;
-
-    /** Commits that introduce more objects are not matched, which bounds the time and memory of one match. */
-    private static final int MAX_MATCHED_OBJECT_COUNT = 4096;
 
     private final ObjectLoader loader;
     private final Set<SegmentEntry> cachedTipTrees = ConcurrentHashMap.newKeySet();
@@ -84,14 +73,15 @@ public final class TreeWalker {
         return walkLevels(rootTrees, Integer.MAX_VALUE, Integer.MAX_VALUE, trees -> resolveChildren(trees, resolver));
     }
 
-    /**
-     * Pairs the objects that {@code commit} introduced with the objects at the same paths of {@code otherCommit}. Returns the
-     * match of each object that has one, by number. The caller must not modify the map.
-     */
-    public Int2IntMap matchPaths(GraphNode commit, GraphNode otherCommit) {
+    /** Compares the first {@code levelCount} levels of each pair. The cost follows the difference, not the size of the trees. */
+    public TreeDifference compareTrees(List<TreePair> pairs, int levelCount) {
         return loader.computeIfAbsent(
-                new MatchKey(loader.getPoolId(), commit.getNumber(), otherCommit.getNumber()),
-                () -> computeMatches(commit, otherCommit));
+                new DifferenceKey(loader.getPoolId(), pairs, levelCount),
+                () -> new TreeComparison(loader, (ids, trees) -> {
+                            checkLiveInSuccessor(trees);
+                            return findNumbers(ids, trees);
+                        })
+                        .compareTrees(pairs, levelCount));
     }
 
     /** {@code childReader} returns the children to visit, for up to {@code batchSize} trees of one level. */
@@ -126,10 +116,7 @@ public final class TreeWalker {
     /** Reads the trees in batches of bounded size, since each entry briefly takes heap objects. */
     private List<Children> readChildren(List<ChildrenKey> keys) {
         List<Integer> trees = keys.stream().map(ChildrenKey::treeNumber).toList();
-        if (loader.isSuccessor()) {
-            // The children of a dead tree may have been pushed again, under numbers that the request's state lacks.
-            loader.checkLive(toBitmap(trees));
-        }
+        checkLiveInSuccessor(trees);
         Int2ObjectMap<ObjectInfo> infos = loader.readInfos(toBitmap(trees));
         List<Children> children = new ArrayList<>();
         int batchBytes = 0;
@@ -142,6 +129,13 @@ public final class TreeWalker {
             }
         }
         return children;
+    }
+
+    /** The children of a dead tree may have been pushed again, under numbers that the request's state lacks. */
+    private void checkLiveInSuccessor(List<Integer> trees) {
+        if (loader.isSuccessor()) {
+            loader.checkLive(toBitmap(trees));
+        }
     }
 
     private List<Children> resolveChildren(
@@ -190,52 +184,6 @@ public final class TreeWalker {
         }
     }
 
-    private Int2IntMap computeMatches(GraphNode commit, GraphNode otherCommit) {
-        RoaringBitmap introduced = Codecs.decodeBitmap(commit.getIntroduced());
-        Int2IntMap matches = new Int2IntOpenHashMap();
-        if (introduced.getCardinality() <= MAX_MATCHED_OBJECT_COUNT) {
-            Map<ObjectId, ObjectInfo> unmatched = new HashMap<>();
-            loader.readInfos(introduced).values().forEach(object -> unmatched.put(object.id(), object));
-            matches.put(commit.getRoot(), otherCommit.getRoot());
-            walkLevels(
-                    RoaringBitmap.bitmapOf(commit.getRoot()),
-                    Integer.MAX_VALUE,
-                    Integer.MAX_VALUE,
-                    trees -> List.of(matchLevel(trees, unmatched, matches)));
-        }
-        return matches;
-    }
-
-    /** Moves the children of {@code trees} that have a match from {@code unmatched} to {@code matches}, and returns them. */
-    private Children matchLevel(List<Integer> trees, Map<ObjectId, ObjectInfo> unmatched, Int2IntMap matches) {
-        loader.loadContents(trees.stream()
-                .flatMap(tree -> Stream.of(tree, matches.get(tree.intValue())))
-                .toList());
-        Map<ObjectInfo, ObjectId> otherIds = new LinkedHashMap<>();
-        for (int tree : trees) {
-            TreeCursor other = readTree(matches.get(tree));
-            for (TreeCursor cursor = readTree(tree); cursor.hasEntry(); cursor.advance()) {
-                if (other.seekTo(cursor) && !other.isGitlink() && !cursor.isGitlink() && !other.hasSameEntry(cursor)) {
-                    ObjectInfo child = unmatched.remove(cursor.getId());
-                    if (child != null) {
-                        otherIds.put(child, other.getId());
-                    }
-                }
-            }
-        }
-        loader.cacheNumbersNear(
-                otherIds.values(),
-                toBitmap(otherIds.keySet().stream().map(ObjectInfo::number).toList()),
-                loader::isLive);
-        Map<ObjectId, NumberedObject> others = loader.findNumbers(otherIds.values(), loader::isLive);
-        otherIds.values().retainAll(others.keySet());
-        otherIds.forEach((object, id) ->
-                matches.put(object.number(), requireNonNull(others.get(id)).number()));
-        return Children.of(otherIds.keySet().stream()
-                .map(object -> new NumberedObject(object.number(), object.type()))
-                .toList());
-    }
-
     private List<ObjectId> readChildIds(int treeNumber) {
         List<ObjectId> ids = new ArrayList<>();
         for (TreeCursor cursor = readTree(treeNumber); cursor.hasEntry(); cursor.advance()) {
@@ -273,10 +221,14 @@ public final class TreeWalker {
 
     private record ClosureKey(PoolId pool, int treeNumber) implements BitmapCacheKey {}
 
-    private record MatchKey(PoolId pool, int commit, int otherCommit) implements SharedCache.Key<Int2IntMap> {
+    private record DifferenceKey(PoolId pool, List<TreePair> pairs, int levelCount)
+            implements SharedCache.Key<TreeDifference> {
         @Override
-        public int getSizeBytes(Int2IntMap value) {
-            return 300 + 24 * value.size();
+        public int getSizeBytes(TreeDifference value) {
+            return 300
+                    + 32 * pairs.size()
+                    + value.added().getSizeInBytes()
+                    + value.removed().getSizeInBytes();
         }
     }
 }

@@ -1,106 +1,73 @@
 package dev.packtable.store.pack;
 
-import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
-import dev.packtable.store.format.DeltaSource;
-import dev.packtable.store.graph.Graph;
-import dev.packtable.store.graph.TreeWalker;
+import dev.packtable.store.ObjectFilter;
 import dev.packtable.store.pool.ObjectLoader;
-import dev.packtable.store.proto.GraphNode;
-import dev.packtable.store.runtime.Mutex;
-import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.security.MessageDigest;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** The objects that a thin pack does not send, but may use as delta bases. Thread-safe. */
-final class ClientBases {
-    /** Larger packs are not matched by path, which bounds the memory of a request. */
-    private static final int MAX_MATCHED_OBJECT_COUNT = 100_000;
+/**
+ * The objects that a thin pack does not send, but may use as delta bases. Immutable. The client has each of them, and the
+ * repository reaches it.
+ *
+ * @param numbers those that are known without reading a tree
+ * @param commits the client's commits, whose trees can supply more
+ * @param comparedCommits commits of the pack to compare with those
+ * @param filter the client has only the trees that this admits, and perhaps no blob at all unless it is {@code NONE}
+ * @param sent the objects of the pack
+ */
+record ClientBases(
+        RoaringBitmap numbers,
+        RoaringBitmap commits,
+        RoaringBitmap comparedCommits,
+        ObjectFilter filter,
+        RoaringBitmap sent) {
 
-    private final StoreRuntime runtime;
-
-    private final ObjectLoader loader;
-    private final Mutex mutex;
-    private final RoaringBitmap selected;
-    private final RoaringBitmap numbers;
-    private final int closestCommit;
-    private @Nullable Int2IntMap introducingCommits;
-
-    /** {@code closestCommit} is the client's commit to compare paths with, or {@link DeltaSource#NO_BASE}. */
-    ClientBases(
-            StoreRuntime runtime,
-            ObjectLoader loader,
-            RoaringBitmap selected,
-            RoaringBitmap numbers,
-            int closestCommit) {
-        this.runtime = runtime;
-        this.loader = loader;
-        mutex = new Mutex(runtime);
-        this.selected = selected;
-        this.numbers = numbers;
-        this.closestCommit = closestCommit;
+    static ClientBases of(RoaringBitmap numbers) {
+        RoaringBitmap empty = new RoaringBitmap();
+        return new ClientBases(numbers, empty, empty, ObjectFilter.NONE, empty);
     }
 
-    /** Returns the same bases for {@code subset} of the selected objects in {@code current}, a later state of the pool. */
-    ClientBases forSubset(ObjectLoader current, RoaringBitmap subset) {
-        boolean hasClosestCommit = closestCommit != DeltaSource.NO_BASE && current.isLive(closestCommit);
+    /** Returns the same bases in {@code current}, a later state of the pool. */
+    ClientBases retainLive(ObjectLoader current) {
+        RoaringBitmap dead = current.getDead();
         return new ClientBases(
-                runtime,
-                current,
-                subset,
-                RoaringBitmap.andNot(numbers, current.getDead()),
-                hasClosestCommit ? closestCommit : DeltaSource.NO_BASE);
+                RoaringBitmap.andNot(numbers, dead),
+                RoaringBitmap.andNot(commits, dead),
+                RoaringBitmap.andNot(comparedCommits, dead),
+                filter,
+                sent);
     }
 
     boolean isEmpty() {
-        return numbers.isEmpty();
+        return numbers.isEmpty() && !canCompareTrees();
     }
 
     boolean contains(int number) {
         return numbers.contains(number);
     }
 
+    boolean canCompareTrees() {
+        return !commits.isEmpty() && !comparedCommits.isEmpty() && filter.treeDepthLimit() > 0;
+    }
+
+    /** Returns the client's versions of the paths that the pack changes or deletes. Reads the trees on those paths. */
+    RoaringBitmap findReplacedObjects(ObjectLoader loader) {
+        RoaringBitmap replaced = RoaringBitmap.andNot(
+                new ClientCommits(loader, commits)
+                        .compareTrees(comparedCommits, filter.treeDepthLimit())
+                        .removed(),
+                sent);
+        return filter.equals(ObjectFilter.NONE) ? replaced : loader.filterByType(replaced, type -> type == OBJ_TREE);
+    }
+
     void addToFingerprint(MessageDigest digest) {
-        digest.update(Codecs.encodeBitmap(numbers).asReadOnlyByteBuffer());
-        digest.update(Codecs.encodeLongs(closestCommit).asReadOnlyByteBuffer());
-    }
-
-    /** Returns the client's object at the path of the selected object {@code number}, or {@link DeltaSource#NO_BASE}. */
-    int findAtSamePath(int number) {
-        if (closestCommit == DeltaSource.NO_BASE
-                || selected.getCardinality() > MAX_MATCHED_OBJECT_COUNT
-                || !getIntroducingCommits().containsKey(number)) {
-            return DeltaSource.NO_BASE;
-        }
-        List<GraphNode> commits =
-                new Graph(loader).getNodes(IntList.of(getIntroducingCommits().get(number), closestCommit));
-        int match = new TreeWalker(loader)
-                .matchPaths(commits.getFirst(), commits.getLast())
-                .getOrDefault(number, DeltaSource.NO_BASE);
-        return contains(match) ? match : DeltaSource.NO_BASE;
-    }
-
-    private Int2IntMap getIntroducingCommits() {
-        return mutex.callLocked(this::loadIntroducingCommits);
-    }
-
-    private Int2IntMap loadIntroducingCommits() {
-        if (introducingCommits == null) {
-            Int2IntMap commits = new Int2IntOpenHashMap();
-            new Graph(loader)
-                    .forEachNode(
-                            loader.filterByType(selected, type -> type == OBJ_COMMIT),
-                            commit -> Codecs.decodeBitmap(commit.getIntroduced()).stream()
-                                    .filter(selected::contains)
-                                    .forEach(number -> commits.putIfAbsent(number, commit.getNumber())));
-            introducingCommits = commits;
-        }
-        return introducingCommits;
+        Stream.of(numbers, commits, comparedCommits)
+                .forEach(bitmap -> digest.update(Codecs.encodeBitmap(bitmap).asReadOnlyByteBuffer()));
+        digest.update(Codecs.encodeLongs(filter.blobSizeLimit(), filter.treeDepthLimit())
+                .asReadOnlyByteBuffer());
     }
 }

@@ -3,9 +3,11 @@ package dev.packtable.store.pack;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.packtable.store.graph.Graph;
+import dev.packtable.store.graph.TreeDifference;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
+import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.Codecs;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
@@ -17,10 +19,12 @@ import org.roaringbitmap.RoaringBitmap;
  * <p>Bitmaps tell what the haves reach, and what the parents of a shallow client's boundary reach. The client has the
  * difference. Whether it has an object of the intersection takes a walk from the haves to the boundary, which is made only
  * if the fetch meets such a commit, or if the walk is short in relation to what it can save. Otherwise the trees of the haves
- * decide, as in stock git.
+ * decide, as in stock git. They are read only if the fetch selects such an object, which a commit with new content does not.
  */
 final class ClientObjects {
     private static final int WALKED_OBJECTS_PER_UNDECIDED_OBJECT = 1000;
+    private static final int WALKED_OBJECTS_PER_UNDECIDED_BYTE = 256;
+    private static final int MIN_BYTES_PER_OBJECT = 64;
 
     private final ObjectLoader loader;
     private final Graph graph;
@@ -61,15 +65,50 @@ final class ClientObjects {
         return isKnown;
     }
 
-    /** Returns objects that the client has. The result can omit a few of {@code candidates} that a shallow client has. */
-    RoaringBitmap computeKnownObjects(RoaringBitmap candidates) {
-        if (!undecided.isEmpty()) {
+    RoaringBitmap getEdgeCommits() {
+        return edgeCommits;
+    }
+
+    /** Returns those of {@code numbers} that the client is not yet known to have. */
+    RoaringBitmap filterUnknown(RoaringBitmap numbers) {
+        return RoaringBitmap.andNot(numbers, known);
+    }
+
+    /** Returns trees and blobs of {@code commits}, among them all that the client lacks. */
+    RoaringBitmap findMissingTrees(List<GraphNode> commits) {
+        RoaringBitmap objects = new RoaringBitmap();
+        RoaringBitmap otherCommits = new RoaringBitmap();
+        for (GraphNode commit : commits) {
+            if (commit.getParentsList().stream().allMatch(known::contains)) {
+                objects.or(Codecs.decodeBitmap(commit.getIntroduced()));
+            } else {
+                otherCommits.add(commit.getNumber());
+            }
+        }
+        if (edgeCommits.isEmpty() || otherCommits.getCardinality() > ClientCommits.MAX_COMPARED_COMMIT_COUNT) {
+            objects.or(closure.walkTrees(getNodes(otherCommits)));
+        } else if (!otherCommits.isEmpty()) {
+            objects.or(compareWithEdges(otherCommits).added());
+        }
+        return objects;
+    }
+
+    /**
+     * Returns objects that the client has. The result can omit a few of {@code candidates} that a shallow client has. {@code
+     * newTips} are the newest commits among those.
+     */
+    RoaringBitmap computeKnownObjects(RoaringBitmap candidates, RoaringBitmap newTips) {
+        if (justifiesWalkOfEdges(candidates)) {
+            // This finds the renamed files and directories.
+            compareWithEdges(ClientCommits.sampleCommits(newTips));
+        }
+        if (justifiesWalkOfEdges(candidates)) {
             RoaringBitmap oldestEdges = RoaringBitmap.and(edgeCommits, shallowCommits);
             getNodes(edgeCommits).stream()
                     .filter(node -> !node.getParentsList().stream().allMatch(edgeCommits::contains))
                     .forEach(node -> oldestEdges.add(node.getNumber()));
-            known.or(closure.compute(toCommits(edgeCommits), oldestEdges, _ -> false));
-            long undecidedCount = RoaringBitmap.andNotCardinality(RoaringBitmap.and(candidates, undecided), known);
+            known.or(closure.compute(toCommits(edgeCommits), oldestEdges));
+            long undecidedCount = filterUndecided(candidates).getCardinality();
             if (undecidedCount > 0
                     && RoaringBitmap.andNotCardinality(known, undecided)
                             <= WALKED_OBJECTS_PER_UNDECIDED_OBJECT * undecidedCount) {
@@ -96,13 +135,38 @@ final class ClientObjects {
         introduced.and(known);
         if (!introduced.isEmpty()) {
             parents.and(edgeCommits);
-            introduced.andNot(closure.compute(toCommits(parents), parents, _ -> false));
+            introduced.andNot(closure.compute(toCommits(parents), parents));
         }
         return RoaringBitmap.andNot(known, introduced);
     }
 
+    private TreeDifference compareWithEdges(RoaringBitmap commits) {
+        TreeDifference difference = new ClientCommits(loader, edgeCommits).compareTrees(commits, Integer.MAX_VALUE);
+        known.or(difference.removed());
+        return difference;
+    }
+
+    /** In a large repository, sending an empty file again costs less than proving that the client has one. */
+    private boolean justifiesWalkOfEdges(RoaringBitmap candidates) {
+        RoaringBitmap numbers = filterUndecided(candidates);
+        long minBytes = undecided.getLongCardinality() / WALKED_OBJECTS_PER_UNDECIDED_BYTE;
+        long overheadBytes = MIN_BYTES_PER_OBJECT * numbers.getLongCardinality();
+        return !numbers.isEmpty()
+                && !edgeCommits.isEmpty()
+                && (overheadBytes >= minBytes
+                        || overheadBytes
+                                        + loader.readInfos(numbers).values().stream()
+                                                .mapToLong(ObjectInfo::size)
+                                                .sum()
+                                >= minBytes);
+    }
+
+    private RoaringBitmap filterUndecided(RoaringBitmap candidates) {
+        return RoaringBitmap.andNot(RoaringBitmap.and(candidates, undecided), known);
+    }
+
     private void walkToBoundary() {
-        known.or(closure.compute(haves, shallowCommits, _ -> false));
+        known.or(closure.compute(haves, shallowCommits));
         undecided.clear();
     }
 

@@ -11,7 +11,6 @@ import dev.packtable.store.ObjectFilter;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.RepositorySettings;
 import dev.packtable.store.ShallowUpdate;
-import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.ObjectLoader;
@@ -77,10 +76,16 @@ public final class FetchPlanner {
         }
         ClientObjects client = new ClientObjects(loader, haves, clientShallows);
         RoaringBitmap reachable = new ShallowClosure(loader)
-                .compute(tips, RoaringBitmap.or(clientShallows, shallow.boundary()), client::tryAddEdge);
+                .compute(
+                        tips,
+                        RoaringBitmap.or(clientShallows, shallow.boundary()),
+                        client::tryAddEdge,
+                        // A tree filter walks the levels that it admits by itself.
+                        hasTreeFilter() ? _ -> new RoaringBitmap() : client::findMissingTrees);
+        RoaringBitmap newTips = client.filterUnknown(findWantedCommits());
         RoaringBitmap common = request.mayOmitShallowIds()
                 ? client.computeKnownWithoutBoundary(reachable)
-                : client.computeKnownObjects(reachable);
+                : client.computeKnownObjects(reachable, newTips);
         RoaringBitmap selected = RoaringBitmap.andNot(reachable, common);
         boolean isFiltered = !request.filter().equals(ObjectFilter.NONE);
         if (isFiltered) {
@@ -102,26 +107,48 @@ public final class FetchPlanner {
         if (request.includeTags()) {
             addFollowedTags(selected);
         }
-        ClientBases clientBases = request.isThin() && !isFiltered && !request.mayOmitShallowIds()
-                ? new ClientBases(
-                        services.runtime(),
-                        loader,
-                        selected,
-                        RoaringBitmap.andNot(common, selected),
-                        findClosestHave(reachable))
-                : new ClientBases(services.runtime(), loader, selected, new RoaringBitmap(), DeltaSource.NO_BASE);
-        PackPlan plan = new PackPlan(services, loader, selected, clientBases, request.useOffsetDeltas());
-        new ThinPackPrefetch(services, plan).run();
+        ClientBases clientBases = request.isThin() && !request.mayOmitShallowIds()
+                ? createClientBases(selected, common, client.getEdgeCommits(), newTips)
+                : ClientBases.of(new RoaringBitmap());
+        PackPlan plan =
+                new PackPlan(services, loader, selected, clientBases, selectShape(newTips), request.useOffsetDeltas());
         return new PackStreamer(services, plan, getShallowUpdate(), trailers);
     }
 
-    /** Returns the newest have that the wants reach, or else the newest one. */
-    private int findClosestHave(RoaringBitmap reachableFromWants) {
-        RoaringBitmap haves = objects.findCommits(request.haves());
-        if (RoaringBitmap.intersects(haves, reachableFromWants)) {
-            haves.and(reachableFromWants);
+    private ClientBases createClientBases(
+            RoaringBitmap selected, RoaringBitmap common, RoaringBitmap edgeCommits, RoaringBitmap newTips) {
+        RoaringBitmap comparedCommits = RoaringBitmap.or(
+                ClientCommits.sampleCommits(RoaringBitmap.and(newTips, selected)),
+                ClientCommits.sampleCommits(RoaringBitmap.and(shallow.boundary(), selected)));
+        return new ClientBases(
+                hasEveryStoredBaseType() ? RoaringBitmap.andNot(common, selected) : new RoaringBitmap(),
+                edgeCommits,
+                comparedCommits,
+                request.filter(),
+                selected);
+    }
+
+    /** Returns whether the filter admits all objects of the types that the pack has. A base has the type of its delta. */
+    private boolean hasEveryStoredBaseType() {
+        ObjectFilter filter = request.filter();
+        return filter.equals(ObjectFilter.NONE)
+                || (peelWants().stream().noneMatch(FetchPlanner::isTreeOrBlob)
+                        && (filter.treeDepthLimit() == 0 || (filter.blobSizeLimit() == 0 && !hasTreeFilter())));
+    }
+
+    private PackPlan.Shape selectShape(RoaringBitmap newTips) {
+        if (clientShallows.isEmpty()
+                && shallow.boundary().isEmpty()
+                && request.filter().equals(ObjectFilter.NONE)) {
+            return PackPlan.Shape.HISTORY;
         }
-        return haves.isEmpty() ? DeltaSource.NO_BASE : haves.last();
+        return request.haves().isEmpty() && newTips.getCardinality() == 1 && newTips.equals(shallow.boundary())
+                ? PackPlan.Shape.SNAPSHOT
+                : PackPlan.Shape.EXCERPT;
+    }
+
+    private boolean hasTreeFilter() {
+        return request.filter().treeDepthLimit() != Integer.MAX_VALUE;
     }
 
     private ShallowBoundary computeBoundary() {

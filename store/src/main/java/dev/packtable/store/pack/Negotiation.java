@@ -5,6 +5,9 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.refs.RepositoryState;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +21,29 @@ public final class Negotiation {
     /** Returns those of {@code haves} that the repository reaches, and prefetches what the rest of the fetch needs. */
     public static Set<ObjectId> findCommon(RepositoryState state, Collection<ObjectId> haves) {
         return state.startTransfer(haves).keySet();
+    }
+
+    /** See {@link dev.packtable.store.Repository#omitImpliedHaves}. An older ancestor can be beyond a shallow client's boundary. */
+    public static List<ObjectId> omitImpliedHaves(RepositoryState state, List<ObjectId> commonIds) {
+        if (commonIds.size() <= 1) {
+            return commonIds;
+        }
+        RequestedObjects objects = new RequestedObjects(state, List.of(), commonIds);
+        Int2ObjectMap<List<Integer>> parentsByCommit = new Int2ObjectOpenHashMap<>();
+        new Graph(state.getLoader())
+                .forEachNode(
+                        objects.findCommits(commonIds),
+                        commit -> parentsByCommit.put(commit.getNumber(), commit.getParentsList()));
+        RoaringBitmap implied = new RoaringBitmap();
+        List<ObjectId> remainingIds = new ArrayList<>();
+        for (ObjectId id : commonIds) {
+            int number = objects.getOrThrow(id).number();
+            if (implied.checkedAdd(number)) {
+                remainingIds.add(id);
+            }
+            parentsByCommit.getOrDefault(number, List.of()).forEach(implied::add);
+        }
+        return remainingIds;
     }
 
     /** Returns whether each wanted commit reaches a have. That a have reaches a want is not enough, because the client may be shallow. */

@@ -1,6 +1,9 @@
 package dev.packtable.store.pack;
 
-import dev.packtable.store.format.DeltaSource;
+import static dev.packtable.store.format.DeltaSource.NO_BASE;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.runtime.StoreRuntime;
@@ -8,6 +11,7 @@ import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectInfo;
 import java.util.BitSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,16 +34,25 @@ final class NewDeltaCandidates {
         this.chunk = chunk;
     }
 
-    /** {@code object} describes {@code entry}, whose size must pass {@link PackPlan#qualifiesForNewDelta}. */
-    boolean contains(int entry, ObjectInfo object) {
+    /** {@code storedBytes} must pass {@link PackPlan#qualifiesForNewDelta}. {@code infoReader} describes {@code entry}. */
+    boolean contains(int entry, int storedBytes, Supplier<ObjectInfo> infoReader) {
+        int base = chunk.getBaseNumber(entry);
+        if (base == NO_BASE
+                ? chunk.getTypeCode(entry) == OBJ_COMMIT || chunk.getTypeCode(entry) == OBJ_TAG
+                : !plan.qualifiesForReplacement(storedBytes)) {
+            return false;
+        }
         ObjectLoader loader = plan.getLoader();
-        SegmentEntry segment = loader.getSegmentOrThrow(object.number());
-        return (object.baseHint() != DeltaSource.NO_BASE && object.baseHint() != chunk.getBaseNumber(entry))
-                || runtime.exceeds(
+        SegmentEntry segment = loader.getSegmentOrThrow(chunk.getNumber(entry));
+        if (runtime.exceeds(
                         Threshold.INCREMENTAL_PUSH_OBJECT_COUNT,
                         segment.record().getObjectCount())
                 || loader.getSegment(segment).getExternalBases().isEmpty()
-                || getBasesOfClientObjects().get(entry);
+                || getBasesOfClientObjects().get(entry)) {
+            return plan.getClientBases().canCompareTrees();
+        }
+        int hint = infoReader.get().baseHint();
+        return hint != NO_BASE && hint != base;
     }
 
     /** Returns the entries on which the stored form of one of the client's objects depends, as an older version's does. */

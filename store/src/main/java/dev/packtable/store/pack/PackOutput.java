@@ -2,6 +2,8 @@ package dev.packtable.store.pack;
 
 import dev.packtable.store.format.EntryHeader;
 import dev.packtable.store.format.PackHeader;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -19,6 +21,10 @@ final class PackOutput {
     private final ByteBuffer buffer;
 
     private final List<PackOffsets> offsetsOfEarlierPlans = new ArrayList<>();
+
+    /** The offsets of bases that {@link #offsets} need not expect. */
+    private final Int2LongMap retainedOffsets = new Int2LongOpenHashMap(0);
+
     private PackOffsets offsets;
     private long position = PackHeader.BYTES;
     private boolean isAtEntryBoundary = true;
@@ -53,13 +59,27 @@ final class PackOutput {
         offsets.addEntry(number, offset);
     }
 
+    /** Records that {@code number} starts at the current position, and may be the base of any later entry. */
+    void addBaseEntry(int number) {
+        addEntry(number, position);
+        retainOffset(number, position);
+    }
+
+    /** Makes {@link #getOffset} return {@code offset} for the written entry {@code number}. */
+    void retainOffset(int number, long offset) {
+        if (getOffset(number) == PackOffsets.UNKNOWN) {
+            retainedOffsets.put(number, offset);
+        }
+    }
+
     boolean isWritten(int number) {
         return findOffsets(number).isWritten(number);
     }
 
     /** Returns the offset of a written base, or {@link PackOffsets#UNKNOWN}. */
     long getOffset(int number) {
-        return findOffsets(number).getOffset(number);
+        long offset = findOffsets(number).getOffset(number);
+        return offset != PackOffsets.UNKNOWN ? offset : retainedOffsets.getOrDefault(number, PackOffsets.UNKNOWN);
     }
 
     RoaringBitmap listUnwritten() {

@@ -1,19 +1,21 @@
 package dev.packtable.store.pack;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.segment.ChunkSelection;
-import dev.packtable.store.segment.DataChunkAddress;
+import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.Codecs;
 import java.security.MessageDigest;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.zip.Deflater;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -26,8 +28,26 @@ final class PackPlan {
     private static final int PACK_BYTES_PER_RECENT_BYTE = 8;
     private static final int PACK_BYTES_PER_UNCOMPRESSED_BYTE = 10;
     private static final long MIN_PACK_BYTES_TO_SKIP_COMPRESSION = 2 << 20;
+
+    /** Source code takes a fifth more bytes at level 1 than at git's level 6, and a twentieth more at this one. */
+    private static final int COMPRESSION_LEVEL = 4;
+
     private static final int MIN_BYTES_FOR_NEW_DELTA = 2 << 10;
     private static final int PACK_BYTES_PER_NEW_DELTA_BYTE = 1024;
+    private static final int PACK_BYTES_PER_IMPROVABLE_WHOLE_BYTE = 16_384;
+
+    /** A larger pack does not keep the offset of every entry, so its whole entries are not bases of new deltas. */
+    private static final int MAX_SEARCHED_OBJECT_COUNT = 500_000;
+
+    /** How much of a history a pack has, which decides how many of its stored deltas lack their base. */
+    enum Shape {
+        /** All that the wants reach and the haves do not. Nearly every stored delta can be copied. */
+        HISTORY,
+        /** The tree of one commit, so no entry is another version of the same path. */
+        SNAPSHOT,
+        /** Any other shallow or filtered selection. */
+        EXCERPT
+    }
 
     private final StoreServices services;
 
@@ -35,45 +55,49 @@ final class PackPlan {
     private final PoolRefresher refresher;
     private final RoaringBitmap selected;
     private final ClientBases clientBases;
+    private final Shape shape;
     private final boolean useOffsetDeltas;
     private final SequencedMap<SegmentEntry, List<ChunkSelection>> selections;
 
-    /** The chunks of the newest segments, which are a small share of the pack. */
-    private final Set<DataChunkAddress> recentChunks = Collections.newSetFromMap(new IdentityHashMap<>());
+    /** The newest segments, which are a small share of the pack. */
+    private final Set<SegmentEntry> recentSegments;
 
     private final long maxUncompressedBytes;
     private final long estimatedBytes;
     private final long minBytesForNewDelta;
     private final ReadStrategy readStrategy;
+    private final long minBytesToReplaceDelta;
 
     PackPlan(
             StoreServices services,
             ObjectLoader loader,
             RoaringBitmap selected,
             ClientBases clientBases,
+            Shape shape,
             boolean useOffsetDeltas) {
         this.services = services;
         this.loader = loader;
         refresher = new PoolRefresher(services.runtime(), loader);
         this.selected = selected;
         this.clientBases = clientBases;
+        this.shape = shape;
         this.useOffsetDeltas = useOffsetDeltas;
         selections = loader.selectEntriesBySegment(selected);
         estimatedBytes = selections.values().stream()
                 .mapToLong(ChunkSelection::estimateTotalBytes)
                 .sum();
         readStrategy = ReadStrategy.select(estimatedBytes, services.caches(), services.runtime());
-        minBytesForNewDelta = isThin()
-                ? Math.max(MIN_BYTES_FOR_NEW_DELTA, estimatedBytes / PACK_BYTES_PER_NEW_DELTA_BYTE)
-                : Long.MAX_VALUE;
-        List<ChunkSelection> recentSelections = listRecentSelections();
-        recentSelections.forEach(selection -> recentChunks.add(selection.chunk()));
-        maxUncompressedBytes = computeMaxUncompressedBytes(recentSelections);
+        minBytesToReplaceDelta = Math.max(MIN_BYTES_FOR_NEW_DELTA, estimatedBytes / PACK_BYTES_PER_NEW_DELTA_BYTE);
+        minBytesForNewDelta = computeMinBytesForNewDelta();
+        recentSegments = findRecentSegments();
+        maxUncompressedBytes = computeMaxUncompressedBytes(recentSegments.stream()
+                .flatMap(segment -> requireNonNull(selections.get(segment)).stream())
+                .toList());
     }
 
     /** Returns the plan for {@code subset} of the selected objects in {@code current}, a later state of the pool. */
     PackPlan planSubset(ObjectLoader current, RoaringBitmap subset) {
-        return new PackPlan(services, current, subset, clientBases.forSubset(current, subset), useOffsetDeltas);
+        return new PackPlan(services, current, subset, clientBases.retainLive(current), shape, useOffsetDeltas);
     }
 
     ObjectLoader getLoader() {
@@ -103,12 +127,18 @@ final class PackPlan {
     PackOffsets createOffsets() {
         return new PackOffsets(
                 selected,
-                new CrossChunkBases(services.runtime(), services.chunks(), loader)
-                        .findAmong(selected, selections.keySet()));
+                hasSeveralVersions()
+                        ? selected
+                        : new CrossChunkBases(services.runtime(), services.chunks(), loader)
+                                .findAmong(selected, selections.keySet()));
     }
 
-    WholeObjectEncoder createEncoder(DataChunkAddress chunk) {
-        return new WholeObjectEncoder(services, loader, recentChunks.contains(chunk) ? maxUncompressedBytes : 0);
+    /** Returns the zlib level for {@code object}, which is stored as a delta and sent whole. */
+    int selectCompressionLevel(ObjectInfo object) {
+        return object.size() <= maxUncompressedBytes
+                        && recentSegments.contains(loader.getSegmentOrThrow(object.number()))
+                ? Deflater.NO_COMPRESSION
+                : COMPRESSION_LEVEL;
     }
 
     boolean isThin() {
@@ -127,6 +157,16 @@ final class PackPlan {
         return sizeBytes >= minBytesForNewDelta;
     }
 
+    /** A stored delta is usually as good as a new one, unless it is large because its base is old. */
+    boolean qualifiesForReplacement(int deltaBytes) {
+        return deltaBytes >= minBytesToReplaceDelta;
+    }
+
+    /** Returns whether the entries that are copied whole may be the bases of new deltas. */
+    boolean hasSeveralVersions() {
+        return shape == Shape.EXCERPT && getObjectCount() <= MAX_SEARCHED_OBJECT_COUNT;
+    }
+
     boolean isSelected(int number) {
         return selected.contains(number);
     }
@@ -140,6 +180,7 @@ final class PackPlan {
         MessageDigest digest = Codecs.createDigest("SHA-256");
 
         digest.update((byte) (useOffsetDeltas ? 1 : 0));
+        digest.update(shape.name().getBytes(US_ASCII));
         digest.update(Codecs.encodeBitmap(selected).asReadOnlyByteBuffer());
         clientBases.addToFingerprint(digest);
         selections
@@ -148,17 +189,26 @@ final class PackPlan {
         return ByteString.copyFrom(digest.digest());
     }
 
-    private List<ChunkSelection> listRecentSelections() {
-        List<ChunkSelection> recentSelections = new ArrayList<>();
+    private long computeMinBytesForNewDelta() {
+        if (!isThin()) {
+            return Long.MAX_VALUE;
+        }
+        return Math.max(
+                shape == Shape.HISTORY ? MIN_BYTES_FOR_NEW_DELTA : DeltaBaseSelector.MIN_OBJECT_BYTES,
+                estimatedBytes / PACK_BYTES_PER_IMPROVABLE_WHOLE_BYTE);
+    }
+
+    private Set<SegmentEntry> findRecentSegments() {
+        Set<SegmentEntry> segments = new HashSet<>();
         long recentBytes = 0;
-        for (List<ChunkSelection> segment : selections.sequencedValues().reversed()) {
-            recentBytes += ChunkSelection.estimateTotalBytes(segment);
+        for (var segment : selections.reversed().entrySet()) {
+            recentBytes += ChunkSelection.estimateTotalBytes(segment.getValue());
             if (recentBytes * PACK_BYTES_PER_RECENT_BYTE > estimatedBytes) {
                 break;
             }
-            recentSelections.addAll(segment);
+            segments.add(segment.getKey());
         }
-        return recentSelections;
+        return segments;
     }
 
     /**

@@ -2,7 +2,6 @@ package dev.packtable.store.pack;
 
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.ShallowUpdate;
-import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.DanglingReferenceException;
@@ -41,8 +40,13 @@ public record PoolPackPlanner(StoreServices services, ObjectLoader loader, Trail
 
     /** Plans a pack of the stored objects {@code selected}, whose deltas may need {@code clientObjects}. */
     public PackResponse planObjects(RoaringBitmap selected, RoaringBitmap clientObjects) {
-        ClientBases bases = new ClientBases(services.runtime(), loader, selected, clientObjects, DeltaSource.NO_BASE);
-        PackPlan plan = new PackPlan(services, loader, selected, bases, /* useOffsetDeltas= */ true);
+        PackPlan plan = new PackPlan(
+                services,
+                loader,
+                selected,
+                ClientBases.of(clientObjects),
+                PackPlan.Shape.HISTORY,
+                /* useOffsetDeltas= */ true);
         return new PackStreamer(services, plan, new ShallowUpdate(List.of(), List.of()), trailers);
     }
 

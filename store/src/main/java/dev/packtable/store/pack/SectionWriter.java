@@ -19,9 +19,6 @@ import java.util.stream.Stream;
 
 /** Streams the entries of a pack with a bounded parallel prefetch. Thread-safe. Reads O(chunks) cells. */
 record SectionWriter(StoreServices services, PackPlan plan) implements TrailerCache.Section {
-    /** Bounds what all prefetches re-encode, since a stored delta of a few bytes can become an entry of any size. */
-    private static final int MAX_PREENCODED_BYTES = 12 << 20;
-
     /** Scanning the keys of this much cache costs less than reading one byte from storage. */
     private static final int SCANNED_CACHE_BYTES_PER_UNCACHED_BYTE = 64;
 
@@ -53,12 +50,19 @@ record SectionWriter(StoreServices services, PackPlan plan) implements TrailerCa
         }
     }
 
-    /** Writes in passes: a delta that is stored before its base is deferred to the next pass. */
+    /**
+     * Writes in passes. A pass copies stored entries, and then re-encodes those that it could not copy. A delta whose base it has
+     * not copied is deferred to the next pass.
+     */
     private void writeEntries(PackOutput output) throws IOException {
-        for (List<ChunkSelection> remaining = plan.listSelections(); !remaining.isEmpty(); ) {
+        List<ChunkSelection> remaining = plan.listSelections();
+        for (boolean isFirstPass = true; !remaining.isEmpty(); isFirstPass = false) {
             long startPosition = output.getPosition();
-            remaining = writePass(remaining, output);
-            if (output.getPosition() == startPosition) {
+            EntryReencoder reencoder = new EntryReencoder(services, plan, output, isFirstPass);
+            remaining = writePass(remaining, output, reencoder);
+            reencoder.writeEntries();
+            remaining.removeIf(selection -> selection.entries().isEmpty());
+            if (output.getPosition() == startPosition && !isFirstPass) {
                 throw new IllegalStateException(
                         "the stored deltas of pool " + plan.getLoader().getPoolId() + " have a cycle");
             }
@@ -66,7 +70,8 @@ record SectionWriter(StoreServices services, PackPlan plan) implements TrailerCa
     }
 
     /** Returns the deferred entries. */
-    private List<ChunkSelection> writePass(List<ChunkSelection> selections, PackOutput output) throws IOException {
+    private List<ChunkSelection> writePass(List<ChunkSelection> selections, PackOutput output, EntryReencoder reencoder)
+            throws IOException {
         List<ChunkSelection> deferred = new ArrayList<>();
         Queue<Batch> pending = new ArrayDeque<>();
         long pendingBytes = 0;
@@ -79,22 +84,22 @@ record SectionWriter(StoreServices services, PackPlan plan) implements TrailerCa
                     || (pending.size() > 1
                             && pendingBytes + storedBytes > getStrategy().getWindowBytes())) {
                 pendingBytes -= pending.element().storedBytes();
-                writeChunks(pending.remove(), deferred);
+                writeChunks(pending.remove(), deferred, reencoder);
             }
             pending.add(new Batch(storedBytes, startLoading(batch, /* isNext= */ pending.isEmpty(), output)));
             pendingBytes += storedBytes;
         }
         while (!pending.isEmpty()) {
-            writeChunks(pending.remove(), deferred);
+            writeChunks(pending.remove(), deferred, reencoder);
         }
         return deferred;
     }
 
     private Iterable<LoadedChunk> startLoading(List<ChunkSelection> batch, boolean isNext, PackOutput output) {
         boolean isCached = isCached(batch);
-        // Waking a thread costs more than slicing a cached chunk, unless the selection is sparse and needs re-encoding.
-        if (!isNext && (!isCached || (!plan.isThin() && batch.stream().anyMatch(ChunkSelection::isSparse)))) {
-            var result = Tasks.start(getRuntime(), () -> preencodeEntries(loadChunks(batch, output)));
+        // Waking a thread costs more than slicing a cached chunk.
+        if (!isNext && !isCached) {
+            var result = Tasks.start(getRuntime(), () -> loadChunks(batch, output));
             return () -> Tasks.getResult(getRuntime(), result).iterator();
         }
         if (isCached && getStrategy().isStreamed(batch)) {
@@ -174,17 +179,10 @@ record SectionWriter(StoreServices services, PackPlan plan) implements TrailerCa
         return chunks;
     }
 
-    private static List<LoadedChunk> preencodeEntries(List<LoadedChunk> chunks) {
-        long remainingBytes = MAX_PREENCODED_BYTES / ReadStrategy.MAX_PENDING_BATCH_COUNT;
-        for (LoadedChunk chunk : chunks) {
-            remainingBytes -= chunk.slicer().preencodeEntries(remainingBytes);
-        }
-        return chunks;
-    }
-
-    private static void writeChunks(Batch batch, List<ChunkSelection> deferred) throws IOException {
+    private static void writeChunks(Batch batch, List<ChunkSelection> deferred, EntryReencoder reencoder)
+            throws IOException {
         for (LoadedChunk chunk : batch.chunks()) {
-            ChunkSelection unwritten = chunk.slicer().writeEntries();
+            ChunkSelection unwritten = chunk.slicer().writeEntries(reencoder);
             chunk.leases().forEach(ChunkLease::close);
             if (!unwritten.entries().isEmpty()) {
                 deferred.add(unwritten);

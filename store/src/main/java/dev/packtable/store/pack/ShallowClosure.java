@@ -9,7 +9,9 @@ import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.support.Codecs;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -26,11 +28,20 @@ final class ShallowClosure {
         graph = new Graph(loader);
     }
 
+    /** Returns what {@code tips} reach without passing from a commit of {@code cutCommits} to its parents. */
+    RoaringBitmap compute(List<NumberedObject> tips, RoaringBitmap cutCommits) {
+        return compute(tips, cutCommits, _ -> false, this::walkTrees);
+    }
+
     /**
-     * Returns what {@code tips} reach without passing from a commit of {@code cutCommits} to its parents. What a commit
-     * for which {@code isEdge} holds reaches may be omitted.
+     * Like {@link #compute(List, RoaringBitmap)}, but may omit what a commit reaches for which {@code isEdge} holds. {@code
+     * treeSource} supplies the trees and blobs of the cut commits that the walk meets.
      */
-    RoaringBitmap compute(List<NumberedObject> tips, RoaringBitmap cutCommits, IntPredicate isEdge) {
+    RoaringBitmap compute(
+            List<NumberedObject> tips,
+            RoaringBitmap cutCommits,
+            IntPredicate isEdge,
+            Function<List<GraphNode>, RoaringBitmap> treeSource) {
         if (cutCommits.isEmpty() || tips.isEmpty()) {
             return graph.computeReachable(tips);
         }
@@ -39,7 +50,7 @@ final class ShallowClosure {
                 tips.stream().map(tip -> graph.peel(tip, partial::add)).toList();
         RoaringBitmap complete = graph.computeReachable(
                 peeled.stream().filter(tip -> tip.type() != OBJ_COMMIT).toList());
-        RoaringBitmap wholeTrees = new RoaringBitmap();
+        List<GraphNode> boundary = new ArrayList<>();
         int minCutGeneration = graph.getNodes(IntList.of(cutCommits.toArray())).stream()
                 .mapToInt(GraphNode::getGeneration)
                 .min()
@@ -51,7 +62,7 @@ final class ShallowClosure {
             }
             if (cutCommits.contains(node.getNumber())) {
                 partial.add(node.getNumber());
-                wholeTrees.add(node.getRoot());
+                boundary.add(node);
                 return false;
             }
             if (node.getGeneration() <= minCutGeneration) {
@@ -61,13 +72,18 @@ final class ShallowClosure {
             partial.or(Codecs.decodeBitmap(node.getIntroduced()));
             return true;
         });
-        TreeWalker trees = new TreeWalker(loader);
-        if (wholeTrees.getCardinality() <= MAX_CACHED_TREE_COUNT) {
-            wholeTrees.stream().forEach(tree -> partial.or(trees.getClosure(tree)));
-        } else {
-            partial.or(trees.walk(wholeTrees, Integer.MAX_VALUE));
-        }
+        partial.or(treeSource.apply(boundary));
         partial.or(complete);
         return partial;
+    }
+
+    /** Returns all trees and blobs of {@code commits}. */
+    RoaringBitmap walkTrees(List<GraphNode> commits) {
+        TreeWalker trees = new TreeWalker(loader);
+        RoaringBitmap roots = RoaringBitmap.bitmapOfUnordered(
+                commits.stream().mapToInt(GraphNode::getRoot).toArray());
+        return roots.getCardinality() <= MAX_CACHED_TREE_COUNT
+                ? RoaringBitmap.or(roots.stream().mapToObj(trees::getClosure).iterator())
+                : trees.walk(roots, Integer.MAX_VALUE);
     }
 }

@@ -148,6 +148,11 @@ record TableRepository(
     }
 
     @Override
+    public List<ObjectId> omitImpliedHaves(List<ObjectId> commonIds) {
+        return Negotiation.omitImpliedHaves(state, commonIds);
+    }
+
+    @Override
     public boolean hasCommonBase(Collection<ObjectId> wants, Collection<ObjectId> haves) {
         return Negotiation.hasCommonBase(state, wants, haves);
     }

@@ -42,15 +42,16 @@ class SectionWriterTest {
     void responseWithoutBasesReencodesFewFilesAhead(int appendedBytes, @TempDir Path directory) throws IOException {
         StoreFixture fixture = new StoreFixture(directory);
         Random random = new Random(1);
-        byte[] base = createRandomBytes(random, FILE_BYTES - appendedBytes);
-        ObjectId baseId = TestPack.computeBlobId(base);
-        new TestPack().addObject(OBJ_BLOB, base).pushTag(fixture.store.open(UPSTREAM), baseId);
         List<ObjectId> wants = new ArrayList<>();
         // These fill the first batch, which is not prefetched.
         for (int i = 0; i < 3; i++) {
             wants.add(pushWholeBlob(fixture, random));
         }
         for (int i = 0; i < FILE_COUNT; i++) {
+            // Files with one base would be sent as deltas against each other.
+            byte[] base = createRandomBytes(random, FILE_BYTES - appendedBytes);
+            ObjectId baseId = TestPack.computeBlobId(base);
+            new TestPack().addObject(OBJ_BLOB, base).pushTag(fixture.store.open(UPSTREAM), baseId);
             byte[] suffix = createRandomBytes(random, appendedBytes);
             wants.add(TestPack.computeBlobId(
                     ByteBuffer.allocate(FILE_BYTES).put(base).put(suffix).array()));

@@ -102,13 +102,15 @@ final class FetchOperation extends Operation {
                 .limit(random.nextInt(1, 3))
                 .distinct()
                 .toList();
-        if (random.nextBoolean(0.3)) {
+        if (random.nextBoolean(0.25)) {
+            selectDepthOneUpdate();
+        } else if (random.nextBoolean(0.3)) {
             haves = List.of(random.selectOne(commits));
             shallows = listCommitsAtDepth(haves, random.nextInt(1, 4));
         }
         foreignShallows = random.selectSubset(
                 foreign.stream().filter(ModelObject::isCommit).toList(), 0.1);
-        if (random.nextBoolean()) {
+        if (deepen instanceof Deepen.None && random.nextBoolean()) {
             excluded = random.selectSubset(List.of(random.selectOne(commits)), 0.5);
             deepen = switch (random.nextInt(4)) {
                 case 0 ->
@@ -125,6 +127,14 @@ final class FetchOperation extends Operation {
         }
     }
 
+    /** A client with the snapshot of a recent ancestor asks for that of each want, as a CI worker does. */
+    private void selectDepthOneUpdate() {
+        List<ModelObject> ancestors = listCommitsAtDepth(wants, random.nextInt(2, 4));
+        haves = ancestors.stream().limit(2).toList();
+        shallows = haves;
+        deepen = new Deepen.ByDepth(1, false);
+    }
+
     private void checkSelection(
             ModelRepository state, FetchRequest request, ShallowUpdate update, PackCodec.Pack pack) {
         List<ModelObject> unshallowed =
@@ -134,8 +144,9 @@ final class FetchOperation extends Operation {
         ObjectSet boundary = ObjectSet.of(shallows).union(addedShallows).subtract(ObjectSet.of(unshallowed));
         checkBoundary(boundary);
         ObjectSet reachable = state.computeReachable();
-        ObjectSet common = computeClosure(
-                haves.stream().filter(reachable::contains).toList(), ObjectSet.of(shallows), ObjectFilter.NONE);
+        List<ModelObject> commonHaves =
+                haves.stream().filter(reachable::contains).toList();
+        ObjectSet common = computeClosure(commonHaves, ObjectSet.of(shallows), ObjectFilter.NONE);
         ObjectSet requested = computeClosure(
                 Stream.concat(wants.stream(), unshallowed.stream()).toList(), boundary, filter);
         ObjectSet tags = request.includeTags() ? computeFollowedTags(state, pack.objects()) : ObjectSet.EMPTY;
@@ -147,8 +158,12 @@ final class FetchOperation extends Operation {
                 .subtract(isExact ? requested.subtract(common) : requested)
                 .subtract(tags.union(ObjectSet.of(wants)));
         checkInvariant(surplus.isEmpty(), "the pack has the surplus objects %s", surplus);
+        // A partial clone has only the trees that its filter admits, and perhaps no blob.
+        ObjectSet clientObjects = filter.equals(ObjectFilter.NONE)
+                ? common
+                : computeClosure(commonHaves, ObjectSet.of(shallows), new ObjectFilter(0, filter.treeDepthLimit()));
         checkInvariant(
-                (request.isThin() ? common : ObjectSet.EMPTY).containsAll(pack.getExternalBases()),
+                (request.isThin() ? clientObjects : ObjectSet.EMPTY).containsAll(pack.getExternalBases()),
                 "P2: the client lacks some of the delta bases %s",
                 pack.getExternalBases());
     }
