@@ -1,5 +1,6 @@
 package dev.packtable.cluster;
 
+import dev.packtable.cluster.metadata.MetadataLimits;
 import dev.packtable.cluster.node.Node;
 import dev.packtable.cluster.node.NodeContext;
 import dev.packtable.cluster.node.RequestDispatcher;
@@ -76,12 +77,14 @@ final class NodeInstance implements AutoCloseable {
         NodeContext.Disk disk = new NodeContext.Disk(
                 openStore(
                         "raft",
-                        Math.min(budgetBytes / 4, 64 << 20),
+                        RocksStore.Workload.METADATA,
+                        budgetBytes / 4,
                         state.raftWatermark,
                         state.formerRaftWatermark,
                         () -> {}),
                 openStore(
                         "content",
+                        RocksStore.Workload.CONTENT,
                         budgetBytes / 2,
                         state.contentWatermark,
                         /* formerWatermark= */ null,
@@ -100,6 +103,8 @@ final class NodeInstance implements AutoCloseable {
         // Unlike a fixed pool, this one starts a thread only when the others are busy, and reuses the last idle one.
         ExecutorService readers = Executors.newWorkStealingPool(MAX_CONCURRENT_DISK_READS);
         closeActions.push(readers::close);
+        ExecutorService stateThreads = Executors.newWorkStealingPool(MAX_CONCURRENT_DISK_READS);
+        closeActions.push(stateThreads::close);
         EventLoops loops = new EventLoops(Math.clamp(threadCount / 2, 1, 4));
         closeActions.push(loops::close);
 
@@ -112,10 +117,21 @@ final class NodeInstance implements AutoCloseable {
                 config.deadNodeTimeout(),
                 config.minFreeDiskBytes(),
                 config.tabletSplitBytes(),
-                getRequestBudgetBytes());
+                getRequestBudgetBytes(),
+                MetadataLimits.withCacheBytes(
+                        Math.min(budgetBytes / 4, Runtime.getRuntime().maxMemory() / 16)));
         Transport transport = config.network().createTransport(loops, identity);
         Node created = new Node(new NodeContext(
-                settings, loops, workers, readers, transport, disk, new SecureRandom(), meters, this::reportFailure));
+                settings,
+                loops,
+                workers,
+                readers,
+                stateThreads,
+                transport,
+                disk,
+                new SecureRandom(),
+                meters,
+                this::reportFailure));
         Address address = config.listenAddress();
         RpcServer.listen(
                 new InetSocketAddress(address.host(), address.port()), loops, identity, new RequestDispatcher(created));
@@ -130,13 +146,14 @@ final class NodeInstance implements AutoCloseable {
 
     private SequencedStore openStore(
             String name,
+            RocksStore.Workload workload,
             long memoryBytes,
             Watermark watermark,
             @Nullable Watermark formerWatermark,
             Runnable beforeCommit)
             throws IOException {
         Path directory = Directories.create(config.dataDirectory().resolve(name));
-        RocksStore rocks = new RocksStore(directory, memoryBytes, beforeCommit, failure -> {
+        RocksStore rocks = new RocksStore(directory, workload, memoryBytes, beforeCommit, failure -> {
             if (failure.getKind() == StorageException.Kind.CORRUPTION) {
                 corruptDirectories.add(directory);
             }

@@ -1,124 +1,256 @@
 package dev.packtable.cluster.metadata;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.cluster.proto.MetadataCell;
 import dev.packtable.cluster.proto.VersionedRange;
+import dev.packtable.cluster.storage.Batch;
+import dev.packtable.cluster.storage.StoreReader;
+import dev.packtable.table.KeyRange;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The cells of one metadata partition, indexed by key and by version. Not thread-safe. */
+/**
+ * One partition: its cells in the store, and on the heap its changes that are not durable yet and the cells that were read.
+ * Not thread-safe.
+ *
+ * <p>It records which key ranges and which versions the heap has completely. A repeated query thus reads nothing from the
+ * store, where it would step over the tombstones of deleted cells. The store's copy of a changed key is never read, so a
+ * checkpoint may become durable at any time.
+ */
 final class Partition {
-    private record Entry(byte[] key, ByteString value, long version) {
-        MetadataCell toCell() {
-            return MetadataCell.newBuilder()
-                    .setKey(UnsafeByteOperations.unsafeWrap(key))
-                    .setValue(value)
-                    .setVersion(version)
-                    .build();
-        }
+    private static final int OVERHEAD_BYTES = 512;
 
-        boolean isInRange(byte[] start, byte[] end) {
-            return Arrays.compareUnsigned(start, key) <= 0 && (end.length == 0 || Arrays.compareUnsigned(key, end) < 0);
-        }
+    /** Most partitions are smaller, and one scan then answers all their queries. */
+    private static final int PREFETCH_CELL_COUNT = 32;
+
+    private static final int PREFETCH_BYTES = 32 << 10;
+    private static final int DELETE_PAGE_SIZE = 1024;
+
+    /** The last put or delete of one key. */
+    private static final class Change {
+        long version;
+
+        /** The cell's version once the last checkpoint is durable, or 0 if it is absent there. */
+        long storedVersion;
     }
 
-    private static final Comparator<Entry> KEY_ORDER = Comparator.comparing(Entry::key, Arrays::compareUnsigned);
-    private static final Comparator<Entry> NEWEST_FIRST =
-            Comparator.<Entry>comparingLong(entry -> -entry.version()).thenComparing(KEY_ORDER);
+    private final StoreReader store;
+    private final StateKeys.PartitionKeys keys;
+    private final Map<ByteString, Change> changes = new LinkedHashMap<>();
+    private CellIndex cells = new CellIndex();
+    private KeyRangeSet loadedRanges = new KeyRangeSet();
 
-    private final NavigableMap<byte[], Entry> entriesByKey = new TreeMap<>(Arrays::compareUnsigned);
-    private final Set<Entry> entriesByVersion = new TreeSet<>(NEWEST_FIRST);
-    private long sizeBytes;
+    /** The heap has every cell with a higher version. */
+    private long loadedAfterVersion;
 
-    boolean isEmpty() {
-        return entriesByKey.isEmpty();
+    /** What the last eviction had to keep, until a checkpoint has released changes. */
+    private long pinnedBytes;
+
+    private boolean prefetched;
+
+    /** No stored cell may be newer than {@code checkpointVersion}. */
+    Partition(StoreReader store, StateKeys.PartitionKeys keys, long checkpointVersion) {
+        this.store = store;
+        this.keys = keys;
+        this.loadedAfterVersion = checkpointVersion;
     }
 
-    long getSizeBytes() {
-        return sizeBytes;
+    /** Returns about how much an eviction would free. */
+    long getHeapBytes() {
+        return OVERHEAD_BYTES + Math.max(0, cells.getHeapBytes() - pinnedBytes) + loadedRanges.getHeapBytes();
     }
 
-    /** Returns 0 for an absent cell. */
-    long getVersion(ByteString key) {
-        Entry entry = entriesByKey.get(key.toByteArray());
-        return entry == null ? 0 : entry.version();
+    boolean hasChanges() {
+        return !changes.isEmpty();
     }
 
-    /**
-     * Returns, in key order, the first {@code limit} cells of {@code range} that are newer than its version. It walks both
-     * indexes in step, so it costs the lesser of the cells in the range and the cells that are newer.
-     */
+    @Nullable
+    MetadataCell findCell(ByteString key) {
+        prefetch();
+        MetadataCell cell = cells.findCell(key);
+        return cell != null || changes.containsKey(key) || loadedRanges.findFirstMissingKey(KeyRange.ofKey(key)) == null
+                ? cell
+                : loadCell(key);
+    }
+
+    /** Returns, in key order, the first {@code limit} cells of {@code range} that are newer than its version. */
     List<MetadataCell> findNewer(VersionedRange range, int limit) {
-        List<MetadataCell> matches = new ArrayList<>();
-        Iterator<Entry> newestFirst = entriesByVersion.iterator();
-        for (Entry entry : select(range)) {
-            if (matches.size() >= limit) {
-                break;
-            }
-            if (newestFirst.next().version() <= range.getVersion()) {
-                return findByVersion(range, limit);
-            }
-            if (entry.version() > range.getVersion()) {
-                matches.add(entry.toCell());
-            }
+        KeyRange keyRange = new KeyRange(range.getStart(), range.getEnd());
+        if (limit <= 0 || !keyRange.contains(keyRange.start())) {
+            return List.of();
         }
-        return matches;
-    }
-
-    private List<MetadataCell> findByVersion(VersionedRange range, int limit) {
-        byte[] start = range.getStart().toByteArray();
-        byte[] end = range.getEnd().toByteArray();
-        return entriesByVersion.stream()
-                .takeWhile(entry -> entry.version() > range.getVersion())
-                .filter(entry -> entry.isInRange(start, end))
-                .sorted(KEY_ORDER)
-                .limit(limit)
-                .map(Entry::toCell)
-                .toList();
-    }
-
-    void put(ByteString key, ByteString value, long version) {
-        Entry entry = new Entry(key.toByteArray(), value, version);
-        Entry replaced = entriesByKey.get(entry.key());
-        if (replaced != null) {
-            remove(replaced);
+        if (range.getVersion() < loadedAfterVersion) {
+            prefetch();
+            loadMatches(range, keyRange, limit);
         }
-        entriesByKey.put(entry.key(), entry);
-        entriesByVersion.add(entry);
-        sizeBytes += key.size() + value.size();
+        return cells.findNewer(range, limit);
     }
 
-    /** Deletes the cells of {@code range} that are not newer than its version. */
-    void delete(VersionedRange range) {
-        select(range).stream()
-                .filter(entry -> entry.version() <= range.getVersion())
-                .toList()
-                .forEach(this::remove);
-    }
-
-    private void remove(Entry entry) {
-        entriesByKey.remove(entry.key());
-        entriesByVersion.remove(entry);
-        sizeBytes -= entry.key().length + entry.value().size();
-    }
-
-    private Collection<Entry> select(VersionedRange range) {
-        byte[] start = range.getStart().toByteArray();
-        byte[] end = range.getEnd().toByteArray();
-        if (end.length == 0) {
-            return entriesByKey.tailMap(start).values();
+    /** Reads growing pages of both stored indexes in turn, so it costs the lesser of the cells in the range and the newer ones. */
+    private void loadMatches(VersionedRange range, KeyRange keyRange, int limit) {
+        boolean isSelectiveVersion = range.getVersion() > 0;
+        for (long pageSize = isSelectiveVersion ? PREFETCH_CELL_COUNT : limit; ; pageSize *= 4) {
+            ByteString missingKey = loadedRanges.findFirstMissingKey(keyRange);
+            if (missingKey == null) {
+                return;
+            }
+            if (isSingleKey(keyRange)) {
+                findCell(missingKey);
+                loadedRanges.add(keyRange);
+                return;
+            }
+            if (!missingKey.equals(keyRange.start())
+                    && cells.findNewer(range.toBuilder().setEnd(missingKey).build(), limit)
+                                    .size()
+                            == limit) {
+                return;
+            }
+            if (isSelectiveVersion && tryLoadNewer(range.getVersion(), pageSize)) {
+                return;
+            }
+            loadPage(new KeyRange(missingKey, keyRange.end()), pageSize, Long.MAX_VALUE);
         }
-        return Arrays.compareUnsigned(start, end) < 0
-                ? entriesByKey.subMap(start, end).values()
-                : List.of();
+    }
+
+    private static boolean isSingleKey(KeyRange range) {
+        int size = range.start().size();
+        return range.end().size() == size + 1
+                && range.end().byteAt(size) == 0
+                && range.end().startsWith(range.start());
+    }
+
+    private void prefetch() {
+        if (!prefetched) {
+            prefetched = true;
+            loadPage(KeyRange.ALL, PREFETCH_CELL_COUNT, PREFETCH_BYTES);
+        }
+    }
+
+    private @Nullable MetadataCell loadCell(ByteString key) {
+        byte[] stored = store.get(keys.ofCell(key));
+        if (stored == null) {
+            return null;
+        }
+        MetadataCell cell = StateKeys.decodeCell(key, stored);
+        cells.put(cell);
+        return cell;
+    }
+
+    /** Loads the first stored cells of {@code range}, until they reach {@code maxCount} or {@code maxBytes}. */
+    private void loadPage(KeyRange range, long maxCount, long maxBytes) {
+        var page = new BiPredicate<byte[], byte[]>() {
+            long count;
+            long sizeBytes;
+            ByteString end = range.end();
+
+            @Override
+            public boolean test(byte[] storeKey, byte[] value) {
+                ByteString key = StateKeys.decodeCellKey(storeKey);
+                if (!changes.containsKey(key)) {
+                    cells.put(StateKeys.decodeCell(key, value));
+                }
+                sizeBytes += value.length;
+                boolean isFull = ++count >= maxCount || sizeBytes >= maxBytes;
+                if (isFull) {
+                    end = KeyRange.ofKey(key).end();
+                }
+                return !isFull;
+            }
+        };
+        store.scan(keys.ofCell(range.start()), keys.ofRangeEnd(range.end()), page);
+        loadedRanges.add(new KeyRange(range.start(), page.end));
+    }
+
+    /** Loads all cells that are newer than {@code version}. Loads none and returns false if they exceed {@code maxCount}. */
+    private boolean tryLoadNewer(long version, long maxCount) {
+        List<ByteString> newerKeys = new ArrayList<>();
+        store.scan(
+                keys.ofVersion(version + 1, ByteString.EMPTY),
+                keys.ofVersion(loadedAfterVersion + 1, ByteString.EMPTY),
+                (storeKey, _) -> newerKeys.add(keys.decodeVersionKey(storeKey)) && newerKeys.size() <= maxCount);
+        if (newerKeys.size() > maxCount) {
+            return false;
+        }
+        newerKeys.forEach(this::findCell);
+        loadedAfterVersion = version;
+        return true;
+    }
+
+    /** Returns the cell that {@code cell} replaces. */
+    @Nullable
+    MetadataCell put(MetadataCell cell) {
+        MetadataCell replaced = findCell(cell.getKey());
+        recordChange(cell.getKey(), replaced == null ? 0 : replaced.getVersion(), cell.getVersion());
+        cells.put(cell);
+        return replaced;
+    }
+
+    /** Deletes the cells of {@code range} that are not newer than its version, and passes each to {@code listener}. */
+    void delete(VersionedRange range, long writeVersion, Consumer<MetadataCell> listener) {
+        VersionedRange.Builder remaining = range.toBuilder().clearVersion();
+        while (true) {
+            List<MetadataCell> page = findNewer(remaining.build(), DELETE_PAGE_SIZE);
+            for (MetadataCell cell : page) {
+                if (cell.getVersion() <= range.getVersion()) {
+                    recordChange(cell.getKey(), cell.getVersion(), writeVersion);
+                    cells.remove(cell.getKey());
+                    listener.accept(cell);
+                }
+            }
+            if (page.size() < DELETE_PAGE_SIZE) {
+                return;
+            }
+            remaining.setStart(KeyRange.ofKey(page.getLast().getKey()).end());
+        }
+    }
+
+    private void recordChange(ByteString key, long replacedVersion, long writeVersion) {
+        Change change = changes.get(key);
+        if (change == null) {
+            change = new Change();
+            change.storedVersion = replacedVersion;
+            changes.put(key, change);
+        }
+        change.version = writeVersion;
+    }
+
+    /** Adds the changes after {@code previousCheckpointVersion} to {@code batch}. A cell that came and went adds nothing. */
+    void writeChanges(Batch batch, long previousCheckpointVersion) {
+        changes.forEach((key, change) -> {
+            if (change.version <= previousCheckpointVersion) {
+                return;
+            }
+            MetadataCell cell = cells.findCell(key);
+            if (change.storedVersion != 0) {
+                batch.delete(keys.ofVersion(change.storedVersion, key));
+            }
+            if (cell != null) {
+                keys.putCell(batch, cell);
+            } else if (change.storedVersion != 0) {
+                batch.delete(keys.ofCell(key));
+            }
+            change.storedVersion = cell == null ? 0 : cell.getVersion();
+        });
+    }
+
+    void releaseChanges(long durableVersion) {
+        changes.values().removeIf(change -> change.version <= durableVersion);
+        pinnedBytes = 0;
+    }
+
+    /** Drops every cell that the store has. No stored cell may be newer than {@code checkpointVersion}. */
+    void evictStoredCells(long checkpointVersion) {
+        CellIndex changedCells = new CellIndex();
+        changes.keySet().stream().map(cells::findCell).filter(Objects::nonNull).forEach(changedCells::put);
+        cells = changedCells;
+        pinnedBytes = cells.getHeapBytes();
+        loadedRanges = new KeyRangeSet();
+        loadedAfterVersion = checkpointVersion;
     }
 }

@@ -3,13 +3,18 @@ package dev.packtable.cluster.metadata;
 import static java.util.Objects.requireNonNull;
 
 import dev.packtable.cluster.proto.HistoryPosition;
+import dev.packtable.cluster.proto.TermsRecord;
+import dev.packtable.cluster.storage.Batch;
+import dev.packtable.cluster.storage.StorageException;
+import dev.packtable.cluster.storage.StoreReader;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** The versions at which a group's recent terms began. It tells whether a position is in the group's history. Not thread-safe. */
+/** The versions at which a group's recent terms began. It tells whether a position is in the group's history. Thread-safe. */
 final class TermHistory {
     /** Decides the outcome of a write, so every release must have the same value. */
     static final int MAX_TERM_COUNT = 256;
@@ -21,7 +26,26 @@ final class TermHistory {
     /** The terms just before those of {@link #startsByVersion}. Release 0.2.0 drops them when it reads a snapshot. */
     private final NavigableMap<Long, HistoryPosition> oldStartsByVersion = new TreeMap<>();
 
-    void addTermStart(HistoryPosition start) {
+    TermHistory(List<HistoryPosition> termStarts) {
+        termStarts.forEach(this::addTermStart);
+    }
+
+    static TermHistory readStored(StoreReader store, StateKeys keys) {
+        byte[] stored = store.get(keys.ofTerms());
+        return new TermHistory(
+                stored == null
+                        ? List.of()
+                        : StorageException.parseOrThrow(TermsRecord.parser(), stored)
+                                .getStartsList());
+    }
+
+    void putStored(Batch batch, StateKeys keys) {
+        batch.put(
+                keys.ofTerms(),
+                TermsRecord.newBuilder().addAllStarts(getTermStarts()).build().toByteArray());
+    }
+
+    synchronized void addTermStart(HistoryPosition start) {
         startsByVersion.put(start.getVersion(), start);
         if (startsByVersion.size() > MAX_TERM_COUNT) {
             long oldestVersion = startsByVersion.firstKey();
@@ -32,12 +56,12 @@ final class TermHistory {
         }
     }
 
-    Collection<HistoryPosition> getTermStarts() {
+    synchronized Collection<HistoryPosition> getTermStarts() {
         return Stream.concat(oldStartsByVersion.values().stream(), startsByVersion.values().stream())
                 .toList();
     }
 
-    long getLastTermId() {
+    synchronized long getLastTermId() {
         return startsByVersion.isEmpty()
                 ? 0
                 : startsByVersion.sequencedValues().getLast().getTermId();
@@ -45,14 +69,14 @@ final class TermHistory {
 
     /** {@code position} must not exceed the current version. One in an old or dropped term is assumed to match. The terms of
      * store format 1 have no IDs, and precede all others. */
-    boolean contains(HistoryPosition position) {
+    synchronized boolean contains(HistoryPosition position) {
         Map.Entry<Long, HistoryPosition> start = startsByVersion.floorEntry(position.getVersion());
         return start == null
                 ? position.getTermId() == 0 || startsByVersion.size() == MAX_TERM_COUNT
                 : start.getValue().getTermId() == position.getTermId();
     }
 
-    boolean conflictsWithOldTerm(HistoryPosition position) {
+    synchronized boolean conflictsWithOldTerm(HistoryPosition position) {
         Map.Entry<Long, HistoryPosition> start = oldStartsByVersion.floorEntry(position.getVersion());
         return start != null
                 && position.getVersion() < startsByVersion.firstKey()

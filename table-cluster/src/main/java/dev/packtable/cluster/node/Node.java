@@ -5,6 +5,8 @@ import dev.packtable.cluster.content.ContentReplicas;
 import dev.packtable.cluster.content.ReplicaView;
 import dev.packtable.cluster.content.SpaceReclaimer;
 import dev.packtable.cluster.content.TabletStatistics;
+import dev.packtable.cluster.metadata.CacheBudget;
+import dev.packtable.cluster.metadata.MetadataLimits;
 import dev.packtable.cluster.placement.ClusterHealth;
 import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.placement.MapEditor;
@@ -111,11 +113,18 @@ public final class Node {
         statistics = new TabletStatistics(content, context.settings().tabletSplitBytes());
         peers = new PeerMonitor(context, this::getNewestMap, this::handlePingReply);
         peerWatermarks = new PeerWatermarks(disk.raftStore(), context.scheduler());
+        MetadataLimits limits = context.settings().metadataLimits();
         raft = new RaftHost(
                 new RaftContext(
                         nodeId,
                         disk.raftStore(),
                         context.scheduler(),
+                        context.stateThreads(),
+                        context.workers(),
+                        limits,
+                        new CacheBudget(
+                                limits.cacheBytes(),
+                                1 + context.settings().initialMap().getMetadataGroupCount()),
                         peers,
                         context.random(),
                         context.failureListener()),

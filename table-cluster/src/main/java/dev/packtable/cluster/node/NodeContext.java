@@ -1,5 +1,6 @@
 package dev.packtable.cluster.node;
 
+import dev.packtable.cluster.metadata.MetadataLimits;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.Software;
@@ -21,6 +22,7 @@ import java.util.random.RandomGenerator;
  *
  * @param workers runs tasks that may block on the disk
  * @param readers runs small requests that may block on the disk
+ * @param stateThreads runs the state machines of the metadata tablets, which may block on the disk
  * @param random used on the scheduler's thread only
  * @param failureListener told when the node cannot continue and must be started again from its disk
  */
@@ -29,6 +31,7 @@ public record NodeContext(
         Scheduler scheduler,
         Executor workers,
         Executor readers,
+        Executor stateThreads,
         Transport transport,
         Disk disk,
         RandomGenerator random,
@@ -42,7 +45,8 @@ public record NodeContext(
             Duration deadNodeTimeout,
             long minFreeDiskBytes,
             long tabletSplitBytes,
-            long requestBudgetBytes) {}
+            long requestBudgetBytes,
+            MetadataLimits metadataLimits) {}
 
     /** The stores are separate so that corrupt content never costs a Raft vote. {@code freeBytes} must not block. */
     public record Disk(

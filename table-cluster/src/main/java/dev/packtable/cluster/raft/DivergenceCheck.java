@@ -1,18 +1,17 @@
 package dev.packtable.cluster.raft;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.packtable.cluster.metadata.MetadataState;
-import dev.packtable.cluster.proto.CommitRecord;
+import dev.packtable.cluster.metadata.SnapshotDecoder;
+import dev.packtable.cluster.proto.HistoryPosition;
 import dev.packtable.cluster.proto.RaftEnvelope;
 import dev.packtable.cluster.proto.SnapshotChunkRecord;
 import io.microraft.impl.log.RaftLog;
-import java.util.List;
 
 /**
- * Recognizes a message that would replace entries of {@code log} up to {@code commit}. Only a leader that was elected
+ * Recognizes a message that would replace entries of {@code log} up to {@code commitIndex}, or a state that
+ * has reached {@code position}. Only a leader that was elected
  * without acknowledged writes sends one.
  */
-record DivergenceCheck(RaftLog log, CommitRecord commit) {
+record DivergenceCheck(RaftLog log, long commitIndex, HistoryPosition position) {
     /** {@code message} is an append or a snapshot chunk, of the replica's term or a later one. */
     boolean replacesCommittedEntry(RaftEnvelope message) {
         if (!message.hasSnapshot()) {
@@ -22,29 +21,31 @@ record DivergenceCheck(RaftLog log, CommitRecord commit) {
                             .anyMatch(entry -> hasOtherTerm(entry.getIndex(), entry.getTerm()));
         }
         SnapshotChunkRecord chunk = message.getSnapshot();
-        return chunk.getIndex() < commit.getIndex()
+        return chunk.getIndex() < commitIndex
                 ? hasOtherTerm(chunk.getIndex(), chunk.getTerm())
                 : message.getHasSnapshotState() && chunk.getChunkIndex() == 0 && lacksCommit(chunk);
     }
 
     /** MicroRaft would acknowledge its commit index. A leader whose entries are in the log may just have been delayed. */
     private boolean isFromNewLeaderWithShortLog(RaftEnvelope append) {
-        return append.getTerm() > log.lastLogOrSnapshotTerm() && append.getSenderLastLogIndex() < commit.getIndex();
+        return append.getTerm() > log.lastLogOrSnapshotTerm() && append.getSenderLastLogIndex() < commitIndex;
     }
 
     private boolean hasOtherTerm(long index, int term) {
-        return index > 0
-                && index <= commit.getIndex()
-                && log.containsLogEntry(index)
-                && log.getLogEntry(index).getTerm() != term;
+        if (index == 0 || index > commitIndex) {
+            return false;
+        }
+        return index == log.snapshotIndex()
+                ? log.snapshotEntry().getTerm() != term
+                : log.containsLogEntry(index) && log.getLogEntry(index).getTerm() != term;
     }
 
     /** The first chunk of a snapshot holds its term history. */
     private boolean lacksCommit(SnapshotChunkRecord firstChunk) {
         try {
-            return MetadataState.restore(firstChunk.getIndex(), List.of(firstChunk.getState()))
-                    .hasLost(commit.getPosition());
-        } catch (InvalidProtocolBufferException | IllegalArgumentException _) {
+            return SnapshotDecoder.decodeHistory(firstChunk.getIndex(), firstChunk.getState())
+                    .hasLost(position);
+        } catch (IllegalArgumentException _) {
             // The state machine reports this when it installs the snapshot.
             return false;
         }

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class LeadershipCheck {
     private static final Duration HEDGE_DELAY = Duration.ofMillis(5);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
-    private static final int MAX_WAITING_READS = 16_384;
 
     private final RaftReplica replica;
     private final Scheduler scheduler;
@@ -39,9 +38,7 @@ final class LeadershipCheck {
 
     /** Completes once the replica's state is known to hold every write that was acknowledged before this call. */
     CompletableFuture<Done> confirm() {
-        if (waitingReadCount >= MAX_WAITING_READS) {
-            throw RpcException.ofRefusal("too many reads are waiting");
-        }
+
         waitingReadCount++;
         if (!roundRunning) {
             roundRunning = true;

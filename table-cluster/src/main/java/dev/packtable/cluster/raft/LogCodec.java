@@ -15,6 +15,8 @@ import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.log.SnapshotEntry;
+import io.microraft.report.RaftGroupMembers;
 import java.util.Collection;
 import java.util.List;
 
@@ -33,7 +35,7 @@ final class LogCodec {
                     .setEndpoint(Endpoint.encode(change.getEndpoint()))
                     .setMode(change.getMode().name());
         } else {
-            record.setCommand(((LogCommand) entry.getOperation()).loadBytes());
+            record.setCommand(((LogCommand) entry.getOperation()).getBytesOrThrow());
         }
         return record.build();
     }
@@ -64,7 +66,7 @@ final class LogCodec {
                 .setChunkIndex(chunk.getSnapshotChunkIndex())
                 .setChunkCount(chunk.getSnapshotChunkCount())
                 .setMembers(encodeMembers(chunk.getGroupMembersView()))
-                .setState(((LogCommand) chunk.getOperation()).loadBytes())
+                .setState(((LogCommand) chunk.getOperation()).getBytesOrThrow())
                 .build();
     }
 
@@ -76,6 +78,26 @@ final class LogCodec {
                 .setSnapshotChunkCount(record.getChunkCount())
                 .setGroupMembersView(decodeMembers(record.getMembers()))
                 .setOperation(new LogCommand(record.getState()))
+                .build();
+    }
+
+    /** Returns the header of a snapshot, which is a chunk without an index, a count or a state. */
+    static SnapshotChunkRecord encodeHeader(long index, int term, RaftGroupMembers members) {
+        return SnapshotChunkRecord.newBuilder()
+                .setIndex(index)
+                .setTerm(term)
+                .setMembers(encodeMembers(members.getLogIndex(), members.getMembers(), members.getVotingMembers()))
+                .build();
+    }
+
+    /** Returns a snapshot without a state. MicroRaft needs only its position and members, since it never sends one itself. */
+    static SnapshotEntry decodeHeader(SnapshotChunkRecord header) {
+        return MODELS.createSnapshotEntryBuilder()
+                .setIndex(header.getIndex())
+                .setTerm(header.getTerm())
+                .setGroupMembersView(decodeMembers(header.getMembers()))
+                .setSnapshotChunks(
+                        List.of(decodeChunk(header.toBuilder().setChunkCount(1).build())))
                 .build();
     }
 

@@ -1,13 +1,13 @@
 package dev.packtable.cluster.raft;
 
-import dev.packtable.cluster.metadata.MetadataState;
+import dev.packtable.cluster.metadata.MetadataLimits;
 import dev.packtable.cluster.placement.TabletMap;
 import io.microraft.RaftConfig.RaftConfigBuilder;
 
 /**
  * Bounds the length of a group's log, and the bytes that are not committed.
  *
- * @param snapshotInterval MicroRaft takes a snapshot at each multiple of this log index
+ * @param snapshotInterval the log on the heap is truncated at each multiple of this log index
  */
 record LogLimits(int snapshotInterval) {
     private static final int MAX_UNCOMMITTED_ENTRIES = 1024;
@@ -15,11 +15,10 @@ record LogLimits(int snapshotInterval) {
     private static final int UNCOMMITTED_CAPACITY = 4 * MAX_UNCOMMITTED_ENTRIES;
 
     private static final int MAX_UNCOMMITTED_BYTES = 8 << 20;
-    private static final int MIN_SNAPSHOT_LOG_BYTES = 256 << 10;
 
     /** Each entry of the placement group holds a whole tablet map, so it keeps few. */
-    static LogLimits forGroup(long groupId) {
-        return new LogLimits(groupId == TabletMap.PLACEMENT_GROUP_ID ? 32 : 8192);
+    static LogLimits forGroup(long groupId, MetadataLimits limits) {
+        return new LogLimits(groupId == TabletMap.PLACEMENT_GROUP_ID ? 32 : limits.snapshotInterval());
     }
 
     RaftConfigBuilder applyTo(RaftConfigBuilder config) {
@@ -27,27 +26,37 @@ record LogLimits(int snapshotInterval) {
     }
 
     /** MicroRaft keeps up to this many entries before a snapshot, for followers that lag a little. */
-    private int getRetainedEntryCount() {
+    int getRetainedEntryCount() {
         return snapshotInterval / 10;
     }
 
-    int getMaxEntryCount() {
-        return snapshotInterval + getRetainedEntryCount() + UNCOMMITTED_CAPACITY;
+    /** Bounds the entries that a restart applies again. */
+    int getMaxEntriesPerCheckpoint() {
+        return snapshotInterval / 4;
     }
 
-    boolean canAppend(long uncommittedEntryCount, long uncommittedBytes) {
-        return uncommittedEntryCount < MAX_UNCOMMITTED_ENTRIES && uncommittedBytes < MAX_UNCOMMITTED_BYTES;
+    /** A follower stores at most this many entries after the state from which it would restart, since MicroRaft must hold them all. */
+    int getMaxStoredEntryCount() {
+        return snapshotInterval + UNCOMMITTED_CAPACITY;
+    }
+
+    /** {@code storedEntryCount} is as in {@link #getMaxStoredEntryCount}. The leader stays well below its followers' limit. */
+    boolean canAppend(long unappliedEntryCount, long uncommittedBytes, long storedEntryCount) {
+        return unappliedEntryCount < MAX_UNCOMMITTED_ENTRIES
+                && uncommittedBytes < MAX_UNCOMMITTED_BYTES
+                && storedEntryCount < getMaxStoredEntryCount() - MAX_UNCOMMITTED_ENTRIES;
+    }
+
+    /** Returns whether a multiple of the snapshot interval follows {@code previousIndex}, and is at most {@code index}. */
+    boolean crossesInterval(long previousIndex, long index) {
+        return index / snapshotInterval > previousIndex / snapshotInterval;
     }
 
     /**
-     * A snapshot is due when the log outweighs the state. Two snapshots must be further apart than the retained entry
-     * count, or MicroRaft moves the start of its log back over entries that it has already dropped.
+     * Returns whether release 0.3.0 may be given a snapshot at {@code index}. If its next one followed within the retained entry
+     * count, MicroRaft would move the start of its log back over entries that it does not have.
      */
-    boolean isSnapshotDue(RaftStateMachine stateMachine, long lastLogIndex) {
-        MetadataState state = stateMachine.getState();
-        long nextAutomaticIndex = (state.getAppliedIndex() / snapshotInterval + 1) * snapshotInterval;
-        return stateMachine.getBytesSinceSnapshot() > Math.max(MIN_SNAPSHOT_LOG_BYTES, state.getSizeBytes())
-                && state.getAppliedIndex() - stateMachine.getSnapshotIndex() > getRetainedEntryCount()
-                && nextAutomaticIndex - lastLogIndex > getRetainedEntryCount() + MAX_UNCOMMITTED_ENTRIES;
+    boolean isSafeForRollback(long index) {
+        return index % snapshotInterval <= snapshotInterval - getRetainedEntryCount();
     }
 }

@@ -5,11 +5,9 @@ import static dev.packtable.cluster.raft.LogCodec.MODELS;
 import dev.packtable.cluster.proto.LogEntryRecord;
 import dev.packtable.cluster.proto.RaftEnvelope;
 import dev.packtable.cluster.proto.RaftEnvelope.Kind;
-import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
-import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
@@ -20,12 +18,12 @@ import io.microraft.model.message.VoteResponse;
 import java.util.List;
 
 /**
- * Converts MicroRaft's messages to and from {@link RaftEnvelope}. It omits the fields of two features that are not
- * used: MicroRaft's own queries, and snapshot transfer from followers.
+ * Converts MicroRaft's messages to and from {@link RaftEnvelope}. It omits the fields of MicroRaft's own
+ * queries, which are not used. {@link CatchUpSender} encodes the snapshots.
  */
 final class RaftCodec {
     /** MicroRaft bounds an append by entry count only. Any prefix of its entries is a valid append too. */
-    private static final int MAX_APPEND_BYTES = 1 << 20;
+    static final int MAX_APPEND_BYTES = 1 << 20;
 
     private RaftCodec() {}
 
@@ -43,7 +41,7 @@ final class RaftCodec {
                 envelope.setKind(Kind.APPEND_FAILURE)
                         .setLogIndex(failure.getExpectedNextIndex())
                         .setFlowControlSequence(failure.getFlowControlSequenceNumber());
-            case InstallSnapshotRequest install -> encodeInstall(install, envelope);
+
             case InstallSnapshotResponse response ->
                 envelope.setKind(Kind.INSTALL_SNAPSHOT_RESPONSE)
                         .setLogIndex(response.getSnapshotIndex())
@@ -81,20 +79,6 @@ final class RaftCodec {
                 .setLogTerm(append.getPreviousLogTerm())
                 .setCommitIndex(append.getCommitIndex())
                 .setFlowControlSequence(append.getFlowControlSequenceNumber());
-    }
-
-    private static RaftEnvelope.Builder encodeInstall(InstallSnapshotRequest install, RaftEnvelope.Builder envelope) {
-        SnapshotChunk chunk = install.getSnapshotChunk();
-        if (chunk != null) {
-            envelope.setSnapshot(LogCodec.encodeChunk(chunk)).setHasSnapshotState(true);
-        } else {
-            envelope.getSnapshotBuilder()
-                    .setIndex(install.getSnapshotIndex())
-                    .setTerm(install.getSnapshotTerm())
-                    .setChunkCount(install.getTotalSnapshotChunkCount())
-                    .setMembers(LogCodec.encodeMembers(install.getGroupMembersView()));
-        }
-        return envelope.setKind(Kind.INSTALL_SNAPSHOT).setFlowControlSequence(install.getFlowControlSequenceNumber());
     }
 
     static RaftMessage decode(Long groupId, RaftEnvelope envelope) {
@@ -146,15 +130,6 @@ final class RaftCodec {
                                 LogCodec.decodeMembers(envelope.getSnapshot().getMembers()))
                         .setFlowControlSequenceNumber(envelope.getFlowControlSequence())
                         .build();
-            case INSTALL_SNAPSHOT_RESPONSE ->
-                MODELS.createInstallSnapshotResponseBuilder()
-                        .setGroupId(groupId)
-                        .setSender(sender)
-                        .setTerm(term)
-                        .setSnapshotIndex(envelope.getLogIndex())
-                        .setRequestedSnapshotChunkIndex(envelope.getRequestedChunkIndex())
-                        .setFlowControlSequenceNumber(envelope.getFlowControlSequence())
-                        .build();
             case PRE_VOTE ->
                 MODELS.createPreVoteRequestBuilder()
                         .setGroupId(groupId)
@@ -194,8 +169,8 @@ final class RaftCodec {
                         .setLastLogIndex(envelope.getLogIndex())
                         .setLastLogTerm(envelope.getLogTerm())
                         .build();
-            case UNRECOGNIZED ->
-                throw new IllegalArgumentException("unknown Raft message kind " + envelope.getKindValue());
+            case INSTALL_SNAPSHOT_RESPONSE, UNRECOGNIZED ->
+                throw new IllegalArgumentException("unexpected Raft message kind " + envelope.getKindValue());
         };
     }
 }

@@ -1,7 +1,6 @@
 package dev.packtable.cluster.raft;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.packtable.cluster.placement.Tablet;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.ConfirmTerm;
@@ -12,20 +11,23 @@ import dev.packtable.cluster.proto.RaftEnvelope;
 import dev.packtable.cluster.proto.ReplicaRecord;
 import dev.packtable.cluster.proto.ReplicaReport;
 import dev.packtable.cluster.proto.Request;
-import dev.packtable.cluster.proto.SnapshotChunkRecord;
 import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.proto.WriteOutcome;
 import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.StorageException;
 import dev.packtable.cluster.storage.Watermark;
+import dev.packtable.table.ClusterVersion;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** All Raft replicas of a node. It creates and deletes them as the tablet map says, and routes requests to them. */
 public final class RaftHost {
@@ -36,6 +38,7 @@ public final class RaftHost {
     private final RaftContext context;
     private final FormerReplicas formerReplicas;
     private final Map<Long, Group> groups = new TreeMap<>();
+    private final Set<Group> recoveringGroups = new HashSet<>();
 
     /** {@code groupWatermarks} is indexed by group ID, and is kept apart from the store. */
     public RaftHost(RaftContext context, List<Watermark> groupWatermarks) {
@@ -77,6 +80,14 @@ public final class RaftHost {
                 resumed.add(stored);
             }
         }
+        // Release 0.3.0 leaves the checkpoint of a replica that it deletes.
+        context.store().scan(RaftKeys.ofCheckpoint(0), RaftKeys.ofCheckpoint(Long.MAX_VALUE), (key, _) -> {
+            long groupId = RaftKeys.decodeGroupId(key);
+            if (replicas.stream().noneMatch(stored -> stored.record().getGroupId() == groupId)) {
+                RaftKeys.deleteState(deletions, groupId);
+            }
+            return true;
+        });
         context.store().includeInFirstWrite(deletions);
         resumed.forEach(this::startReplica);
     }
@@ -119,6 +130,7 @@ public final class RaftHost {
 
     private void deleteReplica(Group group) {
         if (groups.remove(group.replica().getGroupId(), group)) {
+            recoveringGroups.remove(group);
             group.replica().stop();
             group.replica().getLog().flush();
             persist(RaftKeys.deleteGroup(new Batch(), group.replica().getGroupId()));
@@ -138,6 +150,9 @@ public final class RaftHost {
 
     /** Takes the next step toward the replicas and members that {@code map} names. Called periodically. */
     public void reconcile(TabletMap map) {
+        if (map.isEnabled(ClusterVersion.V4)) {
+            context.store().finalizeFormat();
+        }
         map.getTablets().stream()
                 .filter(tablet -> !tablet.isContent() && !isSoleReplica(tablet))
                 .forEach(tablet -> formerReplicas.rejectReplicaCreatedBefore(
@@ -185,27 +200,31 @@ public final class RaftHost {
 
     /** Carries out an operator's recovery. The new token keeps the former members out of the new group. */
     private void restartAsSoleMember(Group group, Tablet tablet) {
-        if (!groups.remove(tablet.getId(), group)) {
+        BooleanSupplier isDeleted = () -> !group.equals(groups.get(tablet.getId()));
+        if (isDeleted.getAsBoolean() || !recoveringGroups.add(group)) {
             return;
         }
         Endpoint endpoint = new Endpoint(context.nodeId(), createToken());
         formerReplicas.rejectReplica(tablet.getId());
-        try {
-            RaftLogStore log = group.replica().getLog();
-            StoredReplica recovered = StoredReplica.load(context.store(), log.getRecord())
-                    .toSoleMember(createRecord(tablet, endpoint, List.of(endpoint)), log, tablet.getRecord());
-            Batch batch = RaftKeys.deleteGroup(new Batch(), tablet.getId())
-                    .put(RaftKeys.ofReplica(tablet.getId()), recovered.record().toByteArray());
-            for (SnapshotChunkRecord chunk : recovered.snapshot()) {
-                batch.put(
-                        RaftKeys.ofSnapshotChunk(tablet.getId(), chunk.getIndex(), chunk.getChunkIndex()),
-                        chunk.toByteArray());
-            }
-            persist(batch);
-            startReplica(recovered);
-        } catch (InvalidProtocolBufferException e) {
-            context.failureListener().accept(e);
-        }
+        RaftLogStore log = group.replica().getLog();
+        SoleMemberRecovery recovery = new SoleMemberRecovery(
+                context,
+                createRecord(tablet, endpoint, List.of(endpoint)),
+                tablet.getRecord(),
+                BatchWriter.create(context.scheduler(), isDeleted, log::write));
+        context.scheduler()
+                .onCompletion(
+                        recovery.recoverReplica(log.getRecord()),
+                        recovered -> {
+                            if (recoveringGroups.remove(group)) {
+                                startReplica(recovered);
+                            }
+                        },
+                        failure -> {
+                            if (recoveringGroups.contains(group)) {
+                                context.reportFailure(failure);
+                            }
+                        });
     }
 
     private long createToken() {
@@ -290,7 +309,7 @@ public final class RaftHost {
                     .setDiverged(replica.hasDiverged())
                     .setLastWriteVersion(replica.getCommit().getLastWriteVersion())
                     .setLeader(replica.isEstablishedLeader())
-                    .setStoredBytes(replica.getState().getSizeBytes())
+                    .setStoredBytes(replica.getSummary().getSizeBytes())
                     .setLastLogIndex(replica.getLog().getLastIndex())
                     .setLastLogTerm(replica.getLastLogTerm())
                     .setVoting(replica.getLog().getRecord().getVoting());

@@ -1,5 +1,9 @@
 package dev.packtable.cluster.raft;
 
+import dev.packtable.cluster.metadata.StateKeys;
+import dev.packtable.cluster.proto.CheckpointRecord;
+import dev.packtable.cluster.proto.ReplicaRecord;
+import dev.packtable.cluster.proto.SnapshotChunkRecord;
 import dev.packtable.cluster.storage.Batch;
 import java.nio.ByteBuffer;
 
@@ -8,6 +12,9 @@ final class RaftKeys {
     private static final byte REPLICA = 1;
     private static final byte ENTRY = 2;
     private static final byte SNAPSHOT = 3;
+
+    /** {@link StateKeys#PREFIX} follows it. Release 0.3.0 ignores both. */
+    private static final byte CHECKPOINT = 5;
 
     private RaftKeys() {}
 
@@ -23,14 +30,49 @@ final class RaftKeys {
         return encode(SNAPSHOT, groupId, logIndex, chunkIndex);
     }
 
+    static byte[] ofCheckpoint(long groupId) {
+        return encode(CHECKPOINT, groupId, 0, 0);
+    }
+
+    static long decodeGroupId(byte[] key) {
+        return ByteBuffer.wrap(key).getLong(1);
+    }
+
+    /** Deletes the checkpoint and its cells. */
+    static Batch deleteState(Batch batch, long groupId) {
+        return new StateKeys(groupId).deleteAll(batch.delete(ofCheckpoint(groupId)));
+    }
+
+    /** Deletes the chunks of the snapshots from {@code startIndex} to {@code endIndex}, exclusive. */
+    static Batch deleteSnapshots(Batch batch, long groupId, long startIndex, long endIndex) {
+        return batch.deleteRange(ofSnapshotChunk(groupId, startIndex, 0), ofSnapshotChunk(groupId, endIndex, 0));
+    }
+
+    static Batch putChunk(Batch batch, long groupId, SnapshotChunkRecord chunk) {
+        return batch.put(ofSnapshotChunk(groupId, chunk.getIndex(), chunk.getChunkIndex()), chunk.toByteArray());
+    }
+
+    static Batch putCheckpoint(Batch batch, ReplicaRecord replica, SnapshotChunkRecord header) {
+        return batch.put(
+                ofCheckpoint(replica.getGroupId()),
+                CheckpointRecord.newBuilder()
+                        .setEndpoint(replica.getEndpoint())
+                        .setHeader(header)
+                        .build()
+                        .toByteArray());
+    }
+
     static Batch deleteGroup(Batch batch, long groupId) {
-        return batch.delete(ofReplica(groupId))
+        return deleteState(batch, groupId)
+                .delete(ofReplica(groupId))
                 .deleteRange(ofEntry(groupId, 0), ofEntry(groupId + 1, 0))
                 .deleteRange(ofSnapshotChunk(groupId, 0, 0), ofSnapshotChunk(groupId + 1, 0, 0));
     }
 
     static Batch deleteAllGroups() {
-        return new Batch().deleteRange(new byte[] {REPLICA}, new byte[] {SNAPSHOT + 1});
+        return new Batch()
+                .deleteRange(new byte[] {REPLICA}, new byte[] {SNAPSHOT + 1})
+                .deleteRange(new byte[] {CHECKPOINT}, new byte[] {StateKeys.PREFIX + 1});
     }
 
     private static byte[] encode(byte kind, long groupId, long logIndex, int chunkIndex) {

@@ -4,11 +4,12 @@ import com.google.protobuf.ByteString;
 import dev.packtable.cluster.proto.CommitRecord;
 import dev.packtable.cluster.proto.LogEntryRecord;
 import dev.packtable.cluster.proto.ReplicaRecord;
-import dev.packtable.cluster.proto.SnapshotChunkRecord;
+import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.runtime.Scheduler;
 import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.KeyValueStore;
 import dev.packtable.cluster.storage.StorageException;
+import dev.packtable.cluster.storage.StoreReader;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
@@ -20,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -41,9 +43,10 @@ final class RaftLogStore implements RaftStore {
     private final Deque<PendingFlush> pendingFlushes = new ArrayDeque<>();
     private ReplicaRecord record;
     private Batch unflushed = new Batch();
-    private List<Runnable> unflushedEvictions = new ArrayList<>();
+
     private long firstUnflushedIndex = NO_ENTRIES;
     private long lastIndex;
+    private LogPosition start;
     private long localSnapshotIndex;
 
     RaftLogStore(KeyValueStore store, Scheduler scheduler, StoredReplica stored, Consumer<Throwable> onFailure) {
@@ -52,9 +55,12 @@ final class RaftLogStore implements RaftStore {
         this.onFailure = onFailure;
         this.record = stored.record();
         this.groupId = record.getGroupId();
-        // Drop what loading skipped: entries that conflict with the snapshot, and a partly received snapshot.
+        this.start = stored.logStart();
+        // Drop what loading skipped: entries that do not adjoin the snapshot or conflict with it, and a partial
+        // snapshot.
         truncateLogEntriesFrom(stored.getLastIndex() + 1);
-        deleteSnapshots(stored.getSnapshotIndex() + 1, Long.MAX_VALUE);
+        deleteEntriesBefore(stored.firstEntryIndex());
+        deleteSnapshots(stored.snapshot().getIndex() + 1, Long.MAX_VALUE);
     }
 
     ReplicaRecord getRecord() {
@@ -63,6 +69,19 @@ final class RaftLogStore implements RaftStore {
 
     long getLastIndex() {
         return lastIndex;
+    }
+
+    /** The store has every entry after this one. It is usually older than the start of MicroRaft's log. */
+    LogPosition getStart() {
+        return start;
+    }
+
+    /** Completes once {@code batch} and everything before it are durable. */
+    CompletableFuture<Done> write(Batch batch) {
+        unflushed.addAll(batch);
+        CompletableFuture<Done> durable = new CompletableFuture<>();
+        runWhenDurable(() -> durable.complete(Done.DONE));
+        return durable;
     }
 
     /** Runs {@code action} once everything that has been written so far is durable. */
@@ -84,12 +103,8 @@ final class RaftLogStore implements RaftStore {
         action.run();
     }
 
-    void evictWhenDurable(long logIndex, LogCommand command) {
-        runWhenDurable(logIndex, () -> command.evict(() -> readCommand(logIndex)));
-    }
-
-    /** Reads the command of a durable entry. */
-    ByteString readCommand(long logIndex) {
+    /** Reads the command of a durable entry. It blocks. */
+    static ByteString readCommand(StoreReader store, long groupId, long logIndex) {
         byte[] stored = store.get(RaftKeys.ofEntry(groupId, logIndex));
         if (stored == null) {
             throw new IllegalStateException("group " + groupId + " has no stored entry at index " + logIndex);
@@ -97,29 +112,12 @@ final class RaftLogStore implements RaftStore {
         return StorageException.parseOrThrow(LogEntryRecord.parser(), stored).getCommand();
     }
 
-    /** Drops the state of a durable {@code chunk} from the heap. */
-    private void evictChunk(SnapshotChunk chunk) {
-        ((LogCommand) chunk.getOperation())
-                .evict(() -> readChunkState(chunk.getIndex(), chunk.getSnapshotChunkIndex()));
-    }
-
-    ByteString readChunkState(long snapshotIndex, int chunkIndex) {
-        byte[] stored = store.get(RaftKeys.ofSnapshotChunk(groupId, snapshotIndex, chunkIndex));
-        if (stored == null) {
-            throw new IllegalStateException(
-                    "group " + groupId + " has no chunk " + chunkIndex + " of the snapshot at index " + snapshotIndex);
-        }
-        return StorageException.parseOrThrow(SnapshotChunkRecord.parser(), stored)
-                .getState();
-    }
-
     @Override
     public void flush() {
         if (unflushed.getChanges().isEmpty()) {
             return;
         }
-        pendingFlushes.add(new PendingFlush(firstUnflushedIndex, unflushedEvictions));
-        unflushedEvictions = new ArrayList<>();
+        pendingFlushes.add(new PendingFlush(firstUnflushedIndex, new ArrayList<>()));
         scheduler.onCompletion(
                 store.write(unflushed), _ -> pendingFlushes.remove().waiters().forEach(Runnable::run), onFailure);
         unflushed = new Batch();
@@ -164,12 +162,11 @@ final class RaftLogStore implements RaftStore {
         }
     }
 
+    /** Only a received snapshot gets here. {@link StateLoader} reads its chunks from the store. */
     @Override
     public void persistSnapshotChunk(SnapshotChunk chunk) {
-        unflushed.put(
-                RaftKeys.ofSnapshotChunk(groupId, chunk.getIndex(), chunk.getSnapshotChunkIndex()),
-                LogCodec.encodeChunk(chunk).toByteArray());
-        unflushedEvictions.add(() -> evictChunk(chunk));
+        RaftKeys.putChunk(unflushed, groupId, LogCodec.encodeChunk(chunk));
+        ((LogCommand) chunk.getOperation()).evict();
     }
 
     @Override
@@ -178,17 +175,23 @@ final class RaftLogStore implements RaftStore {
         unflushed.deleteRange(RaftKeys.ofEntry(groupId, logIndex), RaftKeys.ofEntry(groupId + 1, 0));
     }
 
-    /** MicroRaft calls this once a snapshot at or after {@code logIndex} is complete. */
+    /** Does nothing: {@link LogCompactor} truncates the stored log, independently of the one on the heap. */
     @Override
-    public void truncateLogEntriesUntil(long logIndex) {
-        lastIndex = Math.max(lastIndex, logIndex);
-        unflushed.deleteRange(RaftKeys.ofEntry(groupId, 0), RaftKeys.ofEntry(groupId, logIndex + 1));
-        deleteSnapshots(0, logIndex);
+    public void truncateLogEntriesUntil(long logIndex) {}
+
+    /** Deletes the entries up to {@code newStart}. A durable checkpoint or snapshot must cover them. */
+    void truncateUntil(LogPosition newStart) {
+        start = newStart;
+        lastIndex = Math.max(lastIndex, newStart.index());
+        deleteEntriesBefore(newStart.index() + 1);
     }
 
-    /** Drops any partly received snapshot at {@code logIndex}, whose keys the replica's own snapshot will use. */
+    private void deleteEntriesBefore(long logIndex) {
+        unflushed.deleteRange(RaftKeys.ofEntry(groupId, 0), RaftKeys.ofEntry(groupId, logIndex));
+    }
+
+    /** Protects the snapshot at {@code logIndex} from {@link #deleteSnapshotChunks}. */
     void beginLocalSnapshot(long logIndex) {
-        deleteSnapshots(logIndex, logIndex + 1);
         localSnapshotIndex = logIndex;
     }
 
@@ -200,8 +203,7 @@ final class RaftLogStore implements RaftStore {
         }
     }
 
-    private void deleteSnapshots(long startIndex, long endIndex) {
-        unflushed.deleteRange(
-                RaftKeys.ofSnapshotChunk(groupId, startIndex, 0), RaftKeys.ofSnapshotChunk(groupId, endIndex, 0));
+    void deleteSnapshots(long startIndex, long endIndex) {
+        RaftKeys.deleteSnapshots(unflushed, groupId, startIndex, endIndex);
     }
 }

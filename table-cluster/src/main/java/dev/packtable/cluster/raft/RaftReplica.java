@@ -2,7 +2,7 @@ package dev.packtable.cluster.raft;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.metadata.MetadataMessages;
-import dev.packtable.cluster.metadata.MetadataState;
+import dev.packtable.cluster.metadata.StateSummary;
 import dev.packtable.cluster.proto.CommitRecord;
 import dev.packtable.cluster.proto.ConfirmTerm;
 import dev.packtable.cluster.proto.HistoryPosition;
@@ -12,22 +12,27 @@ import dev.packtable.cluster.proto.MetadataReadResult;
 import dev.packtable.cluster.proto.MetadataWrite;
 import dev.packtable.cluster.proto.RaftEnvelope;
 import dev.packtable.cluster.proto.Request;
+import dev.packtable.cluster.proto.SnapshotChunkRecord;
 import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.proto.WriteOutcome;
 import dev.packtable.cluster.rpc.RpcException;
 import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.runtime.Futures;
+import dev.packtable.cluster.runtime.Scheduler;
 import io.microraft.Ordered;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.exception.CannotReplicateException;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -45,12 +50,21 @@ final class RaftReplica implements Transport {
     /** On MicroRaft's clock, so 50 ms. The entries that are applied this soon after a commit record share the next one. */
     private static final long COMMIT_RECORD_DELAY_MILLIS = 100;
 
+    /** Up to this many reads are carried out while their leadership check is under way, and hold their results meanwhile. */
+    private static final int MAX_EARLY_READS = 256;
+
+    private static final int MAX_WAITING_READS = 16_384;
+
     private final long groupId;
     private final Endpoint endpoint;
     private final RaftNetwork network;
     private final RaftTiming timing;
     private final LogLimits limits;
     private final RaftLogStore log;
+    private final Scheduler scheduler;
+    private final StateRunner runner;
+    private final LogCompactor compactor;
+    private final CatchUpSender catchUpSender;
     private final RaftStateMachine stateMachine;
     private final LeadershipCheck leadershipCheck;
     private final LeaderProbe leaderProbe;
@@ -66,6 +80,7 @@ final class RaftReplica implements Transport {
     private boolean commitRecordScheduled;
     private boolean diverged;
     private long uncommittedBytes;
+    private int waitingReadCount;
     private @Nullable Endpoint successor;
     private CompletableFuture<?> lastTransfer = Done.asFuture();
     private CompletableFuture<?> appendBarrier = Done.asFuture();
@@ -75,19 +90,25 @@ final class RaftReplica implements Transport {
         endpoint = Endpoint.of(stored.record().getEndpoint());
         network = context.network();
         timing = new RaftTiming(context.scheduler(), this::getTerm);
-        limits = LogLimits.forGroup(groupId);
+        limits = LogLimits.forGroup(groupId, context.limits());
+        scheduler = context.scheduler();
         Consumer<Throwable> onFailure = failure -> {
-            stop();
-            context.failureListener().accept(failure);
+            if (!(failure instanceof CancellationException)) {
+                stop();
+                context.reportFailure(failure);
+            }
         };
-        log = new RaftLogStore(context.store(), context.scheduler(), stored, onFailure);
-        stateMachine = new RaftStateMachine(
-                log, context.random(), this::recordElection, this::scheduleCommitRecord, onFailure);
+        log = new RaftLogStore(context.store(), scheduler, stored, onFailure);
+        BatchWriter writer = BatchWriter.create(scheduler, this::isStopped, log::write);
+        compactor = new LogCompactor(stored, context, log, writer, onFailure);
+        catchUpSender = new CatchUpSender(this, context, onFailure);
+        runner = new StateRunner(stored, context, writer, this::recordCheckpoint, onFailure);
+        stateMachine = new RaftStateMachine(this, stored, runner, compactor, context);
         leadershipCheck = new LeadershipCheck(this, context.scheduler(), network);
         leaderProbe = new LeaderProbe(this, timing, context);
         node = RaftNode.newBuilder()
                 .setGroupId(groupId)
-                .setRestoredState(stored.toRaftState(log))
+                .setRestoredState(stored.toRaftState())
                 .setConfig(limits.applyTo(RaftTiming.newConfig())
                         .setTransferSnapshotsFromFollowersEnabled(false)
                         .build())
@@ -101,23 +122,34 @@ final class RaftReplica implements Transport {
         Futures.onCompletion(node.start(), _ -> {}, onFailure);
     }
 
-    private void recordElection() {
+    void recordElection() {
         termStartIndex = log.getLastIndex() + 1;
         catchUpIndex = 0;
     }
 
-    private void scheduleCommitRecord() {
+    private void recordCheckpoint(SnapshotChunkRecord header, long logBytes) {
+        compactor.recordCheckpoint(header, logBytes);
+        compactLog();
+    }
+
+    /** Stores the replica's position once the state has {@code applied} an entry, or else with the next commit record. */
+    void recordCommitAfter(CompletableFuture<?> applied) {
         if (!commitRecordScheduled) {
             commitRecordScheduled = true;
-            timing.execute(this::persistCommitRecord);
+            Runnable persist = () -> timing.execute(this::persistCommitRecord);
+            Futures.onCompletion(applied, _ -> persist.run(), _ -> persist.run());
         }
     }
 
     private void persistCommitRecord() {
+        boolean isApplying = getSummary().getAppliedIndex() < stateMachine.getCommittedIndex();
         CommitRecord commit = getCommit();
-        commitRecordScheduled = !commit.equals(log.getRecord().getCommit());
-        if (commitRecordScheduled) {
+        boolean hasChanged = !commit.equals(log.getRecord().getCommit());
+        if (hasChanged) {
             log.persistCommit(commit);
+        }
+        commitRecordScheduled = hasChanged || isApplying;
+        if (commitRecordScheduled) {
             timing.schedule(this::persistCommitRecord, COMMIT_RECORD_DELAY_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
@@ -125,12 +157,13 @@ final class RaftReplica implements Transport {
     /** Returns the last entry that this replica has applied, in this boot or an earlier one. */
     CommitRecord getCommit() {
         CommitRecord stored = log.getRecord().getCommit();
-        return stored.getIndex() >= getState().getAppliedIndex()
+        StateSummary summary = getSummary();
+        return stored.getIndex() >= summary.getAppliedIndex()
                 ? stored
                 : CommitRecord.newBuilder()
-                        .setIndex(getState().getAppliedIndex())
-                        .setPosition(getState().getPosition())
-                        .setLastWriteVersion(getState().getLastWriteVersion())
+                        .setIndex(summary.getAppliedIndex())
+                        .setPosition(summary.getPosition())
+                        .setLastWriteVersion(summary.getLastWriteVersion())
                         .build();
     }
 
@@ -140,7 +173,7 @@ final class RaftReplica implements Transport {
     }
 
     boolean isHalted() {
-        return diverged || getState().isHalted();
+        return diverged || getSummary().isHalted();
     }
 
     long getGroupId() {
@@ -159,8 +192,12 @@ final class RaftReplica implements Transport {
         return log;
     }
 
-    MetadataState getState() {
-        return stateMachine.getState();
+    StateSummary getSummary() {
+        return runner.getSummary();
+    }
+
+    RaftState getRaftState() {
+        return ((RaftNodeImpl) node).state();
     }
 
     int getTerm() {
@@ -168,7 +205,7 @@ final class RaftReplica implements Transport {
     }
 
     int getLastLogTerm() {
-        return ((RaftNodeImpl) node).state().log().lastLogOrSnapshotTerm();
+        return getRaftState().log().lastLogOrSnapshotTerm();
     }
 
     List<Endpoint> getVoters() {
@@ -182,12 +219,13 @@ final class RaftReplica implements Transport {
 
     /** Returns whether this replica is leader and has applied an entry of its term, and so every earlier entry. */
     boolean isEstablishedLeader() {
-        return endpoint.equals(findLeader()) && getState().getAppliedIndex() >= termStartIndex;
+        return endpoint.equals(findLeader()) && getSummary().getAppliedIndex() >= termStartIndex;
     }
 
     boolean isCaughtUp() {
         return findLeader() != null
                 && log.getLastIndex() >= catchUpIndex
+                && !runner.isLoading()
                 && node.getCommittedMembers().getVotingMembers().contains(endpoint);
     }
 
@@ -206,6 +244,12 @@ final class RaftReplica implements Transport {
 
     void stop() {
         timing.stop();
+        runner.stop();
+        catchUpSender.closeFinishedTransfers();
+    }
+
+    boolean isStopped() {
+        return timing.isStopped();
     }
 
     /** Completes once a majority of the voters has answered. */
@@ -214,18 +258,47 @@ final class RaftReplica implements Transport {
         return leadershipCheck.confirm();
     }
 
+    /**
+     * Completes on the scheduler. The state may be read before the leadership check ends: if that succeeds in this term, every
+     * write that was acknowledged before this call had been passed to the runner by then.
+     */
     CompletableFuture<MetadataReadResult> read(MetadataRead read) {
-        return confirmLeadership().thenCompose(_ -> {
-            checkLeader();
-            checkNotHalted();
-            if (getState().hasLost(read.getObserved())) {
-                return halt(read.getObserved());
-            }
-            MetadataReadResult result = getState().read(read);
-            CompletableFuture<MetadataReadResult> durable = new CompletableFuture<>();
-            log.runWhenDurable(getState().getAppliedIndex(), () -> durable.complete(result));
-            return durable;
-        });
+        checkLeader();
+        if (waitingReadCount >= MAX_WAITING_READS) {
+            throw RpcException.ofRefusal("too many reads are waiting");
+        }
+        int term = getTerm();
+        CompletableFuture<Done> confirmed = leadershipCheck.confirm();
+        CompletableFuture<StateRunner.ReadOutcome> outcome = waitingReadCount++ < MAX_EARLY_READS
+                ? runner.read(read)
+                : confirmed.thenCompose(_ -> runner.read(read));
+        return confirmed
+                .thenCompose(_ -> continueOnScheduler(outcome))
+                .whenComplete((_, _) -> waitingReadCount--)
+                .thenCompose(finished -> answerRead(read, term, finished));
+    }
+
+    private <T> CompletableFuture<T> continueOnScheduler(CompletableFuture<T> future) {
+        return future.isDone() ? future : future.whenCompleteAsync((_, _) -> {}, scheduler);
+    }
+
+    private CompletableFuture<MetadataReadResult> answerRead(
+            MetadataRead read, int term, StateRunner.ReadOutcome outcome) {
+        checkLeader();
+        if (term != getTerm()) {
+            throw RpcException.ofRefusal("the term changed during the read");
+        }
+        checkNotHalted();
+        MetadataReadResult result = outcome.result();
+        return result == null
+                ? halt(read.getObserved())
+                : completeWhenDurable(outcome.summary().getAppliedIndex(), result);
+    }
+
+    private <T> CompletableFuture<T> completeWhenDurable(long logIndex, T result) {
+        CompletableFuture<T> durable = new CompletableFuture<>();
+        log.runWhenDurable(logIndex, () -> durable.complete(result));
+        return durable;
     }
 
     /**
@@ -235,7 +308,7 @@ final class RaftReplica implements Transport {
      * membership changes, whereas a snapshot can end at one. They do not check old terms, so those get an impossible version.
      */
     private <T> CompletableFuture<T> halt(HistoryPosition position) {
-        HistoryPosition observed = getState().hasLostInOldTerm(position)
+        HistoryPosition observed = getSummary().hasLostInOldTerm(position)
                 ? position.toBuilder().setVersion(Long.MAX_VALUE).build()
                 : position;
         return append(MetadataWrite.newBuilder().setObserved(observed).build().toByteString())
@@ -245,7 +318,7 @@ final class RaftReplica implements Transport {
     }
 
     private void checkNotHalted() {
-        if (getState().isHalted()) {
+        if (getSummary().isHalted()) {
             throw createHaltedRefusal();
         }
     }
@@ -259,7 +332,7 @@ final class RaftReplica implements Transport {
         checkLeader();
         checkNotHalted();
         HistoryPosition observed = MetadataMessages.parseWrite(command).getObserved();
-        if (getState().hasLostInOldTerm(observed)) {
+        if (getSummary().hasLostInOldTerm(observed)) {
             return halt(observed);
         }
         return append(command).thenApply(outcome -> {
@@ -273,21 +346,25 @@ final class RaftReplica implements Transport {
     private CompletableFuture<WriteOutcome> append(ByteString command) {
         if (successor != null
                 || !appendBarrier.isDone()
-                || !limits.canAppend(log.getLastIndex() - getState().getAppliedIndex(), uncommittedBytes)) {
+                || !limits.canAppend(
+                        log.getLastIndex() - getSummary().getAppliedIndex(),
+                        uncommittedBytes,
+                        log.getLastIndex() - compactor.getRestartIndex())) {
             throw RpcException.ofRefusal("the leader cannot append now");
         }
         uncommittedBytes += command.size();
-        CompletableFuture<WriteOutcome> outcome = new CompletableFuture<>();
-        CompletableFuture<Ordered<WriteOutcome>> replicated = node.replicate(new LogCommand(command));
-        Futures.onCompletion(
-                replicated.whenComplete((_, _) -> finishWrite(command.size())),
-                applied -> log.runWhenDurable(applied.getCommitIndex(), () -> outcome.complete(applied.getResult())),
-                failure -> outcome.completeExceptionally(
-                        failure instanceof CannotReplicateException
-                                ? RpcException.ofRefusal("the leader cannot append now")
-                                : new RpcException(
-                                        Status.INDETERMINATE, "the leader stepped down before the write committed")));
-        return outcome;
+        CompletableFuture<Ordered<CompletableFuture<WriteOutcome>>> replicated =
+                node.replicate(new LogCommand(command));
+        return replicated
+                .whenComplete((_, _) -> finishWrite(command.size()))
+                .exceptionally(failure -> {
+                    throw Futures.unwrap(failure) instanceof CannotReplicateException
+                            ? RpcException.ofRefusal("the leader cannot append now")
+                            : new RpcException(
+                                    Status.INDETERMINATE, "the leader stepped down before the write committed");
+                })
+                .thenCompose(committed -> continueOnScheduler(committed.getResult())
+                        .thenCompose(outcome -> completeWhenDurable(committed.getCommitIndex(), outcome)));
     }
 
     /** Refuses writes until {@code change} has committed or failed. */
@@ -333,10 +410,11 @@ final class RaftReplica implements Transport {
         return !timing.isStopped() && request.getTargetToken() == endpoint.token() && getTerm() == request.getTerm();
     }
 
-    /** Takes a snapshot if the log has grown large. MicroRaft itself counts entries only. */
+    /** Called periodically, and after each checkpoint. */
     void compactLog() {
-        if (!isRemoved() && limits.isSnapshotDue(stateMachine, log.getLastIndex())) {
-            Futures.onSuccess(node.takeSnapshot(), _ -> {});
+        catchUpSender.closeFinishedTransfers();
+        if (!isStopped()) {
+            compactor.compact(getSummary().getSizeBytes(), catchUpSender.getLowestFollowerIndex());
         }
     }
 
@@ -346,7 +424,8 @@ final class RaftReplica implements Transport {
         }
         switch (envelope.getKind()) {
             case APPEND_SUCCESS -> log.runWhenDurable(envelope.getLogIndex(), () -> deliver(envelope));
-            case APPEND_FAILURE -> deliverAppendFailure(envelope);
+            case APPEND_FAILURE -> deliver(catchUpSender.skipToEndOfFollowerLog(envelope));
+            case INSTALL_SNAPSHOT_RESPONSE -> catchUpSender.sendRequestedChunk(envelope);
             case PRE_VOTE_RESPONSE -> {
                 timing.execute(() -> adoptTermOfRefusal(envelope));
                 deliver(envelope);
@@ -354,26 +433,22 @@ final class RaftReplica implements Transport {
             case APPEND -> {
                 catchUpIndex = Math.min(catchUpIndex, envelope.getCommitIndex());
                 timing.execute(() -> lastAppendTerm = envelope.getTerm());
-                deliver(envelope);
+                deliver(dropExcessEntries(envelope));
             }
             default -> deliver(envelope);
         }
     }
 
-    /**
-     * MicroRaft steps back one entry per round trip. Every append beyond the end of the follower's log would fail, so
-     * this delivers those failures at once. Only the last has the flow control number that allows the next append.
-     */
-    private void deliverAppendFailure(RaftEnvelope failure) {
-        long index = failure.getLogIndex();
-        long lowestFailingIndex = Math.max(failure.getSenderLastLogIndex() + 2, index - limits.getMaxEntryCount());
-        for (; index > lowestFailingIndex && failure.getFlowControlSequence() != 0; index--) {
-            deliver(failure.toBuilder()
-                    .setLogIndex(index)
-                    .clearFlowControlSequence()
-                    .build());
-        }
-        deliver(failure.toBuilder().setLogIndex(index).build());
+    /** A follower whose state lags far behind its log takes no more entries. The leader sends them again. */
+    private RaftEnvelope dropExcessEntries(RaftEnvelope append) {
+        long maxCount =
+                Math.max(0, compactor.getRestartIndex() + limits.getMaxStoredEntryCount() - append.getLogIndex());
+        return append.getEntriesCount() <= maxCount
+                ? append
+                : append.toBuilder()
+                        .clearEntries()
+                        .addAllEntries(append.getEntriesList().subList(0, (int) maxCount))
+                        .build();
     }
 
     /**
@@ -387,8 +462,10 @@ final class RaftReplica implements Transport {
     }
 
     private void stopIfDiverged(RaftEnvelope envelope) {
+        CommitRecord commit = getCommit();
+        long commitIndex = Math.max(commit.getIndex(), stateMachine.getCommittedIndex());
         if (envelope.getTerm() >= getTerm()
-                && new DivergenceCheck(((RaftNodeImpl) node).state().log(), getCommit())
+                && new DivergenceCheck(getRaftState().log(), commitIndex, commit.getPosition())
                         .replacesCommittedEntry(envelope)) {
             diverged = true;
             stop();
@@ -405,12 +482,19 @@ final class RaftReplica implements Transport {
 
     @Override
     public void send(RaftEndpoint raftTarget, RaftMessage message) {
-        if (message instanceof InstallSnapshotRequest install && !install.isSenderLeader()) {
-            return;
-        }
         Endpoint target = (Endpoint) raftTarget;
-        RaftEnvelope.Builder envelope =
-                RaftCodec.encode(message).setTargetToken(target.token()).setSenderLastLogIndex(log.getLastIndex());
+        if (message instanceof InstallSnapshotRequest install) {
+            catchUpSender.sendNextMessage(target, install.getFlowControlSequenceNumber());
+        } else if (message instanceof AppendEntriesRequest append
+                && append.getLogEntries().stream().anyMatch(LogCommand::isEvicted)) {
+            catchUpSender.sendNextMessage(target, append.getFlowControlSequenceNumber());
+        } else {
+            sendEnvelope(target, RaftCodec.encode(message));
+        }
+    }
+
+    void sendEnvelope(Endpoint target, RaftEnvelope.Builder envelope) {
+        envelope.setTargetToken(target.token()).setSenderLastLogIndex(log.getLastIndex());
         if (envelope.getKind() == RaftEnvelope.Kind.APPEND_FAILURE && lastAppendTerm < envelope.getTerm()) {
             // The refusal of an old term has the new term. A re-elected sender would take it for a log mismatch at this
             // index.

@@ -1,121 +1,136 @@
 package dev.packtable.cluster.raft;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.cluster.metadata.MetadataMessages;
-import dev.packtable.cluster.metadata.MetadataState;
 import dev.packtable.cluster.proto.MetadataWrite;
+import dev.packtable.cluster.proto.SnapshotChunkRecord;
+import dev.packtable.cluster.proto.WriteOutcome;
+import io.microraft.impl.state.RaftState;
+import io.microraft.impl.statemachine.InternalCommitAware;
+import io.microraft.model.log.SnapshotEntry;
 import io.microraft.statemachine.StateMachine;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** Adapts {@link MetadataState} to MicroRaft, which would swallow an exception and let the replica diverge. */
-final class RaftStateMachine implements StateMachine {
+/** Passes MicroRaft's committed entries and received snapshots to a {@link StateRunner}, and bounds the log on the heap. */
+final class RaftStateMachine implements StateMachine, InternalCommitAware {
     /** Enough for a follower that is 100 ms behind a busy leader. */
     private static final int MAX_RETAINED_COMMAND_BYTES = 256 << 10;
 
-    private record AppliedCommand(long index, LogCommand command, int sizeBytes) {}
+    private record CommittedCommand(long index, LogCommand command, int sizeBytes) {}
 
-    private final RaftLogStore log;
-    private final Queue<AppliedCommand> retainedCommands = new ArrayDeque<>();
+    private final RaftReplica replica;
+    private final StateRunner runner;
+    private final LogCompactor compactor;
+    private final LogLimits limits;
     private final RandomGenerator random;
-    private final Runnable onElected;
-    private final Runnable onApply;
-    private final Consumer<Throwable> onFailure;
-    private MetadataState state = new MetadataState();
-    private long snapshotIndex;
-    private long bytesSinceSnapshot;
+    private final Queue<CommittedCommand> retainedCommands = new ArrayDeque<>();
     private long retainedCommandBytes;
-    private boolean failed;
+    private long committedIndex;
 
     RaftStateMachine(
-            RaftLogStore log,
-            RandomGenerator random,
-            Runnable onElected,
-            Runnable onApply,
-            Consumer<Throwable> onFailure) {
-        this.random = random;
-        this.log = log;
-        this.onElected = onElected;
-        this.onApply = onApply;
-        this.onFailure = onFailure;
+            RaftReplica replica,
+            StoredReplica stored,
+            StateRunner runner,
+            LogCompactor compactor,
+            RaftContext context) {
+        this.replica = replica;
+        this.runner = runner;
+        this.compactor = compactor;
+        limits = LogLimits.forGroup(stored.record().getGroupId(), context.limits());
+        random = context.random();
+        committedIndex = stored.getBase().getIndex();
     }
 
-    MetadataState getState() {
-        return state;
+    /** Returns the index that the state will have once the runner has caught up. */
+    long getCommittedIndex() {
+        return committedIndex;
     }
 
-    long getSnapshotIndex() {
-        return snapshotIndex;
-    }
-
-    long getBytesSinceSnapshot() {
-        return bytesSinceSnapshot;
+    /** Returns a future of the {@link WriteOutcome}. */
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The runner reports a failure itself.
+    public Object runOperation(long index, Object operation) {
+        LogCommand command = (LogCommand) operation;
+        RaftState raft = replica.getRaftState();
+        committedIndex = index;
+        CompletableFuture<WriteOutcome> outcome = runner.apply(new StateRunner.CommittedEntry(
+                index, raft.log().getLogEntry(index).getTerm(), raft.committedGroupMembers(), command));
+        replica.recordCommitAfter(outcome);
+        retainCommand(index, command);
+        truncateHeapLog(index);
+        return outcome;
     }
 
     @Override
-    public Object runOperation(long index, Object operation) {
-        LogCommand command = (LogCommand) operation;
-        onApply.run();
-        return callOrFail(() -> {
-            ByteString bytes = command.loadBytes();
-            bytesSinceSnapshot += bytes.size();
-            retainCommand(new AppliedCommand(index, command, bytes.size()));
-            return state.apply(index, MetadataMessages.parseWrite(bytes));
-        });
+    public void onInternalCommit(long index) {
+        truncateHeapLog(index);
     }
 
-    private void retainCommand(AppliedCommand applied) {
-        retainedCommands.add(applied);
-        retainedCommandBytes += applied.sizeBytes();
+    private void retainCommand(long index, LogCommand command) {
+        ByteString bytes = command.findBytes();
+        if (bytes != null) {
+            retainedCommands.add(new CommittedCommand(index, command, bytes.size()));
+            retainedCommandBytes += bytes.size();
+        }
         while (retainedCommandBytes > MAX_RETAINED_COMMAND_BYTES) {
-            AppliedCommand oldest = retainedCommands.remove();
+            CommittedCommand oldest = retainedCommands.remove();
             retainedCommandBytes -= oldest.sizeBytes();
-            log.evictWhenDurable(oldest.index(), oldest.command());
+            replica.getLog().runWhenDurable(oldest.index(), oldest.command()::evict);
+        }
+    }
+
+    /**
+     * Takes the place of the snapshot that MicroRaft is about to take. That one would move the start of its log back over
+     * entries that it does not have, if the replica has restarted from a slightly lower index.
+     */
+    private void truncateHeapLog(long index) {
+
+        if (index % limits.snapshotInterval() == 0) {
+            RaftState raft = replica.getRaftState();
+            SnapshotChunkRecord header =
+                    LogCodec.encodeHeader(index, raft.log().getLogEntry(index).getTerm(), raft.committedGroupMembers());
+            raft.log()
+                    .setSnapshot(
+                            LogCodec.decodeHeader(header),
+                            Math.max(
+                                    index - limits.getRetainedEntryCount(),
+                                    raft.log().snapshotIndex()));
         }
     }
 
     @Override
     public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
-        callOrFail(state::takeSnapshot).forEach(chunk -> chunkConsumer.accept(new LogCommand(chunk)));
-        log.beginLocalSnapshot(index);
-        snapshotIndex = index;
-        bytesSinceSnapshot = 0;
+        throw new IllegalStateException("the log on the heap was not truncated at index " + index);
     }
 
+    /** MicroRaft also calls this at its start, with the state that the runner is loading already. */
     @Override
     public void installSnapshot(long index, List<Object> chunks) {
-        state = callOrFail(() -> MetadataState.restore(
-                index,
-                chunks.stream().map(chunk -> ((LogCommand) chunk).loadBytes()).toList()));
-        snapshotIndex = index;
-        bytesSinceSnapshot = 0;
+        if (index > committedIndex) {
+            committedIndex = index;
+            SnapshotEntry snapshot = replica.getRaftState().log().snapshotEntry();
+            SnapshotChunkRecord header = SnapshotChunkRecord.newBuilder()
+                    .setIndex(index)
+                    .setTerm(snapshot.getTerm())
+                    .setMembers(LogCodec.encodeMembers(snapshot.getGroupMembersView()))
+                    .setChunkCount(chunks.size())
+                    .build();
+            runner.installSnapshot(header);
+            compactor.recordReceivedSnapshot(header);
+        }
     }
 
     /** MicroRaft calls this when the replica has become leader, just before it appends the result. */
     @Override
     public Object getNewTermOperation() {
-        onElected.run();
+        replica.recordElection();
         return new LogCommand(MetadataWrite.newBuilder()
                 .setTermId(random.nextLong(1, Long.MAX_VALUE))
                 .build()
                 .toByteString());
-    }
-
-    /** After a failure the state is undefined, so it must neither answer a later entry nor become a snapshot. */
-    private <T> T callOrFail(Callable<T> action) {
-        if (failed) {
-            throw new IllegalStateException("the state machine has failed");
-        }
-        try {
-            return action.call();
-        } catch (Exception | Error e) {
-            failed = true;
-            onFailure.accept(e);
-            throw new IllegalStateException("the state machine has failed", e);
-        }
     }
 }

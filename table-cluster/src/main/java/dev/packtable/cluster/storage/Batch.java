@@ -21,7 +21,7 @@ public final class Batch {
         return this;
     }
 
-    Batch addAll(Batch other) {
+    public Batch addAll(Batch other) {
         changes.addAll(other.changes);
         return this;
     }

@@ -4,20 +4,16 @@ import com.google.protobuf.ByteString;
 import dev.packtable.cluster.runtime.Done;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
-import org.jspecify.annotations.Nullable;
 
-/** A sorted local store. Thread-safe. Reads block, see only durable writes, and throw {@link StorageException}. */
-public interface KeyValueStore {
+/** A sorted local store. Thread-safe. */
+public interface KeyValueStore extends StoreReader {
     /** Receives the entries that match one of several prefixes. */
     interface PrefixVisitor {
         void visit(int prefixIndex, byte[] key, byte[] value);
     }
 
-    byte @Nullable [] get(byte[] key);
-
-    /** Visits the entries from {@code start} to {@code end}, exclusive, until {@code visitor} returns false. */
-    void scan(byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor);
+    /** Copies nothing. */
+    StoreView openView();
 
     /** Visits the entries that start with each of {@code prefixes} in turn. */
     void scanPrefixes(List<ByteString> prefixes, PrefixVisitor visitor);

@@ -8,7 +8,9 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -17,6 +19,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -28,12 +31,22 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.RocksObject;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
+import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /** A {@link KeyValueStore} on RocksDB. No thread may use it during or after {@link #close}. */
 public final class RocksStore implements FlushableStore, AutoCloseable {
+    /** What a store is tuned for. A store can be reopened with another workload. */
+    public enum Workload {
+        /** Reads of rows, by a prefix of their keys. The filters and block indexes stay in memory, and grow with the data. */
+        CONTENT,
+        /** Reads of keys and short ranges, among frequent deletes. The block cache bounds the filters and block indexes too. */
+        METADATA
+    }
+
     /** Bloom filters cover this many leading key bytes, so they also answer scans of prefixes at least as long. */
     private static final int FILTER_PREFIX_BYTES = 24;
 
@@ -56,6 +69,8 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
     private final ReadOptions orderedRead = registerResource(new ReadOptions().setTotalOrderSeek(true));
     private final ReadOptions filteredRead = registerResource(new ReadOptions().setPrefixSameAsStart(true));
     private final WriteOptions syncedWrite = registerResource(new WriteOptions().setSync(true));
+    private final Set<View> openViews = ConcurrentHashMap.newKeySet();
+    private final Workload workload;
     private final Path directory;
     private final Consumer<StorageException> failureListener;
     private final RocksDB database;
@@ -65,6 +80,12 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
     private final RocksCompactions compactions;
     private final long writeBufferBytes;
 
+    /** Opens a store for {@link Workload#CONTENT}. */
+    public RocksStore(
+            Path directory, long memoryBytes, Runnable beforeCommit, Consumer<StorageException> failureListener) {
+        this(directory, Workload.CONTENT, memoryBytes, beforeCommit, failureListener);
+    }
+
     /**
      * Opens or creates the store. It does not compact before the first call of {@link #setFreeDiskBytes}.
      *
@@ -72,7 +93,12 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
      * @param failureListener told of each exception before it is thrown, including one from this constructor
      */
     public RocksStore(
-            Path directory, long memoryBytes, Runnable beforeCommit, Consumer<StorageException> failureListener) {
+            Path directory,
+            Workload workload,
+            long memoryBytes,
+            Runnable beforeCommit,
+            Consumer<StorageException> failureListener) {
+        this.workload = workload;
         this.beforeCommit = beforeCommit;
         this.directory = directory;
         this.failureListener = failureListener;
@@ -108,16 +134,30 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
         return resource;
     }
 
-    /** Filters and block indexes stay outside the cache. Looking them up in it took half the time of a row read. */
     private Options createOptions(long memoryBytes) {
         BlockBasedTableConfig tableConfig = new BlockBasedTableConfig()
                 .setBlockCache(registerResource(new LRUCache(memoryBytes / 2, 2)))
-                .setFilterPolicy(registerResource(new BloomFilter(10)))
-                .setWholeKeyFiltering(false);
-        return registerResource(new Options())
-                .setCreateIfMissing(true)
+                .setFilterPolicy(registerResource(new BloomFilter(10)));
+        Options options = registerResource(new Options());
+        switch (workload) {
+            case CONTENT -> {
+                // Looking filters and block indexes up in the cache took half the time of a row read.
+                tableConfig.setWholeKeyFiltering(false);
+                options.useCappedPrefixExtractor(FILTER_PREFIX_BYTES);
+            }
+            case METADATA -> {
+                tableConfig
+                        .setCacheIndexAndFilterBlocks(true)
+                        .setIndexType(IndexType.kTwoLevelIndexSearch)
+                        .setPartitionFilters(true);
+                // A scan steps over each tombstone, so a file is compacted early if half of 4,096 adjacent entries are.
+                options.setMemtableWholeKeyFiltering(true)
+                        .setTablePropertiesCollectorFactory(List.of(registerResource(
+                                TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(4096, 2048, 0))));
+            }
+        }
+        return options.setCreateIfMissing(true)
                 .setTableFormatConfig(tableConfig)
-                .useCappedPrefixExtractor(FILTER_PREFIX_BYTES)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setWriteBufferSize(writeBufferBytes)
                 .setMaxBytesForLevelBase(4 * writeBufferBytes)
@@ -143,10 +183,19 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
 
     @Override
     public void scan(byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
+        scan(orderedRead, /* fillsCache= */ workload == Workload.METADATA, start, end, visitor);
+    }
+
+    private void scan(
+            ReadOptions baseOptions,
+            boolean fillsCache,
+            byte[] start,
+            byte[] end,
+            BiPredicate<byte[], byte[]> visitor) {
         try (Slice upperBound = new Slice(end);
-                ReadOptions options = new ReadOptions(orderedRead)
+                ReadOptions options = new ReadOptions(baseOptions)
                         .setIterateUpperBound(upperBound)
-                        .setFillCache(false);
+                        .setFillCache(fillsCache);
                 RocksIterator iterator = database.newIterator(options)) {
             iterator.seek(start);
             while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
@@ -155,6 +204,48 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
             iterator.status();
         } catch (RocksDBException e) {
             throw reportFailure(e);
+        }
+    }
+
+    @Override
+    public StoreView openView() {
+        View view = new View();
+        openViews.add(view);
+        return view;
+    }
+
+    private final class View implements StoreView {
+        private final Snapshot snapshot = database.getSnapshot();
+        private final ReadOptions options = new ReadOptions(orderedRead).setSnapshot(snapshot);
+
+        @Override
+        public synchronized byte @Nullable [] get(byte[] key) {
+            checkOpen();
+            try {
+                return database.get(options, key);
+            } catch (RocksDBException e) {
+                throw reportFailure(e);
+            }
+        }
+
+        @Override
+        public synchronized void scan(byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
+            checkOpen();
+            RocksStore.this.scan(options, /* fillsCache= */ false, start, end, visitor);
+        }
+
+        private void checkOpen() {
+            if (!openViews.contains(this)) {
+                throw new IllegalStateException("the view of " + directory + " is closed");
+            }
+        }
+
+        @Override
+        public synchronized void close() {
+            if (openViews.remove(this)) {
+                options.close();
+                database.releaseSnapshot(snapshot);
+            }
         }
     }
 
@@ -257,6 +348,7 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
     public void close() {
         compactions.close();
         committer.close();
+        openViews.forEach(View::close);
         resources.forEach(RocksObject::close);
     }
 }

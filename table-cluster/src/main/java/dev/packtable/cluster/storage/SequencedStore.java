@@ -36,6 +36,10 @@ public final class SequencedStore implements KeyValueStore {
     private static final int FORMAT_VERSION = 2;
 
     private static final int MIN_FORMAT_VERSION = 1;
+
+    /** Version 3 has the same records, but its owner may have dropped those that a reader of version 2 needs. */
+    private static final int FINALIZED_FORMAT_VERSION = 3;
+
     private static final byte[] SEQUENCE_KEY = {0, 0};
     /** A store that lost writes skips this many numbers, to pass any that a peer remembers. */
     public static final long SEQUENCE_GAP = 1L << 40;
@@ -50,6 +54,7 @@ public final class SequencedStore implements KeyValueStore {
     private final long bootWatermark;
     private final long bootSequence;
     private final AtomicLong durableSequence = new AtomicLong();
+    private volatile boolean finalized;
     private long lastSequence;
     private Batch firstChanges = new Batch();
 
@@ -113,19 +118,22 @@ public final class SequencedStore implements KeyValueStore {
         }
     }
 
-    private static long readSequence(KeyValueStore store, String nodeId) {
+    private long readSequence(KeyValueStore store, String nodeId) {
         byte[] value = store.get(SEQUENCE_KEY);
         if (value == null) {
             return 0;
         }
         ByteBuffer fields = ByteBuffer.wrap(value);
         int version = fields.getInt();
-        if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
+        if (version < MIN_FORMAT_VERSION || version > FINALIZED_FORMAT_VERSION) {
             throw new StorageException(
                     StorageException.Kind.INVALID_STATE,
                     "the store has format version " + version + ", expected " + MIN_FORMAT_VERSION + " to "
-                            + FORMAT_VERSION,
+                            + FINALIZED_FORMAT_VERSION,
                     null);
+        }
+        if (version == FINALIZED_FORMAT_VERSION) {
+            finalized = true;
         }
         long sequence = fields.getLong();
         String ownerId = UTF_8.decode(fields).toString();
@@ -136,6 +144,15 @@ public final class SequencedStore implements KeyValueStore {
                     null);
         }
         return sequence;
+    }
+
+    /** Makes release 0.3.0 refuse this store from its next write on. It cannot be undone. */
+    public void finalizeFormat() {
+        finalized = true;
+    }
+
+    public boolean isFormatFinalized() {
+        return finalized;
     }
 
     public Origin getOrigin() {
@@ -202,7 +219,7 @@ public final class SequencedStore implements KeyValueStore {
     public synchronized CompletableFuture<Done> writeNumbered(LongFunction<Batch> batchFactory) {
         long sequence = ++lastSequence;
         byte[] value = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + nodeId.length)
-                .putInt(FORMAT_VERSION)
+                .putInt(finalized ? FINALIZED_FORMAT_VERSION : FORMAT_VERSION)
                 .putLong(sequence)
                 .put(nodeId)
                 .array();
@@ -237,6 +254,11 @@ public final class SequencedStore implements KeyValueStore {
     @Override
     public void scan(byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
         store.scan(start, end, visitor);
+    }
+
+    @Override
+    public StoreView openView() {
+        return store.openView();
     }
 
     @Override

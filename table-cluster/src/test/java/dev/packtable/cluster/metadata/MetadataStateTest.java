@@ -10,22 +10,51 @@ import dev.packtable.cluster.proto.MetadataReadResult;
 import dev.packtable.cluster.proto.MetadataWrite;
 import dev.packtable.cluster.proto.VersionedRange;
 import dev.packtable.cluster.proto.WriteOutcome;
+import dev.packtable.cluster.storage.Batch;
+import dev.packtable.cluster.storage.RocksStore;
+import dev.packtable.cluster.storage.StoreReader;
 import dev.packtable.table.KeyRange;
-import dev.packtable.table.TestCells;
-import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataStateTest {
-    private MetadataState state = new MetadataState();
+    private static final long GROUP_ID = 1;
+    private static final MetadataRead READ_ALL = MetadataRead.newBuilder()
+            .addQueries(MetadataRead.Query.newBuilder().setLimit(Integer.MAX_VALUE))
+            .build();
+
+    private CacheBudget budget = new CacheBudget(1 << 20, 1);
+    private RocksStore store;
+    private MetadataState state;
+
+    @BeforeEach
+    void openStore(@TempDir Path directory) {
+        store = new RocksStore(directory, RocksStore.Workload.METADATA, 32 << 20, () -> {}, _ -> {});
+        state = new MetadataState(store, GROUP_ID, budget);
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
 
     private static MetadataWrite.Builder createWrite(int id, int valueSize) {
         ByteString name = ByteString.copyFromUtf8("id" + id);
@@ -35,58 +64,131 @@ class MetadataStateTest {
     }
 
     private WriteOutcome apply(MetadataWrite.Builder write) {
-        return state.apply(state.getAppliedIndex() + 1, write.build());
+        return state.apply(state.getSummary().getAppliedIndex() + 1, write.build());
     }
 
-    private void restoreFromSnapshot() throws IOException {
-        state = MetadataState.restore(state.getAppliedIndex(), state.takeSnapshot());
+    private void writeCheckpoint() {
+        store.write(state.createCheckpoint()).join();
+        state.releaseChanges(state.getSummary().getVersion());
+    }
+
+    private void reopenState() {
+        state.close();
+        state = new MetadataState(store, GROUP_ID, budget);
+    }
+
+    private List<ByteString> takeSnapshot() {
+        writeCheckpoint();
+        SnapshotEncoder encoder = new SnapshotEncoder(store, GROUP_ID, 1 << 20);
+        boolean hasNext = true;
+        while (hasNext) {
+            hasNext = encoder.findNextChunk();
+        }
+        return IntStream.range(0, encoder.getChunkCount())
+                .mapToObj(encoder::encodeChunk)
+                .toList();
+    }
+
+    private void restoreFromSnapshot() {
+        List<ByteString> chunks = takeSnapshot();
+        SnapshotDecoder decoder =
+                new SnapshotDecoder(GROUP_ID, state.getSummary().getAppliedIndex());
+        store.write(new StateKeys(GROUP_ID).deleteAll(new Batch())).join();
+        chunks.forEach(chunk -> store.write(decoder.decodeChunk(chunk)).join());
+        reopenState();
     }
 
     @Test
     void emptyStateHasOneSnapshotChunk() {
-        assertThat(state.takeSnapshot()).hasSize(1);
+        assertThat(takeSnapshot()).hasSize(1);
     }
 
     @Test
-    void snapshotKeepsCellsAndOutcomes() throws IOException {
+    void snapshotKeepsCellsAndOutcomes() {
         WriteOutcome first = apply(createWrite(0, 1));
         IntStream.range(1, 30).forEach(id -> apply(createWrite(id, 100_000)));
-        MetadataRead readAll = MetadataRead.newBuilder()
-                .addQueries(MetadataRead.Query.newBuilder().setLimit(100))
-                .build();
-        MetadataReadResult before = state.read(readAll);
-        assertThat(state.takeSnapshot()).hasSize(3);
+
+        MetadataReadResult before = state.read(READ_ALL);
+        assertThat(takeSnapshot()).hasSize(3);
         restoreFromSnapshot();
-        assertThat(state.read(readAll)).isEqualTo(before);
+        assertThat(state.read(READ_ALL)).isEqualTo(before);
         assertThat(apply(createWrite(0, 1))).isEqualTo(first);
     }
 
     @Test
-    void retryOlderThanTheKeptOutcomesIsNotApplied() throws IOException {
-        IntStream.rangeClosed(0, MetadataState.MAX_OUTCOME_COUNT).forEach(id -> apply(createWrite(id, 1)));
+    void retryOlderThanTheKeptOutcomesIsNotApplied() {
+        IntStream.rangeClosed(0, RecentOutcomes.MAX_OUTCOME_COUNT).forEach(id -> apply(createWrite(id, 1)));
         restoreFromSnapshot();
         assertThat(apply(createWrite(0, 1)).getKind()).isEqualTo(WriteOutcome.Kind.EXPIRED);
-        assertThat(apply(createWrite(-1, 1).setKnownVersion(state.getVersion())).getKind())
+        assertThat(apply(createWrite(-1, 1).setKnownVersion(state.getSummary().getVersion()))
+                        .getKind())
                 .isEqualTo(WriteOutcome.Kind.APPLIED);
     }
 
     @Test
     void finishedWritesDoNotExpireOthers() {
         WriteOutcome first = apply(createWrite(-5, 1));
-        IntStream.rangeClosed(0, MetadataState.MAX_OUTCOME_COUNT)
+        IntStream.rangeClosed(0, RecentOutcomes.MAX_OUTCOME_COUNT)
                 .forEach(id -> apply(
                         createWrite(id, 1).addFinishedIds(createWrite(id - 1, 1).getIdempotencyId())));
         assertThat(apply(createWrite(-5, 1))).isEqualTo(first);
     }
 
-    @Property(tries = 100, seed = "1")
-    void partitionAnswersLikeSortedMap(@ForAll long seed) {
-        RandomGenerator random = new SplittableRandom(seed);
-        Partition partition = new Partition();
-        NavigableMap<ByteString, MetadataCell> model = new TreeMap<>(KeyRange.KEY_ORDER);
-        for (long version = 1; version < 300; version++) {
-            ByteString key = TestCells.createBytes(random, 1);
-            partition.put(key, key, version);
+    @Test
+    void checkpointDropsFinishedOutcomesAndKeepsTheOthers() {
+        WriteOutcome kept = apply(createWrite(1, 1));
+        WriteOutcome finished = apply(createWrite(2, 1));
+        writeCheckpoint();
+        apply(createWrite(3, 1).addFinishedIds(createWrite(2, 1).getIdempotencyId()));
+        writeCheckpoint();
+        reopenState();
+        assertThat(apply(createWrite(1, 1))).isEqualTo(kept);
+        assertThat(apply(createWrite(2, 1))).isNotEqualTo(finished);
+    }
+
+    private static ByteString drawKey(RandomGenerator random) {
+        byte[] key = new byte[random.nextInt(4)];
+        for (int index = 0; index < key.length; index++) {
+            key[index] = (byte) random.nextInt(-3, 4);
+        }
+        return ByteString.copyFrom(key);
+    }
+
+    private static VersionedRange drawRange(RandomGenerator random, long version) {
+        ByteString start = drawKey(random);
+        return VersionedRange.newBuilder()
+                .setStart(start)
+                .setEnd(random.nextInt(3) == 0 ? KeyRange.ofKey(start).end() : drawKey(random))
+                .setVersion(
+                        random.nextInt(4) == 0 ? 0 : Math.max(0, version - random.nextLong(1L << random.nextInt(11))))
+                .build();
+    }
+
+    private static boolean isInRange(MetadataCell cell, VersionedRange range) {
+        return new KeyRange(range.getStart(), range.getEnd()).contains(cell.getKey());
+    }
+
+    /** Checkpoints become durable, and are released, at random later times. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4 << 10, 32 << 10, 1 << 20})
+    void partitionsAnswerLikeSortedMaps(int cacheBytes) {
+        RandomGenerator random = new SplittableRandom(cacheBytes);
+        budget = new CacheBudget(cacheBytes, 1);
+        reopenState();
+        Map<ByteString, NavigableMap<ByteString, MetadataCell>> models = new HashMap<>();
+        Queue<Runnable> checkpointSteps = new ArrayDeque<>();
+        for (long version = 1; version < 20_000; version++) {
+            ByteString partition = ByteString.copyFrom(new byte[random.nextInt(3)]);
+            NavigableMap<ByteString, MetadataCell> model =
+                    models.computeIfAbsent(partition, _ -> new TreeMap<>(KeyRange.KEY_ORDER));
+            MetadataWrite.Builder write = MetadataWrite.newBuilder().setPartition(partition);
+            if (random.nextInt(150) == 0) {
+                VersionedRange deleted = drawRange(random, version);
+                write.addChangesBuilder().setDelete(deleted);
+                model.values().removeIf(cell -> isInRange(cell, deleted) && cell.getVersion() <= deleted.getVersion());
+            }
+            ByteString key = drawKey(random);
+            write.addChangesBuilder().getPutBuilder().setKey(key).setValue(key);
             model.put(
                     key,
                     MetadataCell.newBuilder()
@@ -94,36 +196,97 @@ class MetadataStateTest {
                             .setValue(key)
                             .setVersion(version)
                             .build());
-            KeyRange keys = new KeyRange(
-                    TestCells.createBytes(random, random.nextInt(2)), TestCells.createBytes(random, random.nextInt(2)));
-            VersionedRange range = VersionedRange.newBuilder()
-                    .setStart(keys.start())
-                    .setEnd(keys.end())
-                    .setVersion(random.nextLong(version + 1))
-                    .build();
-            if (random.nextInt(30) == 0) {
-                partition.delete(range);
-                model.values()
-                        .removeIf(cell -> keys.contains(cell.getKey()) && cell.getVersion() <= range.getVersion());
+            apply(write);
+
+            if (random.nextInt(20) == 0) {
+                Batch batch = state.createCheckpoint();
+                long checkpointVersion = version;
+                checkpointSteps.add(() -> store.write(batch).join());
+                checkpointSteps.add(() -> state.releaseChanges(checkpointVersion));
             }
-            int limit = random.nextInt(200);
-            assertThat(partition.findNewer(range, limit))
+            if (!checkpointSteps.isEmpty() && random.nextInt(8) == 0) {
+                checkpointSteps.remove().run();
+            }
+            if (checkpointSteps.isEmpty() && random.nextInt(100) == 0) {
+                writeCheckpoint();
+                reopenState();
+            }
+
+            VersionedRange range = drawRange(random, version);
+            int limit = random.nextInt(1 << random.nextInt(10));
+            MetadataRead.Builder read = MetadataRead.newBuilder().setPartition(partition);
+            read.addQueriesBuilder().setRange(range).setLimit(limit);
+            assertThat(state.read(read.build()).getMatches(0).getCellsList())
                     .isEqualTo(model.values().stream()
-                            .filter(cell -> keys.contains(cell.getKey()) && cell.getVersion() > range.getVersion())
+                            .filter(cell -> isInRange(cell, range) && cell.getVersion() > range.getVersion())
                             .limit(limit)
                             .toList());
-            assertThat(partition.getSizeBytes()).isEqualTo(2L * model.size());
+            assertThat(budget.getUsedBytes()).isBetween(0L, (long) cacheBytes);
         }
+        assertThat(state.getSummary().getSizeBytes())
+                .isEqualTo(models.values().stream()
+                        .flatMap(model -> model.keySet().stream())
+                        .mapToLong(key -> 2L * key.size())
+                        .sum());
     }
 
     @Test
-    void historyHasItsOwnPositionsIncludingThoseWithoutTermIdAndInDroppedTerms() throws Exception {
-        MetadataState current = new MetadataState();
+    void deletedCellsLeaveNothingInTheStore() {
+        IntStream.range(0, 3000).forEach(id -> apply(createWrite(id, 1).clearIdempotencyId()));
+        writeCheckpoint();
+        MetadataWrite.Builder deleteAll = MetadataWrite.newBuilder();
+        deleteAll.addChangesBuilder().getDeleteBuilder().setVersion(Long.MAX_VALUE);
+        apply(deleteAll);
+        writeCheckpoint();
+        List<byte[]> keys = new ArrayList<>();
+        store.scan(new byte[] {StateKeys.PREFIX}, new byte[] {StateKeys.PREFIX + 1}, (key, _) -> keys.add(key));
+        assertThat(keys).containsExactly(new StateKeys(GROUP_ID).ofSummary());
+    }
+
+    /** A poll of a large partition reads what has changed, and its repetition reads nothing. */
+    @Test
+    void queryOfChangesReadsOnlyThoseFromTheStore() {
+        IntStream.range(0, 5000).forEach(id -> apply(createWrite(id, 1).clearIdempotencyId()));
+        writeCheckpoint();
+        AtomicInteger readCount = new AtomicInteger();
+        state = new MetadataState(
+                new StoreReader() {
+                    @Override
+                    public byte[] get(byte[] key) {
+                        readCount.incrementAndGet();
+                        return store.get(key);
+                    }
+
+                    @Override
+                    public void scan(byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
+                        readCount.incrementAndGet();
+                        store.scan(start, end, (key, value) -> {
+                            readCount.incrementAndGet();
+                            return visitor.test(key, value);
+                        });
+                    }
+                },
+                GROUP_ID,
+                budget);
+        MetadataRead.Builder poll = READ_ALL.toBuilder();
+        poll.getQueriesBuilder(0).getRangeBuilder().setVersion(4990);
+        poll.addQueriesBuilder().setLimit(1).getRangeBuilder().setStart(ByteString.copyFromUtf8("x"));
+
+        assertThat(state.read(poll.build()).getMatches(0).getCellsList()).hasSize(10);
+        assertThat(readCount.getAndSet(0)).isLessThan(100);
+        assertThat(state.read(poll.build()).getMatches(0).getCellsList()).hasSize(10);
+        assertThat(readCount).hasValue(0);
+    }
+
+    @Test
+    void historyHasItsOwnPositionsIncludingThoseWithoutTermIdAndInDroppedTerms() {
+
         List<HistoryPosition> positions = new ArrayList<>();
         for (int index = 1; index <= TermHistory.MAX_TERM_COUNT + 3; index++) {
-            current.apply(index, MetadataWrite.newBuilder().setTermId(index - 1).build());
-            positions.add(current.getPosition());
-            current = MetadataState.restore(index, current.takeSnapshot());
+            state.apply(index, MetadataWrite.newBuilder().setTermId(index - 1).build());
+            positions.add(state.getSummary().getPosition());
+            restoreFromSnapshot();
+            StateSummary current = state.getSummary();
             assertThat(positions).noneMatch(current::hasLost);
             assertThat(current.hasLost(
                             current.getPosition().toBuilder().setTermId(-1).build()))
@@ -136,13 +299,14 @@ class MetadataStateTest {
     }
 
     @Test
-    void snapshotKeepsOldTermsWhichNoWriteChecks() throws Exception {
-        MetadataState original = new MetadataState();
+    void snapshotKeepsOldTermsWhichNoWriteChecks() {
+
         int termCount = TermHistory.MAX_TERM_COUNT + TermHistory.MAX_OLD_TERM_COUNT + 1;
         for (int index = 1; index <= termCount; index++) {
-            original.apply(index, MetadataWrite.newBuilder().setTermId(index).build());
+            state.apply(index, MetadataWrite.newBuilder().setTermId(index).build());
         }
-        MetadataState restored = MetadataState.restore(termCount, original.takeSnapshot());
+        restoreFromSnapshot();
+        StateSummary restored = state.getSummary();
         HistoryPosition lost =
                 HistoryPosition.newBuilder().setVersion(2).setTermId(-1).build();
 
@@ -150,8 +314,7 @@ class MetadataStateTest {
         assertThat(restored.hasLost(lost.toBuilder().setTermId(2).build())).isFalse();
         assertThat(restored.hasLost(lost.toBuilder().setVersion(1).build())).isFalse();
         // A replica of release 0.2.0 would apply this write.
-        restored.apply(
-                termCount + 1, MetadataWrite.newBuilder().setObserved(lost).build());
-        assertThat(restored.isHalted()).isFalse();
+        state.apply(termCount + 1, MetadataWrite.newBuilder().setObserved(lost).build());
+        assertThat(state.getSummary().isHalted()).isFalse();
     }
 }

@@ -3,6 +3,8 @@ package dev.packtable.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.packtable.cluster.metadata.CacheBudget;
+import dev.packtable.cluster.metadata.MetadataLimits;
 import dev.packtable.cluster.placement.TabletMap;
 import dev.packtable.cluster.proto.MembersRecord;
 import dev.packtable.cluster.proto.RaftEnvelope;
@@ -16,6 +18,7 @@ import dev.packtable.cluster.storage.WatermarkFile;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -25,8 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower receives part of a snapshot, gets the log from the next leader, and takes its own snapshot at that index. */
 class AbandonedSnapshotTest {
+    private static final MetadataLimits LIMITS = MetadataLimits.withCacheBytes(1 << 20);
     private static final int SNAPSHOT_INDEX =
-            LogLimits.forGroup(TabletMap.PLACEMENT_GROUP_ID).snapshotInterval();
+            LogLimits.forGroup(TabletMap.PLACEMENT_GROUP_ID, LIMITS).snapshotInterval();
     private static final List<Endpoint> VOTERS =
             List.of(new Endpoint("self", 0), new Endpoint("first", 0), new Endpoint("second", 0));
     private static final MembersRecord MEMBERS = LogCodec.encodeMembers(0, VOTERS, VOTERS);
@@ -75,20 +79,29 @@ class AbandonedSnapshotTest {
                                 "self",
                                 store,
                                 scheduler,
+                                scheduler,
+                                scheduler,
+                                LIMITS,
+                                new CacheBudget(LIMITS.cacheBytes(), 1),
                                 DISCARDING_NETWORK,
                                 new SplittableRandom(1),
                                 durable::completeExceptionally));
                 replica.receive(createChunk(1, SNAPSHOT_INDEX, 0));
                 replica.receive(createChunk(1, SNAPSHOT_INDEX, 1));
                 replica.receive(append.build());
-                if (startsNextTransfer) {
-                    replica.receive(createChunk(2, 2 * SNAPSHOT_INDEX, 0));
-                }
-                scheduler.execute(() -> replica.getLog().runWhenDurable(() -> durable.complete(Done.DONE)));
+                scheduler.repeat(Duration.ofMillis(10), () -> {
+                    if (StoredReplica.load(store, FOLLOWER).snapshot().getIndex() == SNAPSHOT_INDEX) {
+                        if (startsNextTransfer) {
+                            replica.receive(createChunk(2, 2 * SNAPSHOT_INDEX, 0));
+                        }
+                        scheduler.execute(() -> replica.getLog().runWhenDurable(() -> durable.complete(Done.DONE)));
+                    }
+                });
                 return durable;
             });
 
-            assertThat(StoredReplica.load(store, FOLLOWER).getSnapshotIndex()).isEqualTo(SNAPSHOT_INDEX);
+            assertThat(StoredReplica.load(store, FOLLOWER).snapshot().getIndex())
+                    .isEqualTo(SNAPSHOT_INDEX);
         }
     }
 }

@@ -33,8 +33,8 @@ class StoredReplicaTest {
 
     @Test
     void learnerThatItsSnapshotPromotesIsRestoredAsVoter() {
-        assertThat(new StoredReplica(LEARNER, List.of(SNAPSHOT), List.of())
-                        .toRaftState(null)
+        assertThat(StoredReplica.ofEmptyLog(LEARNER, StoredReplica.NO_HEADER, SNAPSHOT)
+                        .toRaftState()
                         .getLocalEndpointPersistentState()
                         .isVoting())
                 .isTrue();
@@ -56,6 +56,23 @@ class StoredReplicaTest {
         try (RocksStore store = new RocksStore(directory, 8 << 20, () -> {}, _ -> {})) {
             store.write(batch).join();
             assertThat(StoredReplica.load(store, LEARNER).getLastIndex()).isEqualTo(expectedLastIndex);
+        }
+    }
+
+    /** Release 0.3.0 has replaced the replica, or has taken a later snapshot, and has left the checkpoint as it was. */
+    @ParameterizedTest
+    @CsvSource({"7, 5, true", "8, 5, false", "7, 4, false"})
+    void checkpointIsUsedOnlyIfItIsOfThisReplicaAndNotOutdated(
+            long token, long index, boolean expectedCurrent, @TempDir Path directory) {
+        ReplicaRecord owner = LEARNER.toBuilder()
+                .setEndpoint(Endpoint.encode(new Endpoint("self", token)))
+                .build();
+        Batch batch = RaftKeys.putCheckpoint(
+                new Batch(), owner, SNAPSHOT.toBuilder().setIndex(index).build());
+        try (RocksStore store = new RocksStore(directory, 8 << 20, () -> {}, _ -> {})) {
+            store.write(RaftKeys.putChunk(batch, 1, SNAPSHOT)).join();
+            assertThat(StoredReplica.load(store, LEARNER).hasCurrentCheckpoint())
+                    .isEqualTo(expectedCurrent);
         }
     }
 

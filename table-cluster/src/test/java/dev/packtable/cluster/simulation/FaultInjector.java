@@ -41,6 +41,17 @@ final class FaultInjector {
         simulation.pickRandom(faults).accept(simulation.pickRandom(cluster.nodes));
     }
 
+    void injectMetadataStorageFault() {
+        SimulatedNode node = simulation.pickRandom(cluster.nodes);
+        if (simulation.random.nextBoolean()) {
+            node.stateThreadDelayNanos += 200_000_000;
+            scheduleUndo(() -> node.stateThreadDelayNanos -= 200_000_000);
+        } else if (node.isRunning()) {
+            crash(node);
+            node.dropCheckpointsUnlessFinalized();
+        }
+    }
+
     /** Most faults are short, but some last until the node is declared dead. */
     private void scheduleUndo(Runnable undo) {
         Duration maximum = simulation.random.nextInt(6) == 0

@@ -10,6 +10,7 @@ import dev.packtable.cluster.proto.Request;
 import dev.packtable.cluster.proto.Status;
 import dev.packtable.cluster.rpc.Reply;
 import dev.packtable.cluster.rpc.Transport;
+import dev.packtable.table.Mutation;
 import dev.packtable.table.UnavailableException;
 import dev.packtable.table.WriteResult;
 import io.micrometer.core.instrument.Counter;
@@ -290,6 +291,15 @@ class MetadataScenarioTest {
 
     @Test
     void leaderReadsOlderLargeEntriesFromItsStore() {
+        // The log is kept only while it is much smaller than the state.
+        for (int index = 0; index < 24; index++) {
+            Mutation put = new Mutation.Put(
+                    ByteString.copyFromUtf8("large" + index), ByteString.copyFrom(new byte[1_000_000]));
+            client.await(
+                    client.metadata.write(client.process, ByteString.copyFromUtf8("other"), List.of(), List.of(put)));
+        }
+        simulation.runFor(Duration.ofSeconds(1));
+        leader.raftStore.readByteCount = 0;
         follower.kill();
         String value = "x".repeat(100_000);
         IntStream.range(0, 50).forEach(index -> client.putValue(value + index));
@@ -299,8 +309,11 @@ class MetadataScenarioTest {
         assertThat(leader.raftStore.readByteCount).isGreaterThan(47L * value.length());
         leader.kill();
         otherFollower.kill();
-        assertThat(follower.raftStore.entries.values())
-                .filteredOn(stored -> stored.length > value.length())
+        assertThat(follower.raftStore
+                        .entries
+                        .subMap(new byte[] {2}, new byte[] {3})
+                        .values())
+                .filteredOn(stored -> stored.length / value.length() == 1)
                 .hasSize(50);
         otherFollower.start();
         assertThat(client.getValue()).isEqualTo(value + 49);

@@ -59,6 +59,35 @@ class RandomScheduleTest {
         assertRecovery(cluster, workload);
     }
 
+    static LongStream getMetadataStorageSeeds() {
+        return parseSeeds("1..60");
+    }
+
+    /** Odd seeds start at cluster version 3, where nodes also lose their checkpoints as in a rollback, and half of them finalize. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("getMetadataStorageSeeds")
+    void invariantsHoldWithFrequentCheckpointsAndSnapshots(long seed) {
+        SimulatedCluster cluster = SimulatedCluster.createAtVersion(
+                4 - (int) (seed % 2), seed, 3 + (int) (seed % 3), SimulatedCluster.TINY_LIMITS);
+        Simulation simulation = cluster.simulation;
+        Workload workload = new Workload(cluster);
+        CellWorkload cells = new CellWorkload(cluster);
+        FaultInjector faults = new FaultInjector(cluster);
+        simulation.runFor(Duration.ofSeconds(2));
+        for (int count = 0; count < FAULT_COUNT; count++) {
+            faults.injectFault();
+            faults.injectMetadataStorageFault();
+            simulation.runFor(Duration.ofMillis(simulation.random.nextInt(3000)));
+            if (seed % 4 == 1 && count >= FAULT_COUNT / 2) {
+                // It is refused while a node is down.
+                var _ = cluster.client.admin.finalizeUpgrade(cluster.client.process);
+            }
+        }
+        cells.stop();
+        assertRecovery(cluster, workload);
+        cells.assertReplicasAreEqual();
+    }
+
     @Test
     void seedDeterminesTheRun() {
         assertThat(runSchedule(0)).isEqualTo(runSchedule(0));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.packtable.cluster.client.AdminClient;
+import dev.packtable.cluster.metadata.MetadataLimits;
 import dev.packtable.cluster.placement.ClusterVersions;
 import dev.packtable.cluster.placement.InitialMap;
 import dev.packtable.cluster.placement.TabletMap;
@@ -27,6 +28,14 @@ import java.util.stream.IntStream;
 final class SimulatedCluster {
     static final long METADATA_GROUP_ID = 1;
 
+    /** The product's, except that a thousand writes are enough to truncate the log. */
+    private static final MetadataLimits DEFAULT_LIMITS =
+            new MetadataLimits(32 << 20, 128 << 10, 256 << 10, 128 << 10, 8192);
+
+    /** A few writes cause an eviction, a checkpoint and a truncation, and a few cells fill a chunk. */
+    static final MetadataLimits TINY_LIMITS = new MetadataLimits(8 << 10, 1 << 10, 512, 1 << 10, 64);
+
+    final MetadataLimits metadataLimits;
     final Simulation simulation;
     final SimulatedNetwork network;
     final MeterRegistry meters = new SimpleMeterRegistry();
@@ -43,10 +52,16 @@ final class SimulatedCluster {
     }
 
     SimulatedCluster(Simulation simulation, int nodeCount, int tabletsPerTable) {
-        this(simulation, nodeCount, tabletsPerTable, ClusterVersions.THIS_BUILD);
+        this(simulation, nodeCount, tabletsPerTable, ClusterVersions.THIS_BUILD, DEFAULT_LIMITS);
     }
 
-    private SimulatedCluster(Simulation simulation, int nodeCount, int tabletsPerTable, Software software) {
+    private SimulatedCluster(
+            Simulation simulation,
+            int nodeCount,
+            int tabletsPerTable,
+            Software software,
+            MetadataLimits metadataLimits) {
+        this.metadataLimits = metadataLimits;
         this.simulation = simulation;
         network = new SimulatedNetwork(simulation);
         IntStream.range(0, nodeCount).forEach(index -> nodes.add(new SimulatedNode(this, index)));
@@ -60,10 +75,14 @@ final class SimulatedCluster {
 
     /** Returns 3 nodes that have been upgraded to this build from {@code clusterVersion}, without a finalization. */
     static SimulatedCluster createAtVersion(int clusterVersion) {
+        return createAtVersion(clusterVersion, 1, 3, DEFAULT_LIMITS);
+    }
+
+    static SimulatedCluster createAtVersion(int clusterVersion, long seed, int nodeCount, MetadataLimits limits) {
         Software former = ClusterVersions.THIS_BUILD.toBuilder()
                 .setMaxClusterVersion(clusterVersion)
                 .build();
-        SimulatedCluster cluster = new SimulatedCluster(new Simulation(1), 3, 2, former);
+        SimulatedCluster cluster = new SimulatedCluster(new Simulation(seed), nodeCount, 2, former, limits);
         for (SimulatedNode node : cluster.nodes) {
             node.kill();
             node.software = ClusterVersions.THIS_BUILD;

@@ -10,11 +10,13 @@ import dev.packtable.cluster.proto.NodeRecord;
 import dev.packtable.cluster.proto.NodeReport;
 import dev.packtable.cluster.proto.ReplicaReport;
 import dev.packtable.cluster.proto.Software;
+import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.StorageException;
 import dev.packtable.cluster.storage.ValueFiles;
 import dev.packtable.table.Cell;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -32,6 +34,10 @@ final class SimulatedNode {
     final SimulatedStore raftStore;
     final SimulatedStore contentStore;
     long freeDiskBytes = DISK_BYTES;
+
+    /** The typical time until a state machine gets a thread and has read the disk. */
+    long stateThreadDelayNanos = 50_000;
+
     Software software = ClusterVersions.THIS_BUILD;
     SimulatedProcess process;
     private final SimulatedCluster cluster;
@@ -76,10 +82,13 @@ final class SimulatedNode {
                         DEAD_NODE_TIMEOUT,
                         MIN_FREE_DISK_BYTES,
                         StorageNodeConfig.DEFAULT_TABLET_SPLIT_BYTES,
-                        REQUEST_BUDGET_BYTES),
+                        REQUEST_BUDGET_BYTES,
+                        cluster.metadataLimits),
                 process,
                 process,
                 process,
+                task -> started.schedule(
+                        Duration.ofNanos(cluster.simulation.drawLatency(stateThreadDelayNanos, 0)), task),
                 cluster.network.createTransport(id),
                 new NodeContext.Disk(
                         raftStore.open(id, process),
@@ -131,6 +140,14 @@ final class SimulatedNode {
 
     void replaceMachine() {
         newMachineImage.run();
+    }
+
+    /** Leaves the stopped node with what release 0.3.0 reads of its Raft store, unless that release would refuse the store. */
+    void dropCheckpointsUnlessFinalized() {
+        byte[] sequenceRecord = raftStore.get(new byte[2]);
+        if (sequenceRecord != null && ByteBuffer.wrap(sequenceRecord).getInt() == 2) {
+            raftStore.writeAndFlush(new Batch().deleteRange(new byte[] {5}, new byte[] {7}));
+        }
     }
 
     Node getNode() {

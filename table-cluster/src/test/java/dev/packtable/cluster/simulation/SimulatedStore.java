@@ -6,6 +6,7 @@ import dev.packtable.cluster.runtime.Done;
 import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.FlushableStore;
 import dev.packtable.cluster.storage.SequencedStore;
+import dev.packtable.cluster.storage.StoreView;
 import dev.packtable.cluster.storage.Watermark;
 import dev.packtable.table.KeyRange;
 import java.util.ArrayList;
@@ -33,6 +34,8 @@ final class SimulatedStore implements FlushableStore {
     /** Excludes the record of the sequence number, which is read once per sync. */
     long readByteCount;
 
+    int openViewCount;
+
     /** Runs just before each write becomes durable. */
     Runnable beforeSync = () -> {};
 
@@ -57,6 +60,7 @@ final class SimulatedStore implements FlushableStore {
     SequencedStore open(String nodeId, SimulatedProcess owner) {
         process = owner;
         lastSyncNanos = 0;
+        openViewCount = 0;
         if (!writeAheadLog.isEmpty()) {
             flush();
         }
@@ -130,10 +134,55 @@ final class SimulatedStore implements FlushableStore {
     @Override
     public void scan(byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
         for (Map.Entry<byte[], byte[]> entry : entries.tailMap(start).entrySet()) {
-            if (Arrays.compareUnsigned(entry.getKey(), end) >= 0 || !visitor.test(entry.getKey(), entry.getValue())) {
+            if (Arrays.compareUnsigned(entry.getKey(), end) >= 0) {
+                return;
+            }
+            readByteCount += entry.getValue().length;
+            if (!visitor.test(entry.getKey(), entry.getValue())) {
                 return;
             }
         }
+    }
+
+    @Override
+    public StoreView openView() {
+        SimulatedStore copy = copyEntries();
+        SimulatedProcess owner = process;
+        openViewCount++;
+        return new StoreView() {
+            private boolean closed;
+
+            @Override
+            public byte[] get(byte[] key) {
+                checkOpen();
+                return copy.get(key);
+            }
+
+            @Override
+            public void scan(byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
+                checkOpen();
+                copy.scan(start, end, visitor);
+            }
+
+            private void checkOpen() {
+                if (closed) {
+                    throw new IllegalStateException("the view is closed");
+                }
+            }
+
+            @Override
+            public void close() {
+                openViewCount -= !closed && owner.equals(process) ? 1 : 0;
+                closed = true;
+            }
+        };
+    }
+
+    /** Returns a store that has the present entries and can only be read. */
+    SimulatedStore copyEntries() {
+        SimulatedStore copy = new SimulatedStore(simulation, false);
+        copy.entries = new TreeMap<>(entries);
+        return copy;
     }
 
     @Override

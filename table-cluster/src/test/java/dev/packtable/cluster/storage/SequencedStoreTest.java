@@ -44,9 +44,9 @@ class SequencedStoreTest {
 
     @Test
     void refusesAnotherFormatVersion() throws IOException {
-        openAndWrite(rocks -> rocks.write(new Batch().put(new byte[2], new byte[] {0, 0, 0, 3}))
+        openAndWrite(rocks -> rocks.write(new Batch().put(new byte[2], new byte[] {0, 0, 0, 4}))
                 .join());
-        assertThatThrownBy(() -> openAndWrite(_ -> {})).hasMessage("the store has format version 3, expected 1 to 2");
+        assertThatThrownBy(() -> openAndWrite(_ -> {})).hasMessage("the store has format version 4, expected 1 to 3");
     }
 
     @Test

@@ -1,0 +1,30 @@
+package dev.packtable.cluster.metadata;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Divides a node's cell cache among its groups. Thread-safe. A group may exceed its equal share while the total is within the
+ * capacity. An idle group returns nothing, so the total stays below twice the capacity.
+ */
+public final class CacheBudget {
+    private final long capacityBytes;
+    private final long shareBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
+
+    public CacheBudget(long capacityBytes, int groupCount) {
+        this.capacityBytes = capacityBytes;
+        this.shareBytes = capacityBytes / groupCount;
+    }
+
+    public long getUsedBytes() {
+        return usedBytes.get();
+    }
+
+    void addUsedBytes(long deltaBytes) {
+        usedBytes.addAndGet(deltaBytes);
+    }
+
+    boolean mustEvict(long groupBytes) {
+        return groupBytes > shareBytes && usedBytes.get() > capacityBytes;
+    }
+}

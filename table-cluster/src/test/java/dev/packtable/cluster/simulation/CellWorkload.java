@@ -1,0 +1,198 @@
+package dev.packtable.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.packtable.cluster.placement.TabletMap;
+import dev.packtable.cluster.proto.MetadataRead;
+import dev.packtable.cluster.proto.MetadataReadResult;
+import dev.packtable.cluster.raft.StoredStates;
+import dev.packtable.table.Condition;
+import dev.packtable.table.KeyRange;
+import dev.packtable.table.Mutation;
+import dev.packtable.table.RangeQuery;
+import dev.packtable.table.TestCells;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.UnknownOutcomeException;
+import dev.packtable.table.VersionedCell;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Clients that put and delete many metadata cells. Each write of a partition is conditional on its step counter and follows
+ * from the step's number, so any read can be compared with the cells that its step must have.
+ */
+final class CellWorkload {
+    private static final int PARTITION_COUNT = 4;
+    private static final int KEY_COUNT = 120;
+    private static final ByteString STEP_KEY = ByteString.EMPTY;
+
+    private final SimulatedCluster cluster;
+    private final Simulation simulation;
+    private final int[] highestSteps = new int[PARTITION_COUNT];
+
+    /** For each partition, the values after each step. */
+    private final List<List<NavigableMap<ByteString, ByteString>>> expectedValues = new ArrayList<>();
+
+    private int runningCount;
+    private boolean stopping;
+
+    CellWorkload(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        simulation = cluster.simulation;
+        for (int index = 0; index < PARTITION_COUNT; index++) {
+            expectedValues.add(new ArrayList<>(List.of(new TreeMap<>(KeyRange.KEY_ORDER))));
+        }
+        for (String clientId : Workload.getClientIds()) {
+            runningCount++;
+            repeatSteps(new SimulatedClient(cluster, clientId));
+        }
+    }
+
+    private static ByteString getPartition(int index) {
+        return ByteString.copyFromUtf8("cells/" + index);
+    }
+
+    private static ByteString drawKey(RandomGenerator random) {
+        return ByteString.copyFrom(new byte[] {(byte) (1 + random.nextInt(KEY_COUNT))});
+    }
+
+    private static List<Mutation> createMutations(int partitionIndex, int step) {
+        RandomGenerator random = new SplittableRandom((long) step * PARTITION_COUNT + partitionIndex);
+        List<Mutation> mutations = new ArrayList<>();
+        if (random.nextInt(3) == 0) {
+            ByteString start = drawKey(random);
+            ByteString end = ByteString.copyFrom(new byte[] {(byte) (start.byteAt(0) + 1 + random.nextInt(12))});
+            mutations.add(Mutation.deleteRange(new KeyRange(start, end)));
+        }
+        for (int count = 0; count < 4; count++) {
+            mutations.add(new Mutation.Put(drawKey(random), TestCells.createBytes(random, random.nextInt(40))));
+        }
+        mutations.add(new Mutation.Put(STEP_KEY, ByteString.copyFromUtf8(Integer.toString(step))));
+        return mutations;
+    }
+
+    private NavigableMap<ByteString, ByteString> getExpectedValues(int partitionIndex, int step) {
+        List<NavigableMap<ByteString, ByteString>> steps = expectedValues.get(partitionIndex);
+        while (steps.size() <= step) {
+            NavigableMap<ByteString, ByteString> values = new TreeMap<>(steps.getLast());
+            for (Mutation mutation : createMutations(partitionIndex, steps.size())) {
+                if (mutation instanceof Mutation.Put put) {
+                    values.put(put.key(), put.value());
+                } else {
+                    ((Mutation.Delete) mutation).range().selectFrom(values).clear();
+                }
+            }
+            steps.add(values);
+        }
+        return steps.get(step);
+    }
+
+    private void repeatSteps(SimulatedClient client) {
+        if (stopping) {
+            runningCount--;
+            return;
+        }
+        Runnable next = () ->
+                client.process.schedule(Duration.ofMillis(simulation.random.nextInt(100)), () -> repeatSteps(client));
+        client.process.onCompletion(
+                takeStep(client, simulation.random.nextInt(PARTITION_COUNT)), _ -> next.run(), failure -> {
+                    if (!(failure instanceof UnavailableException || failure instanceof UnknownOutcomeException)) {
+                        throw new AssertionError(failure);
+                    }
+                    next.run();
+                });
+    }
+
+    private CompletableFuture<Void> takeStep(SimulatedClient client, int partitionIndex) {
+        int minimumStep = highestSteps[partitionIndex];
+        ByteString partition = getPartition(partitionIndex);
+        // The selective query comes first, so that it finds the cache as the last eviction left it.
+        RangeQuery query = new RangeQuery(
+                new KeyRange(drawKey(simulation.random), ByteString.EMPTY),
+                simulation.random.nextInt(20 * minimumStep / PARTITION_COUNT + 1),
+                1 + simulation.random.nextInt(KEY_COUNT));
+        return client.metadata
+                .read(client.process, partition, List.of(query, RangeQuery.ofRange(KeyRange.ALL)))
+                .thenCompose(result -> {
+                    List<VersionedCell> cells = result.cells().getLast();
+                    int step = checkCells(partitionIndex, cells);
+                    assertThat(step).as("NoStaleMetadataRead").isGreaterThanOrEqualTo(minimumStep);
+                    assertThat(result.cells().getFirst())
+                            .as("QueriesAgree")
+                            .isEqualTo(cells.stream()
+                                    .filter(cell ->
+                                            query.range().contains(cell.key()) && cell.version() > query.afterVersion())
+                                    .limit(query.limit())
+                                    .toList());
+                    Condition unchanged = new Condition.NoneNewer(
+                            KeyRange.ALL, step == 0 ? 0 : cells.getFirst().version());
+                    return client.metadata
+                            .write(
+                                    client.process,
+                                    partition,
+                                    List.of(unchanged),
+                                    createMutations(partitionIndex, step + 1))
+                            .thenAccept(outcome -> highestSteps[partitionIndex] =
+                                    Math.max(highestSteps[partitionIndex], outcome.isApplied() ? step + 1 : step));
+                });
+    }
+
+    /** Returns the step that {@code cells} belong to. */
+    private int checkCells(int partitionIndex, List<VersionedCell> cells) {
+        int step =
+                cells.isEmpty() ? 0 : Integer.parseInt(cells.getFirst().value().toStringUtf8());
+        assertThat(cells.stream()
+                        .map(cell -> Map.entry(cell.key(), cell.value()))
+                        .toList())
+                .as("CellsMatchTheirWrites")
+                .isEqualTo(List.copyOf(getExpectedValues(partitionIndex, step).entrySet()));
+        return step;
+    }
+
+    void stop() {
+        stopping = true;
+        simulation.runUntil("EveryCallEnds", () -> runningCount == 0);
+    }
+
+    /** Checks that the store of each replica has every acknowledged step, with the same versions. */
+    void assertReplicasAreEqual() {
+        TabletMap map = cluster.runUntilConverged(TabletMap.REPLICATION_FACTOR);
+        List<MetadataRead> reads = IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(index -> MetadataRead.newBuilder()
+                        .setPartition(getPartition(index))
+                        .addQueries(MetadataRead.Query.newBuilder().setLimit(Integer.MAX_VALUE))
+                        .build())
+                .toList();
+        Set<List<MetadataReadResult>> states = new HashSet<>();
+        for (String nodeId : map.getTablet(SimulatedCluster.METADATA_GROUP_ID).getReplicas()) {
+            states.add(
+                    StoredStates.readAfterReplay(
+                                    cluster.getNode(nodeId).raftStore, SimulatedCluster.METADATA_GROUP_ID, reads)
+                            .stream()
+                            .map(result -> result.toBuilder().clearVersion().build())
+                            .toList());
+        }
+        assertThat(states).as("ReplicasAreEqual").hasSize(1);
+        for (int index = 0; index < PARTITION_COUNT; index++) {
+            List<VersionedCell> cells = states.iterator().next().get(index).getMatches(0).getCellsList().stream()
+                    .map(cell -> new VersionedCell(cell.getKey(), cell.getValue(), cell.getVersion()))
+                    .toList();
+            assertThat(checkCells(index, cells))
+                    .as("NoAcknowledgedWriteLost")
+                    .isGreaterThanOrEqualTo(highestSteps[index])
+                    .isPositive();
+        }
+        assertThat(cluster.nodes).as("NoViewLeaks").allMatch(node -> node.raftStore.openViewCount == 0);
+    }
+}
