@@ -10,18 +10,19 @@ import java.util.function.BooleanSupplier;
  */
 public final class RequestContext {
     final MemoryPool memory;
-    final Executor platformThreads;
+    final RequestThreads threads;
     final BooleanSupplier isCancelled;
     final MemoryAccount input;
     final MemoryAccount query;
     final AtomicInteger roundTripCount = new AtomicInteger();
+    final AtomicInteger pendingCallCount = new AtomicInteger();
     volatile boolean hasCommitted;
 
     /** {@code maxRequestBytes} limits the request's parsed input, and separately the data of its query. */
     public RequestContext(
-            MemoryPool memory, long maxRequestBytes, Executor platformThreads, BooleanSupplier isCancelled) {
+            MemoryPool memory, long maxRequestBytes, RequestThreads threads, BooleanSupplier isCancelled) {
         this.memory = memory;
-        this.platformThreads = platformThreads;
+        this.threads = threads;
         this.isCancelled = isCancelled;
         input = new MemoryAccount(memory, MemoryUse.REQUESTS, maxRequestBytes);
         query = new MemoryAccount(memory, MemoryUse.QUERIES, maxRequestBytes);
@@ -45,6 +46,11 @@ public final class RequestContext {
         return roundTripCount.get();
     }
 
+    /** Returns whether one of the table calls that {@link #getStorageRoundTripCount} counts is in progress. */
+    public boolean isWaitingForStorage() {
+        return pendingCallCount.get() > 0;
+    }
+
     /** Returns a task that runs {@code task} for the caller's request, on any thread. */
     public static Runnable propagate(Runnable task) {
         if (!RequestTask.isBound()) {
@@ -54,6 +60,13 @@ public final class RequestContext {
         // The caller is between objects, and its own tasks must not wait for its memory.
         parent.buffers.close();
         RequestTask child = new RequestTask(parent.context);
-        return () -> child.run(task);
+        return () -> child.context.threads.runTask(() -> child.run(task));
+    }
+
+    /** Returns what starts the virtual threads of the caller's request, or {@code defaultThreads} if it has none. */
+    public static Executor getVirtualThreads(Executor defaultThreads) {
+        return RequestTask.isBound()
+                ? RequestTask.getCurrent().context.threads.getVirtualThreads(defaultThreads)
+                : defaultThreads;
     }
 }

@@ -26,7 +26,7 @@ public final class RequestCpu {
         }
         RequestTask state = RequestTask.getCurrent();
         CompletableFuture<ScopedValue.CallableOp<T, E>> outcome = new CompletableFuture<>();
-        state.context.platformThreads.execute(() -> {
+        state.context.threads.startPlatformThread(() -> {
             try {
                 T result = state.call(task);
                 outcome.complete(() -> result);

@@ -6,7 +6,6 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Forwards calls to {@code table}, and counts them in the {@link RequestContext} of the calling thread. */
@@ -20,17 +19,22 @@ record RoundTripHandler(Object table) implements InvocationHandler {
     public @Nullable Object invoke(Object proxy, Method method, @Nullable Object @Nullable [] arguments)
             throws Throwable {
         // isEnabled and the methods without parameters return state that the table client holds.
-        AtomicInteger count = arguments != null && !method.getName().equals("isEnabled") && RequestTask.isBound()
-                ? RequestTask.getCurrent().context.roundTripCount
+        RequestContext context = arguments != null && !method.getName().equals("isEnabled") && RequestTask.isBound()
+                ? RequestTask.getCurrent().context
                 : null;
-        int countAtStart = count == null ? 0 : count.get();
+        int countAtStart = 0;
+        if (context != null) {
+            countAtStart = context.roundTripCount.get();
+            context.pendingCallCount.incrementAndGet();
+        }
         try {
             return method.invoke(table, arguments);
         } catch (InvocationTargetException e) {
             throw requireNonNull(e.getCause());
         } finally {
-            if (count != null) {
-                count.accumulateAndGet(countAtStart + 1, Math::max);
+            if (context != null) {
+                context.pendingCallCount.decrementAndGet();
+                context.roundTripCount.accumulateAndGet(countAtStart + 1, Math::max);
             }
         }
     }

@@ -2,6 +2,7 @@ package dev.packtable.store.runtime;
 
 import dev.packtable.store.MemoryLayout;
 import dev.packtable.store.MemoryPool;
+import dev.packtable.store.RequestContext;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -92,7 +93,7 @@ public final class SystemRuntime implements StoreRuntime {
 
     @Override
     public void startIoTask(Runnable task) {
-        Thread.startVirtualThread(task);
+        RequestContext.getVirtualThreads(Thread::startVirtualThread).execute(task);
     }
 
     /** Uses a platform thread. A virtual thread is never preempted, so computing on one starves others. */
