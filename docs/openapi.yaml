@@ -600,6 +600,106 @@ paths:
         "204": {description: Deleted.}
         default: {$ref: "#/components/responses/Problem"}
 
+  /api/v1/usage:
+    get:
+      operationId: get_usage
+      summary: List the heaviest users of the last 5 minutes. Usage and limits need admin permission on *.
+      description: The answer is 412 below cluster version 4.
+      parameters:
+        - {name: by, in: query, schema: {enum: [subject, repository], default: subject}}
+      responses:
+        "200":
+          description: The totals of all front ends, by descending cpu_seconds.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  entries:
+                    type: array
+                    maxItems: 1000
+                    items:
+                      type: object
+                      properties:
+                        key: {type: string, description: The subject or the repository's name.}
+                        request_count: {type: integer, format: int64}
+                        refusal_count: {type: integer, format: int64, description: The requests that got 429 or 503.}
+                        cpu_seconds: {type: number}
+                        sent_bytes: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/limits/subjects:
+    get:
+      operationId: list_subject_limits
+      summary: List the rate limits of subjects.
+      parameters:
+        - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200": {$ref: "#/components/responses/LimitPage"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/limits/subjects/{subject}:
+    parameters:
+      - {name: subject, in: path, required: true, schema: {type: string, maxLength: 255}}
+    get:
+      operationId: get_subject_limit
+      summary: Get the rate limit of a subject.
+      responses:
+        "200": {$ref: "#/components/responses/Limit"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: set_subject_limit
+      summary: Limit the requests of a subject in the whole cluster. The excess gets 429 within 15 seconds.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Limit"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Limit"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: delete_subject_limit
+      summary: Lift the rate limit of a subject.
+      responses:
+        "204": {description: Deleted.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/limits/repositories:
+    get:
+      operationId: list_repository_limits
+      summary: List the rate limits of repositories.
+      parameters:
+        - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200": {$ref: "#/components/responses/LimitPage"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /api/v1/limits/repositories/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
+    get:
+      operationId: get_repository_limit
+      summary: Get the rate limit of a repository.
+      responses:
+        "200": {$ref: "#/components/responses/Limit"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: set_repository_limit
+      summary: Limit the requests of a repository in the whole cluster. The excess gets 429 within 15 seconds.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Limit"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Limit"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: delete_repository_limit
+      summary: Lift the rate limit of a repository.
+      responses:
+        "204": {description: Deleted.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /healthz:
     get:
       operationId: get_health
@@ -691,13 +791,35 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/SshKey"}
+    Limit:
+      description: The limit.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Limit"}}}
+    LimitPage:
+      description: One page in key order.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              limits:
+                type: array
+                items:
+                  $ref: "#/components/schemas/Limit"
+                  properties:
+                    key: {type: string, description: The subject or the repository's ID.}
+              next_page_token: {$ref: "#/components/schemas/PageToken"}
     Problem:
-      description: An error. After 503 nothing changed; after 504 the outcome is unknown.
+      description: An error. After 429 or 503 nothing changed; after 504 the outcome is unknown.
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
 
   schemas:
+    Limit:
+      type: object
+      required: [requests_per_second]
+      properties:
+        requests_per_second: {type: number, minimum: 0, maximum: 1000000000, description: 0 blocks.}
     TransferRecord:
       type: object
       required: [version, value]

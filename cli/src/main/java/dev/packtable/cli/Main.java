@@ -3,8 +3,10 @@ package dev.packtable.cli;
 import static java.util.Objects.requireNonNull;
 
 import dev.packtable.cli.admin.ClusterCommand;
+import dev.packtable.cli.admin.LimitCommand;
 import dev.packtable.cli.admin.RepositoryCommand;
 import dev.packtable.cli.admin.TokenCommand;
+import dev.packtable.cli.admin.UsageCommand;
 import dev.packtable.cli.admin.VerifyCommand;
 import dev.packtable.cli.backup.BackupCommand;
 import dev.packtable.cli.config.ByteSize;
@@ -50,6 +52,8 @@ public final class Main {
             RepositoryCommand.class,
             VerifyCommand.class,
             TokenCommand.class,
+            UsageCommand.class,
+            LimitCommand.class,
             ImportCommand.class,
             ExportCommand.class,
             BackupCommand.class);

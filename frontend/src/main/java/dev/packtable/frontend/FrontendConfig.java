@@ -24,6 +24,7 @@ public record FrontendConfig(
         ForgeUrls forge,
         Duration drainDelay,
         Duration drainTimeout,
+        boolean hasAccessLog,
         FrontendLimits limits) {
     private static final int MIN_ADMIN_TOKEN_LENGTH = 16;
 

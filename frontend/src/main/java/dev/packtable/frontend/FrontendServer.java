@@ -23,6 +23,7 @@ import dev.packtable.frontend.smarthttp.SmartHttpRoutes;
 import dev.packtable.frontend.ssh.GitSshServer;
 import dev.packtable.frontend.ssh.SshKeyStore;
 import dev.packtable.frontend.ssh.SshServices;
+import dev.packtable.frontend.usage.UsageService;
 import dev.packtable.store.MemoryPool;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,12 +42,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A running front end. Thread-safe. */
 public final class FrontendServer implements AutoCloseable {
-    private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+    private static final Duration HEARTBEAT_CHECK_INTERVAL = Duration.ofMillis(250);
     private static final Duration CERTIFICATE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
     private final FrontendConfig config;
     private final RequestTracker tracker;
-
+    private final UsageService usage;
     private final List<Route> routes = new ArrayList<>();
     private final HttpServer httpServer;
     private final @Nullable GitSshServer sshServer;
@@ -62,10 +63,16 @@ public final class FrontendServer implements AutoCloseable {
                 : new ServerCertificate(
                         config.tls().certificateChainFile(), config.tls().privateKeyFile());
         MemoryPool memory = services.store().getMemory();
+        usage = new UsageService(services.metadata());
         tracker = new RequestTracker(
-                services.registry(), memory, limits.admission().maxRequestBytes());
+                services.registry(),
+                memory,
+                limits.admission().maxRequestBytes(),
+                usage.getReports(),
+                config.hasAccessLog());
         Heartbeats heartbeats = new Heartbeats();
-        AdmissionController admission = new AdmissionController(limits.admission(), memory, services.registry());
+        AdmissionController admission =
+                new AdmissionController(limits.admission(), memory, usage.getRateLimits(), services.registry());
         TokenSigner signer = new TokenSigner(config.tokenSigningKey());
         NameHistory names = new NameHistory(services.metadata(), clock);
         Authenticator authenticator =
@@ -81,9 +88,14 @@ public final class FrontendServer implements AutoCloseable {
 
         routes.addAll(new SmartHttpRoutes(authenticator, protocol).listRoutes());
         routes.addAll(new ApiRoutes(authenticator, admission, names)
-                .listRoutes(services.store(), access, pushAuthorizer, sshKeys, services.metadata(), heartbeats));
+                .listRoutes(services.store(), access, pushAuthorizer, sshKeys, services.metadata(), heartbeats, usage));
         routes.addAll(new LfsRoutes(authenticator, admission, lfs).listRoutes());
-        routes.addAll(new OperatorRoutes(services, authenticator, statistics, isDraining::get).listRoutes());
+        routes.addAll(new OperatorRoutes(
+                        services,
+                        authenticator,
+                        new StatusPage(services, statistics, new UsageTables(usage), admission.getShedder()),
+                        isDraining::get)
+                .listRoutes());
         // SSH listens first, so that /readyz cannot succeed while the SSH port still refuses connections.
         sshServer = config.ssh() == null
                 ? null
@@ -96,14 +108,22 @@ public final class FrontendServer implements AutoCloseable {
                                 new SshAuthorizer(config.forge().sshAuthorizationUrl(), forge, services.store())),
                         tracker);
         try {
-            httpServer = new HttpServer(createHttpOptions(config, certificate), new Router(routes, tracker));
+            httpServer = new HttpServer(
+                    createHttpOptions(config, certificate),
+                    new Router(routes, tracker),
+                    admission.getShedder()::admitConnection);
         } catch (IOException | RuntimeException e) {
             Optional.ofNullable(sshServer).ifPresent(GitSshServer::close);
             throw e;
         }
-        scheduleTask(admission::reclaimSlots, TICK_INTERVAL);
-        scheduleTask(admission::shedLoad, TICK_INTERVAL);
-        scheduleTask(heartbeats::sendDue, TICK_INTERVAL);
+        usage.startTasks(tracker::reportActiveUsage);
+        scheduleTask(
+                () -> {
+                    tracker.chargeLongTasks();
+                    admission.runControlLoop(httpServer.getConnectionCount() + tracker.getActiveCount());
+                },
+                AdmissionController.CONTROL_INTERVAL);
+        scheduleTask(heartbeats::sendDue, HEARTBEAT_CHECK_INTERVAL);
         scheduleTask(statistics::recordSample, RequestStatistics.SAMPLE_INTERVAL);
         if (certificate != null) {
             scheduleTask(certificate::reloadIfChanged, CERTIFICATE_CHECK_INTERVAL);
@@ -148,6 +168,7 @@ public final class FrontendServer implements AutoCloseable {
         httpServer.close();
         Optional.ofNullable(sshServer).ifPresent(GitSshServer::close);
         timer.shutdownNow();
+        usage.close();
     }
 
     private static HttpServer.Options createHttpOptions(

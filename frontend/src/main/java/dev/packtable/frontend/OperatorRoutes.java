@@ -11,13 +11,14 @@ import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import io.micrometer.core.instrument.Gauge;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
-/** The endpoints for load balancers, monitoring and operators. They bypass admission control. */
+/** The endpoints for load balancers, monitoring and operators. They bypass admission control and the access log. */
 final class OperatorRoutes {
     private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -28,13 +29,10 @@ final class OperatorRoutes {
     private final BooleanSupplier isDraining;
 
     OperatorRoutes(
-            FrontendServices services,
-            Authenticator authenticator,
-            RequestStatistics requests,
-            BooleanSupplier isDraining) {
+            FrontendServices services, Authenticator authenticator, StatusPage statusPage, BooleanSupplier isDraining) {
         this.services = services;
         this.authenticator = authenticator;
-        this.statusPage = new StatusPage(services, requests);
+        this.statusPage = statusPage;
         this.storageProbe = new StorageProbe(services.metadata());
         this.isDraining = isDraining;
         Gauge.builder(
@@ -45,11 +43,18 @@ final class OperatorRoutes {
 
     List<Route> listRoutes() {
         return List.of(
-                new Route(GET, "/healthz", "get_health", exchange -> exchange.sendText("ok\n")),
-                new Route(GET, "/readyz", "get_readiness", this::serveReadiness),
-                new Route(GET, "/metrics", "get_metrics", this::serveMetrics),
-                new Route(GET, "/status", "get_status_page", this::serveStatusPage),
-                new Route(DELETE, "/cache", "clear_cache", this::clearCache));
+                createRoute(GET, "/healthz", "get_health", exchange -> exchange.sendText("ok\n")),
+                createRoute(GET, "/readyz", "get_readiness", this::serveReadiness),
+                createRoute(GET, "/metrics", "get_metrics", this::serveMetrics),
+                createRoute(GET, "/status", "get_status_page", this::serveStatusPage),
+                createRoute(DELETE, "/cache", "clear_cache", this::clearCache));
+    }
+
+    private static Route createRoute(HttpMethod method, String path, String kind, Route.Handler handler) {
+        return new Route(method, path, kind, exchange -> {
+            exchange.getRequest().getUsage().setExempt();
+            handler.handle(exchange);
+        });
     }
 
     private Optional<String> findUnreadyReason() {

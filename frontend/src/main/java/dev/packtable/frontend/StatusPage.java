@@ -1,6 +1,7 @@
 package dev.packtable.frontend;
 
 import com.github.mustachejava.DefaultMustacheFactory;
+import dev.packtable.frontend.admission.LoadShedder;
 import dev.packtable.frontend.admission.Workload;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Tag;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -24,14 +26,20 @@ final class StatusPage {
 
     private final FrontendServices services;
     private final RequestStatistics requests;
+    private final UsageTables usage;
+    private final LoadShedder shedder;
 
-    StatusPage(FrontendServices services, RequestStatistics requests) {
+    StatusPage(FrontendServices services, RequestStatistics requests, UsageTables usage, LoadShedder shedder) {
+        this.usage = usage;
+        this.shedder = shedder;
         this.services = services;
         this.requests = requests;
     }
 
     String renderHtml(Optional<String> unreadyReason) {
+        CompletableFuture<List<StatusTable>> usageTables = usage.startReading();
         List<StatusTable> tables = new ArrayList<>(readClusterTables());
+        tables.addAll(usageTables.join());
         tables.addAll(List.of(requests.createTable(), createAdmissionTable(), createMaintenanceTable()));
         List<String> problems = Stream.concat(
                         unreadyReason.stream(), tables.stream().flatMap(table -> table.problems().stream()))
@@ -69,9 +77,17 @@ final class StatusPage {
     private StatusTable createAdmissionTable() {
         List<List<String>> rows = Arrays.stream(Workload.values())
                 .map(Workload::getLabel)
-                .map(label -> List.of(label, readAdmissionGauge("running", label), readAdmissionGauge("queued", label)))
+                .map(label -> List.of(
+                        label,
+                        readAdmissionGauge("running", label),
+                        readAdmissionGauge("queued", label),
+                        readAdmissionGauge("suspended", label)))
                 .toList();
-        return new StatusTable("Admission control on this front end", List.of("Workload", "Running", "Queued"), rows);
+        return new StatusTable(
+                "Admission control on this front end",
+                List.of("Workload", "Running", "Queued", "Waiting for storage"),
+                rows,
+                shedder.isOverloaded() ? List.of("this front end is overloaded, and refuses requests") : List.of());
     }
 
     private String readAdmissionGauge(String name, String workloadLabel) {

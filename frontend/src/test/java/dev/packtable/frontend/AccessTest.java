@@ -227,6 +227,7 @@ final class AccessTest extends FrontendTestBase {
                         new ForgeUrls(null, null, null),
                         Duration.ZERO,
                         Duration.ZERO,
+                        /* hasAccessLog= */ false,
                         FrontendLimits.createDefault()))
                 .hasMessageContaining("without TLS");
     }

@@ -150,6 +150,20 @@ final class SshTransportTest extends TransportTestBase {
     }
 
     @Test
+    void countsAndLimitsTheSubjectOfAKey() throws Exception {
+        frontend.callApi("PATCH", "/ssh-keys/" + keyId, "{'subject':'robot'}").assertStatus(200);
+        runGit("ls-remote " + getUrl("acme/app"));
+
+        frontend.callApi("PUT", "/limits/subjects/robot", "{'requests_per_second':0}")
+                .assertStatus(200);
+
+        assertThat(runFailingGit("ls-remote " + getUrl("acme/app"))).contains("blocked the subject 'robot'");
+        waitUntil(() -> frontend.callApi("GET", "/usage", "")
+                .getText()
+                .matches("(?s).*\"robot\",\"request_count\":2,\"refusal_count\":1,[^,]+,\"sent_bytes\":[1-9].*"));
+    }
+
+    @Test
     void idPatternNeedsClusterVersion3() throws Exception {
         var metadata = (InMemoryMetadataTable) frontend.metadata;
         String body = "{'repositories':['id:" + "1".repeat(32) + "']}";

@@ -14,6 +14,7 @@ final class StoreInterceptor {
     final Map<String, Callable<Object>> replacements = new ConcurrentHashMap<>();
     final AtomicInteger openCount = new AtomicInteger();
     volatile Consumer<String> beforeCall = _ -> {};
+    volatile Consumer<Object[]> argumentListener = _ -> {};
 
     void injectFailure(String methodName, RuntimeException failure) {
         replacements.put(methodName, () -> {
@@ -25,6 +26,9 @@ final class StoreInterceptor {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
                     beforeCall.accept(method.getName());
+                    if (arguments != null) {
+                        argumentListener.accept(arguments);
+                    }
                     if (method.getName().equals("open")) {
                         openCount.incrementAndGet();
                     }

@@ -106,9 +106,10 @@ final class TestFrontend implements AutoCloseable {
     /** Starts with the empty repository {@code acme/app}. */
     void start(Path scratchDirectory) throws IOException {
         Tables tables = new Tables(
-                new InMemoryContentTable(),
-                new InMemoryContentTable(),
-                storeMetadataInterceptor.wrap(MetadataTable.class, metadata));
+                        new InMemoryContentTable(),
+                        new InMemoryContentTable(),
+                        storeMetadataInterceptor.wrap(MetadataTable.class, metadata))
+                .withRoundTripCounting();
         StoreOptions options = StoreOptions.createDefault(Files.createTempDirectory(scratchDirectory, "store"));
         StoreRuntime runtime = new SystemRuntime(registry);
         StoreCaches caches = StoreCaches.create(runtime, options.cacheBytes());
@@ -127,6 +128,7 @@ final class TestFrontend implements AutoCloseable {
                         new ForgeUrls(preReceiveUrl, lfsUrl, sshAuthorizationUrl),
                         drainDelay,
                         drainTimeout,
+                        /* hasAccessLog= */ false,
                         limits),
                 new FrontendServices(
                         interceptor.wrap(RepositoryStore.class, store),

@@ -88,6 +88,7 @@ final class InMemoryCluster implements AutoCloseable {
                         new ForgeUrls(null, null, null),
                         Duration.ZERO,
                         Duration.ZERO,
+                        /* hasAccessLog= */ false,
                         FrontendLimits.createDefault()),
                 new FrontendServices(
                         addHooks(RepositoryStore.class, store),

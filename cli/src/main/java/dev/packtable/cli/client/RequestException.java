@@ -8,8 +8,8 @@ import java.util.regex.Pattern;
 public final class RequestException extends CommandException {
     private static final int NO_RESPONSE = 0;
     private static final Pattern RETRYABLE_GIT_ERROR = Pattern.compile(
-            "retry later|outcome unknown|returned error: 50[234]"
-                    + "|Failed to connect|Empty reply from server|(Recv|Send) failure|RPC failed; (curl|HTTP 50[234])|early EOF");
+            "retry later|outcome unknown|returned error: (429|50[234])"
+                    + "|Failed to connect|Empty reply from server|(Recv|Send) failure|RPC failed; (curl|HTTP (429|50[234]))|early EOF");
 
     private final int status;
     private final boolean isFromFrontend;
@@ -47,8 +47,8 @@ public final class RequestException extends CommandException {
         return isFromFrontend && status == expectedStatus;
     }
 
-    /** Returns whether the cause is overload or a failed node, which a later attempt may not meet. */
+    /** Returns whether the cause is overload, a rate limit or a failed node, which a later attempt may not meet. */
     public boolean isRetryable() {
-        return status == NO_RESPONSE || (status >= 502 && status <= 504);
+        return status == NO_RESPONSE || status == Problem.TOO_MANY_REQUESTS || (status >= 502 && status <= 504);
     }
 }

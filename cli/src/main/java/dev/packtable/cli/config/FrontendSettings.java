@@ -29,6 +29,7 @@ public record FrontendSettings(
         Optional<URI> preReceiveUrl,
         Optional<URI> lfsUrl,
         Optional<URI> sshAuthorizationUrl,
+        Optional<Boolean> accessLog,
         Optional<Duration> warmUpTime,
         Optional<Duration> drainDelay,
         Optional<Duration> drainTimeout,
@@ -67,6 +68,7 @@ public record FrontendSettings(
                 new ForgeUrls(preReceiveUrl.orElse(null), lfsUrl.orElse(null), sshAuthorizationUrl.orElse(null)),
                 drainDelay.orElse(timeout.dividedBy(4)),
                 timeout,
+                accessLog.orElse(true),
                 FrontendLimits.createDefault());
     }
 

@@ -49,6 +49,7 @@ final class NodeProcesses {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
+                "--add-opens=java.base/java.lang=ALL-UNNAMED",
                 "-Djava.library.path=" + System.getProperty("java.library.path")));
         command.addAll(jvmOptions);
         command.addAll(List.of(

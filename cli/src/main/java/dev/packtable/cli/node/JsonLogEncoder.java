@@ -43,7 +43,8 @@ final class JsonLogEncoder extends EncoderBase<ILoggingEvent> {
             json.writeStringField(entry.getKey(), entry.getValue());
         }
         for (KeyValuePair pair : Objects.requireNonNullElse(event.getKeyValuePairs(), List.<KeyValuePair>of())) {
-            json.writeObjectField(pair.key, pair.value instanceof Number ? pair.value : String.valueOf(pair.value));
+            json.writeObjectField(
+                    pair.key, pair.value == null || pair.value instanceof Number ? pair.value : pair.value.toString());
         }
     }
 

@@ -55,6 +55,7 @@ final class WarmUp {
                 new ForgeUrls(null, null, null),
                 Duration.ZERO,
                 Duration.ZERO,
+                /* hasAccessLog= */ false,
                 FrontendLimits.createDefault());
         try (StoreCaches caches = StoreCaches.create(runtime, CACHE_BYTES, CACHE_BYTES);
                 var store = new TableRepositoryStore(

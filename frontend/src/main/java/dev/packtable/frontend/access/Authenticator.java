@@ -29,6 +29,7 @@ public final class Authenticator {
     /** A write calls this again before each attempt to commit. It reads storage only for {@link TransferFence#HEADER}. */
     public Grant authenticateRequest(Exchange exchange) {
         Grant grant = authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION));
+        exchange.getRequest().getUsage().setSubject(grant.subject());
         String expectedRecord = exchange.getHeader(TransferFence.HEADER);
         if (expectedRecord != null) {
             grant.requireClusterAdmin();

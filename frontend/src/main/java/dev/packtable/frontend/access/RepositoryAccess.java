@@ -1,5 +1,6 @@
 package dev.packtable.frontend.access;
 
+import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
@@ -18,6 +19,7 @@ public final class RepositoryAccess {
         try {
             Repository repository = store.open(name);
             if (grant.canRead(repository)) {
+                ActiveRequest.recordRepository(repository);
                 return repository;
             }
         } catch (RepositoryNotFoundException _) {

@@ -6,68 +6,51 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.CpuLimiter;
+import dev.packtable.frontend.request.CpuShares;
 import dev.packtable.store.MemoryPool;
 import dev.packtable.store.MemoryUse;
 import dev.packtable.table.UnavailableException;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** The slots, queues and request memory of one front end. Thread-safe. */
 public final class AdmissionController {
-    /** A request that has been blocked on its client for this long gives its slot to a queued request. */
-    private static final Duration SLOW_CLIENT_STALL = Duration.ofMillis(200);
-    /** If every slow-client slot is taken too, it is disconnected after this long. */
-    private static final Duration EVICTION_STALL = Duration.ofSeconds(5);
+    /** How often {@link #runControlLoop} must run. */
+    public static final Duration CONTROL_INTERVAL = Duration.ofMillis(100);
 
-    /** A queue that lasts longer than a leader election and its backlog is overload, and waiting in it gains nothing. */
-    private static final Duration MAX_BURST = Duration.ofSeconds(10);
+    static final String REFUSAL_METRIC = "packtable.admission.refusals";
 
-    /** An upload goes to the scratch disk, and holds far less heap than a response with its prefetched chunks. */
-    private static final int UPLOADS_PER_SLOW_CLIENT_SLOT = 2;
+    /** What a name referred to when a request last read it. It is only a hint, for requests that have read nothing yet. */
+    record KnownRepository(String id, long poolId) {}
 
-    /** A pack that cannot be set aside is also disconnected if its client would need longer than this for the rest. */
-    private static final Duration MAX_REMAINING_TIME = Duration.ofMinutes(5);
-
-    /** The socket buffers and the stack of a request that is set aside. */
-    private static final int MIN_SET_ASIDE_BYTES = 512 << 10;
-
-    private static final Duration OVERLOAD_QUEUE_TIMEOUT = Duration.ofMillis(250);
-    private static final int MAX_REMEMBERED_POOL_COUNT = 4096;
-    private static final String REFUSAL_METRIC = "packtable.admission.refusals";
-
-    /** The pool in which each repository was last found. A request is admitted before it reads its repository. */
-    private final Cache<String, Long> poolIds = Caffeine.newBuilder()
-            .maximumSize(MAX_REMEMBERED_POOL_COUNT)
-            .executor(Runnable::run)
-            .build();
-
+    private final Cache<String, KnownRepository> knownRepositories;
     private final Map<Workload, FairQueue<AdmissionPermit>> queues = new EnumMap<>(Workload.class);
+    private final Map<Workload, StorageStalls> stalls = new EnumMap<>(Workload.class);
     private final Map<Workload, LongAdder> refusalCounts = new EnumMap<>(Workload.class);
     private final CpuLimiter cpuLimiter = new CpuLimiter(Runtime.getRuntime().availableProcessors());
-    private final Counter evictions;
+    private final CpuShares cpuShares = new CpuShares();
     private final MemoryPool memory;
-    private final AtomicLong setAsideBytes = new AtomicLong();
-    private final AtomicLong setAsideQueryBytes = new AtomicLong();
-    private final AtomicInteger memoryWaiterCount = new AtomicInteger();
+    private final RateLimits rateLimits;
+    private final SlowClients slowClients;
+    private final LoadShedder shedder;
 
-    private final Semaphore slowClientSlots;
-    private final Semaphore slowUploadSlots;
-
-    public AdmissionController(AdmissionLimits limits, MemoryPool memory, MeterRegistry registry) {
+    public AdmissionController(
+            AdmissionLimits limits, MemoryPool memory, RateLimits rateLimits, MeterRegistry registry) {
         this.memory = memory;
-        evictions = registry.counter("packtable.admission.evictions");
+        this.rateLimits = rateLimits;
+        knownRepositories = Caffeine.newBuilder()
+                .maximumSize(4L * limits.maxQueuedRequests())
+                .executor(Runnable::run)
+                .build();
+        slowClients = new SlowClients(limits.slowClientSlots(), memory, registry);
+        shedder = new LoadShedder(queues, registry);
         registry.gauge("packtable.admission.cpu.permits", cpuLimiter, CpuLimiter::getLimit);
         registry.gauge("packtable.admission.cpu.waiting", cpuLimiter, CpuLimiter::getWaitingCount);
-        slowClientSlots = new Semaphore(limits.slowClientSlots());
-        slowUploadSlots = new Semaphore(UPLOADS_PER_SLOW_CLIENT_SLOT * limits.slowClientSlots());
         registry.more().counter(REFUSAL_METRIC, Tags.of("resource", "memory"), memory, MemoryPool::getRefusalCount);
         for (Workload workload : Workload.values()) {
             LongAdder refusalCount = new LongAdder();
@@ -75,82 +58,42 @@ public final class AdmissionController {
             registry.more().counter(REFUSAL_METRIC, Tags.of("resource", workload.getLabel()), refusalCount);
             FairQueue<AdmissionPermit> queue = limits.createQueue(workload);
             queues.put(workload, queue);
+            stalls.put(workload, new StorageStalls(queue, limits.getMaxSuspendedWeight(workload)));
             Tags tags = Tags.of("workload", workload.getLabel());
             registry.gauge("packtable.admission.running", tags, queue, FairQueue::getRunningCount);
             registry.gauge("packtable.admission.queued", tags, queue, FairQueue::getQueuedCount);
+            registry.gauge("packtable.admission.suspended", tags, queue, FairQueue::getSuspendedCount);
         }
     }
 
-    /** Returns a permit that holds nothing yet. Requests with the same {@code fairnessKey} have one share together. */
-    public AdmissionPermit createPermit(ActiveRequest request, String fairnessKey) {
-        return new AdmissionPermit(this, request, fairnessKey);
+    /**
+     * Returns a permit that holds nothing yet.
+     *
+     * @param target the name of the request's repository, or else of its endpoint
+     */
+    public AdmissionPermit createPermit(ActiveRequest request, String subject, String target) {
+        return new AdmissionPermit(this, request, subject, target);
     }
 
-    /** Takes capacity back from slow and disconnected clients where requests are queued. Call it a few times a second. */
-    public void reclaimSlots() {
+    public LoadShedder getShedder() {
+        return shedder;
+    }
+
+    /**
+     * Takes slots back from slow clients and stalled storage, and refuses the queued requests that should not wait on.
+     *
+     * @param backlog the number of open connections and of requests in progress
+     */
+    public void runControlLoop(int backlog) {
+        cpuShares.decayCounters();
         queues.forEach((workload, queue) -> {
             queue.listQueued().stream()
-                    .filter(claim ->
-                            !claim.getOwner().getRequest().getConnection().isOpen())
+                    .filter(claim -> claim.getOwner().isCancelled())
                     .forEach(queue::release);
-            reclaimFromSlowClients(workload, queue);
+            getStalls(workload).suspendStalledClaims();
+            slowClients.reclaimSlots(workload, queue);
         });
-    }
-
-    /** Shortens the queues of the requests that a client repeats, under overload. Call it a few times a second. */
-    public void shedLoad() {
-        Duration maxBurst = cpuLimiter.isSaturated() ? OVERLOAD_QUEUE_TIMEOUT.multipliedBy(2) : MAX_BURST;
-        getQueue(Workload.SMALL).shedStandingQueues(maxBurst, OVERLOAD_QUEUE_TIMEOUT);
-        getQueue(Workload.PUSH).shedStandingQueues(maxBurst, OVERLOAD_QUEUE_TIMEOUT);
-        getQueue(Workload.BROWSE).shedStandingQueues(MAX_BURST, OVERLOAD_QUEUE_TIMEOUT);
-    }
-
-    private void reclaimFromSlowClients(Workload workload, FairQueue<AdmissionPermit> queue) {
-        int evictedCount = 0;
-        for (FairQueue.Claim<AdmissionPermit> claim : queue.listRunning()) {
-            AdmissionPermit permit = claim.getOwner();
-            ActiveRequest request = permit.getRequest();
-            int waiterCount = queue.getQueuedCount()
-                    + (permit.getResponseMemory().getSizeBytes() > 0 ? memoryWaiterCount.get() : 0);
-            Duration stall = request.getStallDuration();
-            // A steady but slow client blocks often, and never for long.
-            Duration totalStall = request.getTotalStallDuration();
-            if (waiterCount <= evictedCount
-                    || stall.isZero()
-                    || totalStall.compareTo(SLOW_CLIENT_STALL) < 0
-                    || trySetAside(workload, claim)) {
-                continue;
-            }
-            if (stall.compareTo(EVICTION_STALL) >= 0
-                    || (totalStall.compareTo(EVICTION_STALL) >= 0
-                            && permit.estimateRemainingStall().compareTo(MAX_REMAINING_TIME) > 0)) {
-                request.getConnection().disconnect();
-                evictions.increment();
-                evictedCount++;
-            }
-        }
-    }
-
-    /** Requests that are set aside get five eighths of the responses' memory, and a quarter of the queries'. */
-    private boolean trySetAside(Workload workload, FairQueue.Claim<AdmissionPermit> claim) {
-        boolean isUpload = workload == Workload.PUSH;
-        Semaphore spareSlots = isUpload ? slowUploadSlots : slowClientSlots;
-        MemoryPool.Reservation responseMemory = claim.getOwner().getResponseMemory();
-        long byteCount = isUpload ? 0 : Math.max(MIN_SET_ASIDE_BYTES, responseMemory.getSizeBytes());
-        long queryBytes = claim.getOwner().getQueryBytes();
-        if (setAsideQueryBytes.get() + queryBytes > memory.getLayout().getLimitBytes(MemoryUse.QUERIES) / 4
-                || setAsideBytes.get() + byteCount > responseMemory.getLimitBytes() / 8 * 5
-                || !spareSlots.tryAcquire()) {
-            return false;
-        }
-        setAsideBytes.addAndGet(byteCount);
-        setAsideQueryBytes.addAndGet(queryBytes);
-        claim.getOwner().replaceSlot(claim, () -> {
-            setAsideBytes.addAndGet(-byteCount);
-            setAsideQueryBytes.addAndGet(-queryBytes);
-            spareSlots.release();
-        });
-        return true;
+        shedder.shedQueuedRequests(backlog);
     }
 
     public MemoryPool.Reservation createQueryReservation() {
@@ -161,24 +104,20 @@ public final class AdmissionController {
         return memory.createReservation(MemoryUse.RESPONSES);
     }
 
-    /** Slow clients give way to a request that waits here, as they do to a queued one. */
-    void awaitMemory(MemoryPool.Reservation reservation, long byteCount, long headroomBytes, Duration timeout) {
-        memoryWaiterCount.incrementAndGet();
-        try {
-            reservation.awaitSize(byteCount, headroomBytes, timeout);
-        } finally {
-            memoryWaiterCount.decrementAndGet();
+    @Nullable
+    KnownRepository findKnownRepository(String name) {
+        return knownRepositories.getIfPresent(name);
+    }
+
+    void recordKnownRepository(String name, KnownRepository repository) {
+        knownRepositories.put(name, repository);
+    }
+
+    /** A wait behind stalled requests is no sign of overload, and ends with the leader election. */
+    void recordSlotWait(Workload workload, long waitNanos) {
+        if (!getStalls(workload).hasStalls()) {
+            shedder.recordSlotWait(workload, waitNanos);
         }
-    }
-
-    /** A repository whose pool is not known counts as a pool of its own. */
-    FairQueue.Key resolveKey(String fairnessKey) {
-        Long poolId = poolIds.getIfPresent(fairnessKey);
-        return new FairQueue.Key(poolId == null ? fairnessKey.hashCode() : poolId.longValue(), fairnessKey);
-    }
-
-    void recordPool(String fairnessKey, long poolId) {
-        poolIds.put(fairnessKey, poolId);
     }
 
     FairQueue<AdmissionPermit> getQueue(Workload workload) {
@@ -189,8 +128,28 @@ public final class AdmissionController {
         return cpuLimiter;
     }
 
-    UnavailableException createRefusal(Workload workload) {
+    CpuShares getCpuShares() {
+        return cpuShares;
+    }
+
+    RateLimits getRateLimits() {
+        return rateLimits;
+    }
+
+    SlowClients getSlowClients() {
+        return slowClients;
+    }
+
+    UnavailableException createRefusal(Workload workload, ShareKey key) {
         requireNonNull(refusalCounts.get(workload)).increment();
-        return new UnavailableException("the server is overloaded (too many " + workload.getLabel() + " requests)");
+        String storageCause = getStalls(workload).describeCause(key.poolId());
+        return new UnavailableException(
+                storageCause.isEmpty()
+                        ? "the server is overloaded (too many " + workload.getLabel() + " requests)"
+                        : storageCause);
+    }
+
+    private StorageStalls getStalls(Workload workload) {
+        return requireNonNull(stalls.get(workload));
     }
 }

@@ -35,6 +35,15 @@ public record AdmissionLimits(
                 Math.clamp(MemoryLayout.forHeap(heapBytes).getLimitBytes(MemoryUse.REQUESTS), 1 << 20, 1 << 30));
     }
 
+    /** See {@link StorageStalls}. A maintenance call keeps its slot, since little else bounds its memory. */
+    int getMaxSuspendedWeight(Workload workload) {
+        return switch (workload) {
+            case SMALL -> maxQueuedRequests;
+            case MAINTENANCE -> 0;
+            default -> maxQueuedRequests / 4;
+        };
+    }
+
     FairQueue<AdmissionPermit> createQueue(Workload workload) {
         return switch (workload) {
             case SMALL -> new FairQueue<>(smallSlots, maxQueuedRequests, System::nanoTime);

@@ -1,9 +1,13 @@
 package dev.packtable.frontend.admission;
 
+import dev.packtable.frontend.admission.AdmissionController.KnownRepository;
 import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.IoTask;
+import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.store.MemoryPool;
 import dev.packtable.store.MemoryUse;
+import dev.packtable.store.Repository;
+import dev.packtable.store.RequestCpu;
 import dev.packtable.store.RequestMemory;
 import dev.packtable.table.UnavailableException;
 import java.io.IOException;
@@ -18,59 +22,75 @@ import org.jspecify.annotations.Nullable;
 public final class AdmissionPermit implements AutoCloseable {
     private final AdmissionController controller;
     private final ActiveRequest request;
-    private final String fairnessKey;
     private final MemoryPool.Reservation responseMemory;
     private final LongSupplier queryBytesReader = RequestMemory.getQueryBytesReader();
+    private final RateCharge rateCharge;
     private volatile DoubleSupplier sentFraction = () -> 1;
+    private volatile ShareKey key;
+    private volatile boolean hasRepository;
+    private @Nullable KnownRepository knownRepository;
+    private Workload currentWorkload = Workload.SMALL;
     private FairQueue.@Nullable Claim<AdmissionPermit> currentClaim;
     private @Nullable Runnable slotReleaser;
 
-    AdmissionPermit(AdmissionController controller, ActiveRequest request, String fairnessKey) {
+    AdmissionPermit(AdmissionController controller, ActiveRequest request, String subject, String target) {
         this.controller = controller;
         this.request = request;
-        this.fairnessKey = fairnessKey;
         responseMemory = controller.createResponseReservation();
+        rateCharge = new RateCharge(controller.getRateLimits(), subject);
+        knownRepository = controller.findKnownRepository(target);
+        // A repository whose pool is not known counts as a pool of its own, until recordRepository.
+        key = new ShareKey(subject, knownRepository == null ? target.hashCode() : knownRepository.poolId(), target);
+        request.getUsage().setSubject(subject);
+        request.getUsage().setAccount(controller.getCpuShares().getAccount(subject, key.poolId()));
+        request.setRepositoryListener(this::recordRepository);
+    }
+
+    /**
+     * Admits the first request of a git command, or an API call, that will need a slot of {@code workload}.
+     *
+     * @throws UnavailableException if the front end is overloaded
+     * @throws ProblemException if the subject exceeds its rate limit
+     */
+    public void admitNewCommand(Workload workload) {
+        rateCharge.chargeSubject(/* isContinuation= */ false);
+        controller.getShedder().checkNewCommand(request, key, workload);
+    }
+
+    /** Exempts the request from rate limits. */
+    public void waiveRateLimits() {
+        rateCharge.waive();
+    }
+
+    /** Returns whether the request must read its repository even if it needs nothing of it, since that may have a rate limit. */
+    public boolean mayHaveRepositoryLimit() {
+        RateLimits limits = controller.getRateLimits();
+        return knownRepository == null
+                ? limits.hasRepositoryLimits()
+                : limits.isLimited(RateLimits.Scope.REPOSITORY, knownRepository.id());
     }
 
     /**
      * Releases the current slot, and waits for one of {@code workload}.
      *
      * @throws UnavailableException if the queue is full, its timeout expires or the client disconnects
+     * @throws ProblemException if the subject exceeds its rate limit
      */
     public void acquireSlot(Workload workload) {
         releaseSlot();
+        rateCharge.chargeSubject(/* isContinuation= */ true);
         if (workload == Workload.DOWNLOAD) {
             RequestMemory.transferMemory(MemoryUse.DOWNLOADS);
         }
-        FairQueue<AdmissionPermit> queue = controller.getQueue(workload);
-        FairQueue.Claim<AdmissionPermit> claim = queue.claimSlot(controller.resolveKey(fairnessKey), this);
-        synchronized (this) {
-            currentClaim = claim;
-            slotReleaser = () -> queue.release(claim);
-        }
-        try {
-            if (claim.awaitGrant(workload.getQueueTimeout())
-                    && request.getConnection().isOpen()) {
-                return;
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-        releaseSlot();
-        if (!request.getConnection().isOpen()) {
-            throw new UnavailableException("the client disconnected while queued");
-        }
-        throw controller.createRefusal(workload);
+        awaitSlot(workload);
     }
 
     /** Exchanges the current slot for one of {@code workload}, if that needs no wait. */
     public synchronized boolean tryAcquireSlot(Workload workload) {
-        FairQueue<AdmissionPermit> queue = controller.getQueue(workload);
-        FairQueue.Claim<AdmissionPermit> claim = queue.tryClaimSlot(controller.resolveKey(fairnessKey), this);
+        FairQueue.Claim<AdmissionPermit> claim = controller.getQueue(workload).tryClaimSlot(key, this);
         if (claim != null) {
             releaseSlot();
-            currentClaim = claim;
-            slotReleaser = () -> queue.release(claim);
+            setClaim(workload, claim);
         }
         return claim != null;
     }
@@ -86,9 +106,60 @@ public final class AdmissionPermit implements AutoCloseable {
         return currentClaim != null;
     }
 
-    /** Counts the later claims of this request's repository, from any request, against the share of {@code poolId}. */
-    public void recordPool(long poolId) {
-        controller.recordPool(fairnessKey, poolId);
+    private void awaitSlot(Workload workload) {
+        long startNanos = System.nanoTime();
+        FairQueue.Claim<AdmissionPermit> claim = controller.getQueue(workload).claimSlot(key, this);
+        setClaim(workload, claim);
+        try {
+            if (claim.awaitGrant(workload.getQueueTimeout())
+                    && request.getConnection().isOpen()) {
+                controller.recordSlotWait(workload, System.nanoTime() - startNanos);
+                return;
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        releaseSlot();
+        if (!request.getConnection().isOpen()) {
+            throw new UnavailableException("the client disconnected while queued");
+        }
+        rateCharge.throwIfBlocked();
+        throw controller.createRefusal(workload, key);
+    }
+
+    private synchronized void setClaim(Workload workload, FairQueue.Claim<AdmissionPermit> claim) {
+        FairQueue<AdmissionPermit> queue = controller.getQueue(workload);
+        currentWorkload = workload;
+        currentClaim = claim;
+        slotReleaser = () -> queue.release(claim);
+    }
+
+    /** Applies the rate limit of the request's repository and the share of its pool, which can mean queueing again. */
+    private void recordRepository(Repository repository) {
+        if (!repository.getSettings().name().value().equals(key.repository())) {
+            return;
+        }
+        KnownRepository found =
+                new KnownRepository(repository.getId(), repository.getVersion().poolId());
+        if (!found.equals(knownRepository)) {
+            knownRepository = found;
+            controller.recordKnownRepository(key.repository(), found);
+        }
+        hasRepository = true;
+        rateCharge.chargeRepository(found.id());
+        if (found.poolId() != key.poolId() && !tryChangePool(found.poolId())) {
+            RequestCpu.callWithoutCpuPermit(() -> {
+                awaitSlot(currentWorkload);
+                return true;
+            });
+        }
+    }
+
+    /** Returns false if the request has lost its slot, because the pool already has its share. */
+    private synchronized boolean tryChangePool(long poolId) {
+        key = new ShareKey(key.subject(), poolId, key.repository());
+        request.getUsage().setAccount(controller.getCpuShares().getAccount(key.subject(), poolId));
+        return currentClaim == null || controller.getQueue(currentWorkload).tryChangeKey(currentClaim, key);
     }
 
     public synchronized void releaseSlot() {
@@ -99,12 +170,14 @@ public final class AdmissionPermit implements AutoCloseable {
         currentClaim = null;
     }
 
-    /** Releases the slot and the memory. The permit can be used again. */
+    /** Releases the slot and the memory. The permit can be used again, for the next command of a connection. */
     @Override
     public void close() {
         releaseSlot();
         responseMemory.close();
         sentFraction = () -> 1;
+        hasRepository = false;
+        rateCharge.reset();
         RequestMemory.releaseInputMemory();
     }
 
@@ -115,8 +188,13 @@ public final class AdmissionPermit implements AutoCloseable {
 
     /** Waits for the heap of a pack of {@code workload}, and throws like {@link #acquireSlot}. */
     public void reservePackMemory(Workload workload, long byteCount) {
-        controller.awaitMemory(
-                responseMemory, limitPackBytes(byteCount), getHeadroomBytes(workload), workload.getQueueTimeout());
+        controller
+                .getSlowClients()
+                .awaitMemory(
+                        responseMemory,
+                        limitPackBytes(byteCount),
+                        getHeadroomBytes(workload),
+                        workload.getQueueTimeout());
     }
 
     /** Lets a tiny heap serve one pack at a time. */
@@ -144,11 +222,20 @@ public final class AdmissionPermit implements AutoCloseable {
 
     /** Runs a long {@code task} in a way that leaves CPU time to small requests. */
     public void runWithCpuPermit(IoTask task) throws IOException {
-        controller.getCpuLimiter().runTask(task);
+        controller.getCpuLimiter().runTask(request.getUsage(), task);
     }
 
     MemoryPool.Reservation getResponseMemory() {
         return responseMemory;
+    }
+
+    /** Returns whether a queued request should leave the queue. */
+    boolean isCancelled() {
+        return !request.getConnection().isOpen() || rateCharge.isBlocked();
+    }
+
+    boolean hasRepository() {
+        return hasRepository;
     }
 
     long getQueryBytes() {

@@ -1,4 +1,4 @@
-/** Bounds the requests that run and wait, and shares that capacity fairly between pools and repositories. */
+/** Bounds the requests that run and wait, and shares that capacity fairly between subjects, pools and repositories. */
 @NullMarked
 package dev.packtable.frontend.admission;
 

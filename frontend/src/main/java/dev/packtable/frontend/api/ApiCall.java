@@ -6,6 +6,7 @@ import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.admission.AdmissionPermit;
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.http.Exchange;
+import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.Repository;
@@ -30,7 +31,20 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
     /** Throws if the path's name rules out {@code permission}, and returns the check of the repository that has it. */
     Consumer<Repository> createPermissionCheck(Permission permission) {
         grant.precheckPermission(permission, getRepositoryName());
-        return repository -> grant.requirePermission(permission, repository);
+        return repository -> {
+            grant.requirePermission(permission, repository);
+            ActiveRequest.recordRepository(repository);
+        };
+    }
+
+    /** Takes the call's first slot. A callback's reads are part of a push that has been admitted. */
+    void admit(Workload workload) {
+        if (grant.quarantineId() == null) {
+            permit.admitNewCommand(workload);
+        } else {
+            permit.waiveRateLimits();
+        }
+        acquireSlot(workload);
     }
 
     /** A callback's reads have their own slots, so that browsing delays no push. */

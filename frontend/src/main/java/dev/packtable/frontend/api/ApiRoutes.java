@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.PATCH;
 import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import dev.packtable.frontend.access.Authenticator;
 import dev.packtable.frontend.access.Grant;
@@ -12,6 +13,7 @@ import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.AdmissionController;
 import dev.packtable.frontend.admission.AdmissionPermit;
+import dev.packtable.frontend.admission.RateLimits.Scope;
 import dev.packtable.frontend.admission.Workload;
 import dev.packtable.frontend.http.Exchange;
 import dev.packtable.frontend.http.Route;
@@ -19,6 +21,7 @@ import dev.packtable.frontend.request.Heartbeats;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
 import dev.packtable.frontend.ssh.SshKeyStore;
+import dev.packtable.frontend.usage.UsageService;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.table.MetadataTable;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -31,6 +34,8 @@ import java.util.Set;
 /** The endpoints of the REST API. Each request is authenticated and admitted here, and authorized by its endpoint. */
 public final class ApiRoutes {
     private static final String REPOSITORY = "/repositories/{repository}";
+    private static final String SUBJECT_LIMIT = "/limits/subjects/{subject}";
+    private static final String REPOSITORY_LIMIT = "/limits/repositories/{id}";
     private static final String PAGING = "page_size&page_token";
     private static final Set<String> BROWSE_KINDS = Set.of(
             "get_commit",
@@ -65,7 +70,8 @@ public final class ApiRoutes {
             PushAuthorizer pushAuthorizer,
             SshKeyStore keyStore,
             MetadataTable metadata,
-            Heartbeats heartbeats) {
+            Heartbeats heartbeats,
+            UsageService usageService) {
         RepositoryEndpoints repositories = new RepositoryEndpoints(store, access, names);
         MaintenanceEndpoint maintenance = new MaintenanceEndpoint(store, heartbeats);
         RefEndpoints refs = new RefEndpoints(access, pushAuthorizer);
@@ -74,6 +80,7 @@ public final class ApiRoutes {
         PoolEndpoints pools = new PoolEndpoints(store);
         SshKeyEndpoints keys = new SshKeyEndpoints(keyStore);
         TransferRecordEndpoints records = new TransferRecordEndpoints(metadata);
+        UsageEndpoints usage = new UsageEndpoints(usageService);
         return List.of(
                 createRoute(POST, "/repositories", "create_repository", repositories::createRepository),
                 createRoute(GET, "/repositories?prefix&" + PAGING, "list_repositories", repositories::listRepositories),
@@ -133,7 +140,31 @@ public final class ApiRoutes {
                 createRoute(GET, "/ssh-keys?" + PAGING, "list_ssh_keys", keys::listKeys),
                 createRoute(GET, "/ssh-keys/{id}", "get_ssh_key", keys::getKey),
                 createRoute(PATCH, "/ssh-keys/{id}", "update_ssh_key", keys::updateKey),
-                createRoute(DELETE, "/ssh-keys/{id}", "delete_ssh_key", keys::deleteKey));
+                createRoute(DELETE, "/ssh-keys/{id}", "delete_ssh_key", keys::deleteKey),
+                createRoute(GET, "/usage?by", "get_usage", usage::getUsage),
+                createRoute(
+                        GET,
+                        "/limits/subjects?" + PAGING,
+                        "list_subject_limits",
+                        call -> usage.listLimits(call, Scope.SUBJECT)),
+                createRoute(GET, SUBJECT_LIMIT, "get_subject_limit", call -> usage.getLimit(call, Scope.SUBJECT)),
+                createRoute(PUT, SUBJECT_LIMIT, "set_subject_limit", call -> usage.putLimit(call, Scope.SUBJECT)),
+                createRoute(
+                        DELETE, SUBJECT_LIMIT, "delete_subject_limit", call -> usage.deleteLimit(call, Scope.SUBJECT)),
+                createRoute(
+                        GET,
+                        "/limits/repositories?" + PAGING,
+                        "list_repository_limits",
+                        call -> usage.listLimits(call, Scope.REPOSITORY)),
+                createRoute(
+                        GET, REPOSITORY_LIMIT, "get_repository_limit", call -> usage.getLimit(call, Scope.REPOSITORY)),
+                createRoute(
+                        PUT, REPOSITORY_LIMIT, "set_repository_limit", call -> usage.putLimit(call, Scope.REPOSITORY)),
+                createRoute(
+                        DELETE,
+                        REPOSITORY_LIMIT,
+                        "delete_repository_limit",
+                        call -> usage.deleteLimit(call, Scope.REPOSITORY)));
     }
 
     /** {@code template} is a path and the names of its query parameters, as in {@code /path?first&second}. */
@@ -141,17 +172,27 @@ public final class ApiRoutes {
         List<String> parts = List.of(template.split("[?&]"));
         String path = parts.getFirst();
         List<String> parameterNames = parts.subList(1, parts.size());
+        boolean hasRepository = path.startsWith(REPOSITORY);
+        Workload workload = BROWSE_KINDS.contains(kind) ? Workload.BROWSE : Workload.SMALL;
+        boolean isOperatorCall = path.startsWith("/usage") || path.startsWith("/limits/");
         return new Route(method, "/api/v1" + path, kind, exchange -> {
+            String target = hasRepository ? exchange.getPathParameter("repository") : kind;
+            if (hasRepository) {
+                exchange.getRequest().getUsage().setRepository(target);
+            }
             Grant grant = authenticator.authenticateRequest(exchange);
             if (!method.equals(GET)) {
                 grant.requireAuthenticated();
                 refuseBrowserCredentials(exchange);
             }
             exchange.checkQueryParameters(parameterNames);
-            String fairnessKey = path.startsWith(REPOSITORY) ? exchange.getPathParameter("repository") : kind;
-            try (AdmissionPermit permit = admission.createPermit(exchange.getRequest(), fairnessKey)) {
+            try (AdmissionPermit permit = admission.createPermit(exchange.getRequest(), grant.subject(), target)) {
                 ApiCall call = new ApiCall(exchange, grant, permit, authenticator);
-                call.acquireSlot(BROWSE_KINDS.contains(kind) ? Workload.BROWSE : Workload.SMALL);
+                // An operator needs these calls most under overload, and must be able to lift a limit on their own
+                // subject.
+                if (!isOperatorCall || !grant.isClusterAdmin()) {
+                    call.admit(workload);
+                }
                 endpoint.serve(call);
                 exchange.finish();
             }

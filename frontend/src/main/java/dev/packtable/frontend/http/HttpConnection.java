@@ -35,6 +35,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     private final Duration clientTimeout;
     private final BooleanSupplier isKeepAliveEnabled;
     private @Nullable RequestBody requestBody;
+    private long acceptDelayNanos;
     private boolean isResponsePending;
     private boolean hasPipelinedRequest;
     private volatile boolean isHandlerRunning;
@@ -42,7 +43,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     private volatile boolean isDisconnecting;
     private volatile boolean isResetOnClose;
 
-    HttpConnection(Channel channel, Router router, Duration clientTimeout, BooleanSupplier isKeepAliveEnabled) {
+    HttpConnection(
+            Channel channel,
+            Router router,
+            Duration clientTimeout,
+            BooleanSupplier isKeepAliveEnabled,
+            long acceptDelayNanos) {
+        this.acceptDelayNanos = acceptDelayNanos;
         this.channel = channel;
         this.router = router;
         this.clientTimeout = clientTimeout;
@@ -161,7 +168,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
         isHandlerRunning = true;
         Exchange exchange = new Exchange(this, request);
         requestBody = exchange.getRequestBody();
-        Thread.startVirtualThread(() -> router.serve(exchange));
+        exchange.getRequest().startThread(acceptDelayNanos, () -> router.serve(exchange));
+        acceptDelayNanos = 0;
     }
 
     private void closeIfIdle(long timeoutNanos) {

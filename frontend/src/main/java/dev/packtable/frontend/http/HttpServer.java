@@ -3,6 +3,8 @@ package dev.packtable.frontend.http;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -11,12 +13,14 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A listening socket and its connections. Thread-safe. */
@@ -25,6 +29,7 @@ public final class HttpServer implements AutoCloseable {
     private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
     private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final int MAX_BODY_PART_BYTES = 64 << 10;
+    private static final AttributeKey<Long> ACCEPT_NANOS = AttributeKey.valueOf(HttpServer.class, "acceptNanos");
 
     /** {@code clientTimeout} is how long one read or write may wait for the client. */
     public record Options(
@@ -37,19 +42,34 @@ public final class HttpServer implements AutoCloseable {
     private final Options options;
     private final Router router;
     private final Semaphore connectionPermits;
+    private final LongPredicate admitsConnection;
+    private final EventLoopGroup acceptor;
     private final EventLoopGroup eventLoops;
     private final Channel listener;
     private volatile boolean isKeepAliveEnabled = true;
 
-    public HttpServer(Options options, Router router) throws IOException {
+    /** {@code admitsConnection} gets the nanoseconds for which a new connection has waited for its event loop. */
+    public HttpServer(Options options, Router router, LongPredicate admitsConnection) throws IOException {
+        this.admitsConnection = admitsConnection;
         this.options = options;
         this.router = router;
         connectionPermits = new Semaphore(options.maxConnections());
         eventLoops = new MultiThreadIoEventLoopGroup(
                 options.threadCount(), new DefaultThreadFactory("http"), NioIoHandler.newFactory());
+        // On a thread of its own, accepting keeps up with any load, so no queue forms in the kernel, where it has no
+        // timeout.
+        acceptor = new MultiThreadIoEventLoopGroup(
+                1, new DefaultThreadFactory("http-acceptor"), NioIoHandler.newFactory());
         ChannelFuture binding = new ServerBootstrap()
-                .group(eventLoops)
+                .group(acceptor, eventLoops)
                 .channel(NioServerSocketChannel.class)
+                .handler(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelRead(ChannelHandlerContext context, Object connection) {
+                        ((Channel) connection).attr(ACCEPT_NANOS).set(System.nanoTime());
+                        context.fireChannelRead(connection);
+                    }
+                })
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -72,6 +92,10 @@ public final class HttpServer implements AutoCloseable {
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
+    public int getConnectionCount() {
+        return options.maxConnections() - connectionPermits.availablePermits();
+    }
+
     /** Closes each connection after its next response. */
     public void disableKeepAlive() {
         isKeepAliveEnabled = false;
@@ -84,13 +108,15 @@ public final class HttpServer implements AutoCloseable {
     /** Closes all connections. */
     @Override
     public void close() {
+        acceptor.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
         // A shutdown closes the channels before it runs the queued tasks, one of which may write the last response.
         eventLoops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
         eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
     private void acceptConnection(Channel channel) {
-        if (!connectionPermits.tryAcquire()) {
+        long acceptDelayNanos = System.nanoTime() - channel.attr(ACCEPT_NANOS).get();
+        if (!admitsConnection.test(acceptDelayNanos) || !connectionPermits.tryAcquire()) {
             channel.close();
             return;
         }
@@ -106,6 +132,7 @@ public final class HttpServer implements AutoCloseable {
                 .addLast(
                         new HttpServerCodec(decoderConfig),
                         new HttpServerKeepAliveHandler(),
-                        new HttpConnection(channel, router, options.clientTimeout(), () -> isKeepAliveEnabled));
+                        new HttpConnection(
+                                channel, router, options.clientTimeout(), () -> isKeepAliveEnabled, acceptDelayNanos));
     }
 }

@@ -44,6 +44,7 @@ final class ResponseBody extends ResponseStream {
 
     @Override
     protected void send(ByteBuf content) throws IOException {
+        countSentBytes(content);
         try {
             if (lastWrite == null) {
                 lastWrite = writeHead(content.retain());
@@ -63,6 +64,7 @@ final class ResponseBody extends ResponseStream {
             awaitWrite(lastWrite);
         }
         ByteBuf content = takeBuffer();
+        countSentBytes(content);
         // A small response is not awaited, which saves a thread switch. The idle timeout bounds its buffer's life.
         boolean isSmall = !isCommitted() && content.capacity() <= INITIAL_BUFFER_BYTES;
         if (isSmall) {
@@ -75,6 +77,10 @@ final class ResponseBody extends ResponseStream {
         if (!isSmall) {
             awaitWrite(write);
         }
+    }
+
+    private void countSentBytes(ByteBuf content) {
+        request.getUsage().addSentBytes(hasBody ? content.readableBytes() : 0);
     }
 
     private ChannelFuture writeHead(ByteBuf firstContent) {

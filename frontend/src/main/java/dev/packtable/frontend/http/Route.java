@@ -7,7 +7,7 @@ import java.io.IOException;
  * One endpoint.
  *
  * @param pathTemplate a path in which {@code {name}} matches within one segment, as in OpenAPI; {@code
- *     {repository}} matches all levels of a repository name
+ *     {repository}} matches all levels of a repository name, and {@code {subject}} any text
  * @param kind the label of the endpoint's metrics, and its OpenAPI operation ID
  */
 public record Route(HttpMethod method, String pathTemplate, String kind, Handler handler) {

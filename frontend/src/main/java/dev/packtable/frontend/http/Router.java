@@ -78,7 +78,7 @@ public final class Router {
         exchange.setStatus(problem.status());
         if (problem.status() == Problem.UNAUTHORIZED) {
             exchange.setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"packtable\"");
-        } else if (problem.status() == Problem.UNAVAILABLE) {
+        } else if (Problem.isRetryable(problem.status())) {
             exchange.setHeader(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
         }
         try {
@@ -97,6 +97,7 @@ public final class Router {
         String regex = route.pathTemplate()
                 .replace(".", "\\.")
                 .replace("{repository}", REPOSITORY_REGEX)
+                .replace("{subject}", "(?<subject>(?s:.+))")
                 .replaceAll("\\{(\\w+)}", "(?<$1>[^/]+)");
         return new CompiledRoute(route, Pattern.compile(regex));
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -63,6 +64,8 @@ public final class ServerCertificate {
         try {
             SslContext candidate = SslContextBuilder.forServer(
                             content.chain().newInput(), content.key().newInput())
+                    // The event loop would run a handshake's tasks itself, and then enter the handshake again.
+                    .option(OpenSslContextOption.USE_TASKS, false)
                     .build();
             runHandshake(candidate);
             return candidate;

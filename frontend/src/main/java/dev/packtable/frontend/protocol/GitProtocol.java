@@ -1,5 +1,6 @@
 package dev.packtable.frontend.protocol;
 
+import dev.packtable.frontend.access.Grant;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.AdmissionController;
@@ -28,12 +29,11 @@ public final class GitProtocol {
     }
 
     public GitSession openSession(ActiveRequest request, GitCall call, GitStreams streams) {
+        String name = call.repositoryName().value();
+        request.getUsage().setRepository(name);
+        Grant grant = call.authorize();
         return new GitSession(
-                this,
-                request,
-                call,
-                streams,
-                admission.createPermit(request, call.repositoryName().value()));
+                this, request, call, grant, streams, admission.createPermit(request, grant.subject(), name));
     }
 
     Heartbeats getHeartbeats() {

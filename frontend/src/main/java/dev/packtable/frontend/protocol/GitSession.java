@@ -10,6 +10,7 @@ import dev.packtable.frontend.request.Heartbeats;
 import dev.packtable.frontend.request.IoTask;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.store.Repository;
+import dev.packtable.store.RepositoryNotFoundException;
 import dev.packtable.store.RequestMemory;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -33,22 +34,31 @@ public final class GitSession implements AutoCloseable {
     /** The state whose refs a fetch last listed in this conversation, until it has received a pack. */
     private @Nullable Repository advertised;
 
-    GitSession(GitProtocol protocol, ActiveRequest request, GitCall call, GitStreams streams, AdmissionPermit permit) {
+    GitSession(
+            GitProtocol protocol,
+            ActiveRequest request,
+            GitCall call,
+            Grant grant,
+            GitStreams streams,
+            AdmissionPermit permit) {
         this.protocol = protocol;
         this.request = request;
         this.call = call;
         this.streams = streams;
         this.permit = permit;
         this.writer = new PacketWriter(streams.output());
-        this.grant = call.authorize();
+        this.grant = grant;
     }
 
     /** Writes the server's first message: its capabilities, and in protocol v0 its refs. Does not flush. */
     public void writeAdvertisement() throws IOException {
+        permit.admitNewCommand(call.service() == GitService.RECEIVE_PACK ? Workload.PUSH : Workload.SMALL);
         if (call.isVersion2()) {
             // Capabilities say nothing of the repository, so only the decision to ask for credentials needs a read.
             if (!grant.allows(Permission.READ, call.repositoryName())) {
                 openRepository(Workload.SMALL);
+            } else if (permit.mayHaveRepositoryLimit()) {
+                openIfFound();
             }
             UploadPackV2.writeCapabilities(writer);
         } else {
@@ -99,8 +109,16 @@ public final class GitSession implements AutoCloseable {
         Repository repository = call.service() == GitService.RECEIVE_PACK
                 ? protocol.getAccess().openAuthorized(grant, call.repositoryName(), Permission.WRITE)
                 : protocol.getAccess().openReadable(grant, call.repositoryName());
-        permit.recordPool(repository.getVersion().poolId());
         return repository;
+    }
+
+    /** Applies the repository's rate limit. The command that follows reports a missing repository. */
+    private void openIfFound() {
+        try {
+            openRepository(Workload.SMALL);
+        } catch (RepositoryNotFoundException _) {
+            // A rate limit of another repository must not change this answer.
+        }
     }
 
     /** Like {@link #openRepository}, but returns the advertised state if a force push has since dropped one of {@code wants}. */

@@ -1,5 +1,7 @@
 package dev.packtable.frontend.request;
 
+import dev.packtable.store.Repository;
+import dev.packtable.store.RequestContext;
 import dev.packtable.store.RequestCpu;
 import dev.packtable.table.DataLossException;
 import java.io.IOException;
@@ -7,12 +9,17 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
 
 /** One request in progress. Its own thread changes it; any thread may ask how long it has waited for its client. */
 public final class ActiveRequest {
     private static final Logger LOG = LoggerFactory.getLogger(ActiveRequest.class);
+    private static final ScopedValue<ActiveRequest> CURRENT = ScopedValue.newInstance();
+    private static final String REQUEST_ID_KEY = "request_id";
     private static final long NOT_STALLED = Long.MIN_VALUE;
 
     /** A read from or write to the client. */
@@ -23,6 +30,14 @@ public final class ActiveRequest {
 
     private final String id;
     private final ClientConnection connection;
+    private final long arrivalNanos = System.nanoTime();
+    private final RequestUsage usage = new RequestUsage();
+    private final RequestExecutor executor;
+    private volatile @Nullable RequestContext context;
+    private Consumer<Repository> repositoryListener = _ -> {};
+    private long startDelayNanos;
+    private int sampledRoundTrip = -1;
+    private int stalledSampleCount;
     private String kind = "other";
     private int status = 200;
     private String detail = "";
@@ -33,6 +48,67 @@ public final class ActiveRequest {
     public ActiveRequest(String id, ClientConnection connection) {
         this.id = id;
         this.connection = connection;
+        executor = new RequestExecutor(this, usage);
+    }
+
+    /**
+     * Tells the calling thread's request, if it has one, that it has read {@code repository} and may access it. That can
+     * wait for a slot, and throws if the request is refused.
+     */
+    public static void recordRepository(Repository repository) {
+        if (CURRENT.isBound()) {
+            CURRENT.get().repositoryListener.accept(repository);
+        }
+    }
+
+    public void setRepositoryListener(Consumer<Repository> listener) {
+        repositoryListener = listener;
+    }
+
+    /** Runs {@code handler} on the request's main thread. The transport has already delayed it by {@code priorDelayNanos}. */
+    public void startThread(long priorDelayNanos, Runnable handler) {
+        long submitNanos = System.nanoTime();
+        executor.startVirtualThread(() -> {
+            startDelayNanos = priorDelayNanos + System.nanoTime() - submitNanos;
+            handler.run();
+        });
+    }
+
+    /** Returns for how long the request was queued before its handler started. */
+    public long getStartDelayNanos() {
+        return startDelayNanos;
+    }
+
+    public RequestUsage getUsage() {
+        return usage;
+    }
+
+    /** Returns for how many calls of this method the request has been waiting for the same storage round trip. Only one thread may call it. */
+    public int sampleStorageStall() {
+        RequestContext current = context;
+        int roundTrip = current != null && current.isWaitingForStorage() ? current.getStorageRoundTripCount() : -1;
+        stalledSampleCount = roundTrip >= 0 && roundTrip == sampledRoundTrip ? stalledSampleCount + 1 : 0;
+        sampledRoundTrip = roundTrip;
+        return stalledSampleCount;
+    }
+
+    void setContext(RequestContext context) {
+        this.context = context;
+    }
+
+    RequestExecutor getExecutor() {
+        return executor;
+    }
+
+    long getArrivalNanos() {
+        return arrivalNanos;
+    }
+
+    /** Runs {@code task} with this as the calling thread's request, whose ID the log lines then have. */
+    void runAsCurrent(Runnable task) {
+        try (var _ = MDC.putCloseable(REQUEST_ID_KEY, id)) {
+            ScopedValue.where(CURRENT, this).run(task);
+        }
     }
 
     public static String generateId() {

@@ -2,9 +2,9 @@ package dev.packtable.frontend.request;
 
 import dev.packtable.store.RequestCpu;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  * Limits the threads that compute for large responses and for browsing, so that they wait here and not in the kernel's run
  * queue, where polls and pushes would wait behind them. Thread-safe. See journal/admission-control.md.
  *
- * <p>Threads take turns in time slices. The limit follows their run-queue delay, by additive increase and multiplicative
+ * <p>Threads take turns in time slices, and those with a small share of the recent CPU time go first. The limit follows their run-queue delay, by additive increase and multiplicative
  * decrease, so it also adapts to a CPU quota and to other processes on the same cores.
  */
 public final class CpuLimiter {
@@ -29,6 +29,15 @@ public final class CpuLimiter {
     /** The accepted run-queue delay per unit of run time. A lower value leaves cores idle. */
     private static final double TARGET_DELAY_RATIO = 0.5;
 
+    /** A waiter whose subject and pool have used all CPU time gives way to others for at most this long. */
+    private static final long MAX_SHARE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** A waiter gets a permit beyond the limit if a holder's share of the CPU time exceeds its own by this much. */
+    private static final double MIN_SHARE_GAP = 0.3;
+
+    /** The kernel lets a thread finish a slice of milliseconds before one that wakes, and a poll wakes ten threads. */
+    private static final long YIELD_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
     private static final double DECREASE_FACTOR = 0.8;
     private static final double INCREASE_STEP = 0.5;
 
@@ -36,7 +45,7 @@ public final class CpuLimiter {
     private final LongSupplier nanoClock;
     private final Supplier<SchedulerTimes> timesReader;
     private final SequencedSet<Permit> holders = new LinkedHashSet<>();
-    private final Deque<Permit> waiters = new ArrayDeque<>();
+    private final Queue<Permit> waiters = new PriorityQueue<>((a, b) -> Long.signum(a.deadlineNanos - b.deadlineNanos));
     private double limit;
     private long intervalStartNanos;
     private long intervalRunNanos;
@@ -55,8 +64,8 @@ public final class CpuLimiter {
     }
 
     /** Runs {@code task} of the caller's request on a platform thread, with a permit. */
-    public void runTask(IoTask task) throws IOException {
-        RequestCpu.callWithCpuPermit(createPermit(), () -> {
+    public void runTask(RequestUsage usage, IoTask task) throws IOException {
+        RequestCpu.callWithCpuPermit(createPermit(usage), () -> {
             task.run();
             return true;
         });
@@ -70,22 +79,17 @@ public final class CpuLimiter {
         return waiters.size();
     }
 
-    /** Returns whether most of the threads that could compute are waiting for a permit. */
-    public synchronized boolean isSaturated() {
-        return waiters.size() > 4 * limit;
-    }
-
-    RequestCpu.CpuPermit createPermit() {
-        return new Permit();
+    RequestCpu.CpuPermit createPermit(RequestUsage usage) {
+        return new Permit(usage);
     }
 
     private synchronized void enqueue(Permit permit, boolean isFirst) {
         holders.remove(permit);
-        if (isFirst) {
-            waiters.addFirst(permit);
-        } else {
-            waiters.addLast(permit);
-        }
+        permit.share = permit.usage.getCpuShare();
+        permit.deadlineNanos = nanoClock.getAsLong()
+                + (long) (permit.share * MAX_SHARE_DELAY_NANOS)
+                - (isFirst ? MAX_SHARE_DELAY_NANOS / 2 : 0);
+        waiters.add(permit);
         grantPermits();
     }
 
@@ -101,13 +105,20 @@ public final class CpuLimiter {
         while (!holders.isEmpty() && nowNanos - holders.getFirst().grantNanos >= MAX_HOLD_NANOS) {
             holders.removeFirst();
         }
-        while (!waiters.isEmpty() && holders.size() < Math.max(getLimit(), computeLoadShare())) {
+        while (!waiters.isEmpty() && canGrant(waiters.element())) {
             Permit permit = waiters.remove();
             holders.add(permit);
             permit.grantNanos = nowNanos;
             permit.isGranted = true;
             LockSupport.unpark(permit.thread);
         }
+    }
+
+    private synchronized boolean canGrant(Permit permit) {
+        int maxCount = Math.max(getLimit(), computeLoadShare());
+        return holders.size() < maxCount
+                || (holders.size() < 2 * maxCount
+                        && holders.stream().anyMatch(holder -> holder.share - permit.share > MIN_SHARE_GAP));
     }
 
     /** Processes that share cores all fall to the lowest limit, which would starve the one that has the most responses. */
@@ -134,6 +145,7 @@ public final class CpuLimiter {
     }
 
     private final class Permit implements RequestCpu.CpuPermit {
+        private final RequestUsage usage;
         private volatile Thread thread = Thread.currentThread();
         private volatile boolean isGranted;
         private volatile long grantNanos;
@@ -141,6 +153,13 @@ public final class CpuLimiter {
         private boolean hasSample;
         private SchedulerTimes sampledTimes = SchedulerTimes.ZERO;
         private long sampleNanos;
+        private long yieldNanos;
+        private long deadlineNanos;
+        private double share;
+
+        Permit(RequestUsage usage) {
+            this.usage = usage;
+        }
 
         @Override
         public void acquire() {
@@ -160,9 +179,15 @@ public final class CpuLimiter {
 
         @Override
         public void renewIfExpired() {
-            if (isGranted && usedSliceNanos + nanoClock.getAsLong() - grantNanos >= SLICE_NANOS) {
+            long nowNanos = nanoClock.getAsLong();
+            if (isGranted && usedSliceNanos + nowNanos - grantNanos >= SLICE_NANOS) {
                 usedSliceNanos = SLICE_NANOS;
                 acquire();
+            } else if (nowNanos - yieldNanos >= YIELD_INTERVAL_NANOS) {
+                yieldNanos = nowNanos;
+                if (usage.isSubjectDominant()) {
+                    Thread.yield();
+                }
             }
         }
 

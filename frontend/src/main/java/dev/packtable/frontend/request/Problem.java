@@ -25,6 +25,7 @@ public record Problem(int status, String detail) {
     public static final int CONFLICT = 409;
     public static final int CONTENT_TOO_LARGE = 413;
     public static final int UNSUPPORTED_MEDIA_TYPE = 415;
+    public static final int TOO_MANY_REQUESTS = 429;
     /** Appears only in metrics and logs, as in nginx. */
     public static final int CLIENT_DISCONNECTED = 499;
 
@@ -33,6 +34,11 @@ public record Problem(int status, String detail) {
     public static final int UNAVAILABLE = 503;
     /** The change may or may not take effect. */
     public static final int UNKNOWN_OUTCOME = 504;
+
+    /** Returns whether {@code status} tells the client to repeat the request later. */
+    public static boolean isRetryable(int status) {
+        return status == TOO_MANY_REQUESTS || status == UNAVAILABLE;
+    }
 
     /** A request that has changed something is never reported as refused. */
     static Problem fromFailure(Throwable failure, String requestId) {

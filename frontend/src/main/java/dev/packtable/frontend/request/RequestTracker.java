@@ -6,23 +6,18 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.MDC;
 import org.slf4j.event.Level;
 
 /** Counts, times and logs the requests of all transports. Thread-safe. */
 public final class RequestTracker {
     public static final String TIMER_NAME = "packtable.requests";
-
-    private static final String REQUEST_ID_KEY = "request_id";
 
     private static final Logger LOG = LoggerFactory.getLogger(RequestTracker.class);
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cntrl}");
@@ -33,53 +28,74 @@ public final class RequestTracker {
 
     private record TimerKey(String kind, int status) {}
 
-    /** The admission slots of their requests bound the number of these threads. */
-    private static final Executor PLATFORM_THREADS = Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("request-worker-", 0).factory());
-
     private final MemoryPool memory;
     private final long maxRequestBytes;
     private final MeterRegistry registry;
+    private final RequestUsage.Listener usageListener;
+    private final boolean hasAccessLog;
     private final Map<TimerKey, Timer> timers = new ConcurrentHashMap<>();
-    private final AtomicInteger activeCount = new AtomicInteger();
+    private final Set<ActiveRequest> activeRequests = ConcurrentHashMap.newKeySet();
 
-    public RequestTracker(MeterRegistry registry, MemoryPool memory, long maxRequestBytes) {
+    public RequestTracker(
+            MeterRegistry registry,
+            MemoryPool memory,
+            long maxRequestBytes,
+            RequestUsage.Listener usageListener,
+            boolean hasAccessLog) {
         this.memory = memory;
         this.maxRequestBytes = maxRequestBytes;
         this.registry = registry;
-        registry.gauge("packtable.requests.active", activeCount);
+        this.usageListener = usageListener;
+        this.hasAccessLog = hasAccessLog;
+        registry.gauge("packtable.requests.active", activeRequests, Set::size);
     }
 
-    /** Runs {@code handler} in a {@link RequestContext}. {@code target} names the request in logs. */
+    /** Runs {@code handler} in a {@link RequestContext}, on the request's main thread. {@code target} names the request in logs. */
     public void trackRequest(ActiveRequest request, String target, Runnable handler) {
-        long startNanos = System.nanoTime();
-        activeCount.incrementAndGet();
-        try (var _ = MDC.putCloseable(REQUEST_ID_KEY, request.getId())) {
-            new RequestContext(
-                            memory,
-                            maxRequestBytes,
-                            task -> startPlatformThread(request, task),
-                            () -> !request.getConnection().isOpen())
-                    .runRequest(handler);
-            long elapsedNanos = System.nanoTime() - startNanos;
-            timers.computeIfAbsent(new TimerKey(request.getKind(), request.getStatus()), this::registerTimer)
-                    .record(elapsedNanos, TimeUnit.NANOSECONDS);
-            logRequest(request, target, elapsedNanos);
+        RequestContext context = new RequestContext(
+                memory,
+                maxRequestBytes,
+                request.getExecutor(),
+                () -> !request.getConnection().isOpen());
+        request.setContext(context);
+        activeRequests.add(request);
+        try {
+            request.runAsCurrent(() -> {
+                context.runRequest(handler);
+                recordEnd(request, target, context.getStorageRoundTripCount());
+            });
         } finally {
-            activeCount.decrementAndGet();
+            activeRequests.remove(request);
+            request.getUsage().clearAccount();
         }
     }
 
     public int getActiveCount() {
-        return activeCount.get();
+        return activeRequests.size();
     }
 
-    private static void startPlatformThread(ActiveRequest request, Runnable task) {
-        PLATFORM_THREADS.execute(() -> {
-            try (var _ = MDC.putCloseable(REQUEST_ID_KEY, request.getId())) {
-                task.run();
-            }
-        });
+    /** Charges the CPU time so far of long computations to their subjects and pools. */
+    public void chargeLongTasks() {
+        RequestExecutor.chargePlatformTasks();
+    }
+
+    /** Passes the usage so far of the requests in progress to the listener. */
+    public void reportActiveUsage() {
+        activeRequests.forEach(request -> request.getUsage().reportIncrement(usageListener, 0, 0));
+    }
+
+    private void recordEnd(ActiveRequest request, String target, int roundTripCount) {
+        long elapsedNanos = System.nanoTime() - request.getArrivalNanos();
+        int status = request.getStatus();
+        timers.computeIfAbsent(new TimerKey(request.getKind(), status), this::registerTimer)
+                .record(elapsedNanos, TimeUnit.NANOSECONDS);
+        request.getExecutor().chargeMainThread();
+        request.getUsage().reportIncrement(usageListener, 1, Problem.isRetryable(status) ? 1 : 0);
+        if (hasAccessLog && !request.getUsage().isExempt()) {
+            AccessLog.writeLine(request, elapsedNanos, roundTripCount);
+        } else {
+            logRequest(request, target, elapsedNanos);
+        }
     }
 
     private Timer registerTimer(TimerKey key) {

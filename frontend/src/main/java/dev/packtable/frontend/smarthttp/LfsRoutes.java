@@ -64,8 +64,13 @@ public record LfsRoutes(Authenticator authenticator, AdmissionController admissi
                         .startsWith(LfsServer.MEDIA_TYPE)) {
             throw new ProblemException(Problem.UNSUPPORTED_MEDIA_TYPE, "Content-Type must be " + LfsServer.MEDIA_TYPE);
         }
-        try (AdmissionPermit permit = admission.createPermit(exchange.getRequest(), name.value());
+        exchange.getRequest().getUsage().setRepository(name.value());
+        String subject = authenticator
+                .authenticate(exchange.getHeader(HttpHeaderNames.AUTHORIZATION))
+                .subject();
+        try (AdmissionPermit permit = admission.createPermit(exchange.getRequest(), subject, name.value());
                 MemoryPool.Reservation memory = admission.createQueryReservation()) {
+            permit.admitNewCommand(Workload.SMALL);
             permit.acquireSlot(Workload.SMALL);
             ByteArrayOutputStream body = new ByteArrayOutputStream();
             boolean isRead = !isPost;

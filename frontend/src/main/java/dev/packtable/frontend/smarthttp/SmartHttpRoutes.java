@@ -103,12 +103,12 @@ public final class SmartHttpRoutes {
         }
     }
 
-    /** git prints the text of an in-band error, but only the code of an HTTP one. It acts on 401, and proxies on 503. */
+    /** git prints the text of an in-band error, but only the code of an HTTP one. It acts on 401, and proxies on 429 and 503. */
     private static void reportFailure(Exchange exchange, GitSession session, RuntimeException failure)
             throws IOException {
         Problem problem = exchange.getRequest().recordFailure(failure);
         if (!exchange.isCommitted()
-                && (problem.status() == Problem.UNAUTHORIZED || problem.status() == Problem.UNAVAILABLE)) {
+                && (problem.status() == Problem.UNAUTHORIZED || Problem.isRetryable(problem.status()))) {
             throw failure;
         }
         session.writeError(problem);
@@ -118,6 +118,7 @@ public final class SmartHttpRoutes {
         Supplier<Grant> grantReader = () -> authenticator.authenticateRequest(exchange);
         RepositoryName name = new RepositoryName(
                 NAME_SUFFIX.matcher(exchange.getPathParameter("repository")).replaceFirst(""));
+        exchange.getRequest().getUsage().setRepository(name.value());
         return new GitCall(service, name, grantReader, exchange.getHeader("git-protocol"), true);
     }
 

@@ -64,8 +64,8 @@ final class SshChannel implements Command, AsyncCommandStreamsAware, ClientConne
 
     @Override
     public void start(ChannelSession session, Environment environment) {
-        Thread.startVirtualThread(
-                () -> command.run(this, request, environment.getEnv().get("GIT_PROTOCOL")));
+        request.startThread(
+                0, () -> command.run(this, request, environment.getEnv().get("GIT_PROTOCOL")));
     }
 
     GitStreams createStreams() {
@@ -80,6 +80,7 @@ final class SshChannel implements Command, AsyncCommandStreamsAware, ClientConne
             protected void send(ByteBuf content) throws IOException {
                 byte[] bytes = ByteBufUtil.getBytes(content);
                 content.release();
+                request.getUsage().addSentBytes(bytes.length);
                 writeBytes(requireNonNull(output), bytes);
             }
         };

@@ -6,22 +6,34 @@ import static org.awaitility.Awaitility.await;
 import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.ClientConnection;
 import dev.packtable.frontend.request.RequestTracker;
+import dev.packtable.frontend.usage.ClusterRateLimits;
 import dev.packtable.store.MemoryLayout;
 import dev.packtable.store.MemoryPool;
 import dev.packtable.store.RequestMemory;
+import dev.packtable.table.UnavailableException;
+import dev.packtable.table.memory.InMemoryMetadataTable;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class AdmissionControllerTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
     private final MemoryPool memory = new MemoryPool(MemoryLayout.forHeap(96 << 20), _ -> {});
     private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
-    private final RequestTracker tracker = new RequestTracker(registry, memory, 16 << 20);
-    private final AdmissionController admission =
-            new AdmissionController(new AdmissionLimits(1, 1, 1, 100, 100, 16 << 20), memory, registry);
+    private final RequestTracker tracker = new RequestTracker(registry, memory, 16 << 20, (_, _, _) -> {}, false);
+    private final AdmissionController admission = new AdmissionController(
+            new AdmissionLimits(1, 1, 1, 100, 100, 16 << 20),
+            memory,
+            new ClusterRateLimits(new InMemoryMetadataTable(), "test", System::nanoTime, new Random(0)),
+            registry);
     private final CompletableFuture<Boolean> testEnd = new CompletableFuture<>();
 
     /** Queries may hold 16 MiB. */
@@ -35,24 +47,56 @@ final class AdmissionControllerTest {
             startStalledDownload(0);
             await().until(() -> queue.getQueuedCount() == 1);
 
-            admission.reclaimSlots();
+            admission.runControlLoop(0);
             assertThat(queue.getQueuedCount()).isEqualTo(expectedQueuedCount);
         } finally {
             testEnd.complete(true);
         }
     }
 
+    @Test
+    void refusesLateCommandsOnlyWhileOverloaded() {
+        long lateNanos = TimeUnit.SECONDS.toNanos(1);
+        assertThat(admitCommand(lateNanos)).succeedsWithin(TIMEOUT);
+        assertThat(admission.getShedder().admitConnection(lateNanos)).isTrue();
+
+        for (int i = 1; i <= OverloadDetector.WINDOW_INTERVAL_COUNT; i++) {
+            admission.getShedder().admitConnection(lateNanos);
+            admission.runControlLoop(100 * i);
+        }
+
+        assertThat(admitCommand(lateNanos))
+                .failsWithin(TIMEOUT)
+                .withThrowableThat()
+                .withCauseInstanceOf(UnavailableException.class)
+                .withMessageContaining("overloaded");
+        assertThat(admitCommand(-TIMEOUT.toNanos()))
+                .as("a command that was not queued")
+                .succeedsWithin(TIMEOUT);
+        assertThat(admission.getShedder().admitConnection(lateNanos)).isFalse();
+        assertThat(admission.getShedder().admitConnection(0)).isTrue();
+    }
+
+    private CompletableFuture<Void> admitCommand(long priorDelayNanos) {
+        ActiveRequest request = new ActiveRequest("test", new TestConnection());
+        return CompletableFuture.runAsync(
+                () -> admission.createPermit(request, "alice", "acme/app").admitNewCommand(Workload.SMALL),
+                task -> request.startThread(priorDelayNanos, task));
+    }
+
     private ActiveRequest startStalledDownload(long queryBytes) {
         ActiveRequest request = new ActiveRequest("test", new TestConnection());
-        Thread.startVirtualThread(() -> tracker.trackRequest(request, "archive", () -> {
-            try (AdmissionPermit permit = admission.createPermit(request, "acme/app")) {
-                permit.acquireSlot(Workload.DOWNLOAD);
-                RequestMemory.reserveMemory(queryBytes);
-                request.waitForClient(testEnd::join);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }));
+        request.startThread(
+                0,
+                () -> tracker.trackRequest(request, "archive", () -> {
+                    try (AdmissionPermit permit = admission.createPermit(request, "alice", "acme/app")) {
+                        permit.acquireSlot(Workload.DOWNLOAD);
+                        RequestMemory.reserveMemory(queryBytes);
+                        request.waitForClient(testEnd::join);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                }));
         return request;
     }
 

@@ -20,12 +20,12 @@ final class FairQueueTest {
     void oneRepositoryFillsNeitherSlotsNorQueue() throws InterruptedException {
         FairQueue<String> queue = new FairQueue<>(8, 20, nanoClock::get);
         for (int i = 0; i < 100; i++) {
-            queue.claimSlot(new FairQueue.Key(1, "busy"), "busy");
+            queue.claimSlot(new ShareKey("alice", 1, "busy"), "busy");
         }
 
         assertThat(queue.getRunningCount()).isEqualTo(6);
         assertThat(queue.getQueuedCount()).isEqualTo(10);
-        assertThat(queue.claimSlot(new FairQueue.Key(1, "fork"), "fork").awaitGrant(Duration.ZERO))
+        assertThat(queue.claimSlot(new ShareKey("alice", 1, "fork"), "fork").awaitGrant(Duration.ZERO))
                 .isTrue();
     }
 
@@ -33,13 +33,75 @@ final class FairQueueTest {
     void onePoolFillsNeitherSlotsNorQueue() throws InterruptedException {
         FairQueue<String> queue = new FairQueue<>(8, 20, nanoClock::get);
         for (int i = 0; i < 100; i++) {
-            queue.claimSlot(new FairQueue.Key(1, "fork" + i), "busy");
+            queue.claimSlot(new ShareKey("alice", 1, "fork" + i), "busy");
         }
 
         assertThat(queue.getRunningCount()).isEqualTo(7);
         assertThat(queue.getQueuedCount()).isEqualTo(15);
-        assertThat(queue.claimSlot(new FairQueue.Key(2, "other"), "other").awaitGrant(Duration.ZERO))
+        assertThat(queue.claimSlot(new ShareKey("alice", 2, "other"), "other").awaitGrant(Duration.ZERO))
                 .isTrue();
+    }
+
+    @Test
+    void oneSubjectLeavesSlotsAndQueueToOthersInEveryPool() {
+        FairQueue<String> queue = new FairQueue<>(32, 80, nanoClock::get);
+        for (int i = 0; i < 1_000; i++) {
+            queue.claimSlot(new ShareKey("heavy", i, "repository" + i), "heavy");
+        }
+
+        assertThat(queue.getRunningCount()).isEqualTo(29);
+        assertThat(queue.getQueuedCount()).isEqualTo(70);
+        for (int i = 0; i < 2; i++) {
+            assertThat(queue.tryClaimSlot(new ShareKey("light", 0, "repository0"), "light"))
+                    .isNotNull();
+        }
+    }
+
+    @Test
+    void subjectWithManyPoolsGetsOneTurnPerRound() {
+        FairQueue<String> queue = new FairQueue<>(1, 100, nanoClock::get);
+        for (String owner : "H1 H2 H3 H4 H5 L6 L7".split(" ", -1)) {
+            queue.claimSlot(new ShareKey(owner.substring(0, 1), owner.charAt(1), "repository"), owner);
+        }
+
+        assertThat(drainInOrder(queue)).isEqualTo("H1 H2 L6 H3 L7 H4 H5");
+    }
+
+    @Test
+    void forksGiveUpTheSlotsBeyondTheShareOfTheirPool() {
+        FairQueue<String> queue = new FairQueue<>(16, 100, nanoClock::get);
+        List<FairQueue.Claim<String>> claims = new ArrayList<>();
+        for (int i = 0; i < 15; i++) {
+            claims.add(queue.tryClaimSlot(new ShareKey("alice", 100 + i, "fork" + i), "fork" + i));
+        }
+        assertThat(queue.tryClaimSlot(new ShareKey("alice", 2, "other"), "other"))
+                .isNull();
+
+        claims.forEach(claim -> queue.tryChangeKey(claim, new ShareKey("alice", 1, claim.getOwner())));
+
+        assertThat(queue.getRunningCount()).isEqualTo(13);
+        assertThat(queue.tryClaimSlot(new ShareKey("alice", 2, "other"), "other"))
+                .isNotNull();
+    }
+
+    @Test
+    void suspendedClaimsFreeTheirSlotsButStillLimitTheirPool() {
+        FairQueue<String> queue = new FairQueue<>(8, 1_000, nanoClock::get);
+        for (int i = 0; i < 200; i++) {
+            queue.claimSlot(new ShareKey("alice", 1, "fork" + i), "stalled");
+        }
+
+        while (queue.getRunningCount() > 0) {
+            queue.listRunning().forEach(queue::suspend);
+        }
+
+        assertThat(queue.getSuspendedCount()).isEqualTo(32);
+        assertThat(queue.tryClaimSlot(new ShareKey("alice", 2, "other"), "other"))
+                .isNotNull();
+        queue.listSuspended().forEach(queue::resume);
+        assertThat(queue.tryClaimSlot(new ShareKey("bob", 3, "third"), "third")).isNull();
+        drainInOrder(queue);
+        assertThat(queue.getQueuedCount()).isZero();
     }
 
     /** An owner's name consists of its pool, its repository and a sequence number. */
@@ -51,26 +113,20 @@ final class FairQueueTest {
     void servesPoolsAndRepositoriesRoundRobin(String arrivalOrder, String expectedOrder) {
         FairQueue<String> queue = new FairQueue<>(1, 100, nanoClock::get);
         for (String owner : arrivalOrder.split(" ", -1)) {
-            queue.claimSlot(new FairQueue.Key(owner.charAt(0), owner.substring(1, 2)), owner);
+            queue.claimSlot(new ShareKey("alice", owner.charAt(0), owner.substring(1, 2)), owner);
         }
 
-        List<String> order = new ArrayList<>();
-        while (queue.getRunningCount() > 0) {
-            order.add(queue.listRunning().getFirst().getOwner());
-            queue.release(queue.listRunning().getFirst());
-        }
-
-        assertThat(String.join(" ", order)).isEqualTo(expectedOrder);
+        assertThat(drainInOrder(queue)).isEqualTo(expectedOrder);
     }
 
     @Test
     void shedsOnlyOldClaimsOfPoolWithStandingQueue() {
         FairQueue<String> queue = new FairQueue<>(1, 100, nanoClock::get);
-        FairQueue.Key busy = new FairQueue.Key(1, "busy");
+        ShareKey busy = new ShareKey("alice", 1, "busy");
         queue.claimSlot(busy, "running");
         queue.claimSlot(busy, "old");
         nanoClock.set(40);
-        queue.claimSlot(new FairQueue.Key(2, "other"), "other pool");
+        queue.claimSlot(new ShareKey("alice", 2, "other"), "other pool");
         queue.shedStandingQueues(Duration.ofNanos(50), Duration.ofNanos(5));
         assertThat(queue.getQueuedCount()).isEqualTo(2);
 
@@ -88,7 +144,14 @@ final class FairQueueTest {
         List<FairQueue.Claim<Integer>> claims = new ArrayList<>();
         for (int step = 0; step < 300; step++) {
             if (claims.isEmpty() || random.nextInt(5) < 3) {
-                claims.add(queue.claimSlot(new FairQueue.Key(random.nextInt(2), "key" + random.nextInt(5)), step));
+                claims.add(queue.claimSlot(
+                        new ShareKey("subject" + random.nextInt(3), random.nextInt(2), "key" + random.nextInt(5)),
+                        step));
+            } else if (random.nextInt(4) == 0) {
+                FairQueue.Claim<Integer> claim = claims.get(random.nextInt(claims.size()));
+                if (queue.listRunning().contains(claim)) {
+                    queue.tryChangeKey(claim, new ShareKey(claim.getKey().subject(), random.nextInt(2), "key0"));
+                }
             } else {
                 queue.release(claims.remove(random.nextInt(claims.size())));
             }
@@ -101,5 +164,14 @@ final class FairQueueTest {
         claims.forEach(queue::release);
 
         assertThat(queue.getRunningCount() + queue.getQueuedCount()).isZero();
+    }
+
+    private static String drainInOrder(FairQueue<String> queue) {
+        List<String> order = new ArrayList<>();
+        while (queue.getRunningCount() > 0) {
+            order.add(queue.listRunning().getFirst().getOwner());
+            queue.release(queue.listRunning().getFirst());
+        }
+        return String.join(" ", order);
     }
 }

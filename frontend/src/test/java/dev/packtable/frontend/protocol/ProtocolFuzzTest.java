@@ -13,6 +13,7 @@ import dev.packtable.frontend.request.ActiveRequest;
 import dev.packtable.frontend.request.ClientConnection;
 import dev.packtable.frontend.request.Heartbeats;
 import dev.packtable.frontend.request.Problem;
+import dev.packtable.frontend.usage.UsageService;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositorySettings;
@@ -125,7 +126,11 @@ public final class ProtocolFuzzTest {
         return new GitProtocol(
                 new RepositoryAccess(store),
                 new PushAuthorizer(null, null),
-                new AdmissionController(AdmissionLimits.createFor(1 << 30, 1), store.getMemory(), registry),
+                new AdmissionController(
+                        AdmissionLimits.createFor(1 << 30, 1),
+                        store.getMemory(),
+                        new UsageService(new InMemoryMetadataTable()).getRateLimits(),
+                        registry),
                 new Heartbeats(),
                 1 << 20);
     }

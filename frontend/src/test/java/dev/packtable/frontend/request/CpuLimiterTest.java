@@ -18,12 +18,13 @@ import org.junit.jupiter.api.Timeout;
 final class CpuLimiterTest {
     private final AtomicLong nowNanos = new AtomicLong();
     private final AtomicLong delayNanos = new AtomicLong();
+    private final RequestUsage usage = new RequestUsage();
     private CpuLimiter limiter = createLimiter(4);
 
     @Test
     void limitFollowsRunQueueDelay() {
         limiter = createLimiter(16);
-        RequestCpu.CpuPermit permit = limiter.createPermit();
+        RequestCpu.CpuPermit permit = limiter.createPermit(usage);
         permit.acquire();
 
         runIntervals(permit, CpuLimiter.ADJUSTMENT_INTERVAL_NANOS);
@@ -36,14 +37,14 @@ final class CpuLimiterTest {
     @Test
     void halfOfManyThreadsRunAtTheLowestLimit() throws InterruptedException {
         limiter = createLimiter(16);
-        RequestCpu.CpuPermit first = limiter.createPermit();
+        RequestCpu.CpuPermit first = limiter.createPermit(usage);
         first.acquire();
         runIntervals(first, CpuLimiter.ADJUSTMENT_INTERVAL_NANOS);
-        limiter.createPermit().acquire();
+        limiter.createPermit(usage).acquire();
         List<Thread> threads = new ArrayList<>();
 
         for (int i = 0; i < 4; i++) {
-            threads.add(Thread.ofPlatform().daemon().start(limiter.createPermit()::acquire));
+            threads.add(Thread.ofPlatform().daemon().start(limiter.createPermit(usage)::acquire));
         }
 
         while (threads.stream().filter(Thread::isAlive).count() != 3 || limiter.getWaitingCount() != 3) {
@@ -55,8 +56,8 @@ final class CpuLimiterTest {
 
     @Test
     void holderThatStopsRenewingLosesItsPermit() throws InterruptedException {
-        limiter.createPermit().acquire();
-        limiter.createPermit().acquire();
+        limiter.createPermit(usage).acquire();
+        limiter.createPermit(usage).acquire();
         Thread waiter = startWaiter();
 
         nowNanos.addAndGet(CpuLimiter.MAX_HOLD_NANOS);
@@ -67,7 +68,7 @@ final class CpuLimiterTest {
 
     @Test
     void releasesPermitWhileWaitingForClientAndOnFailure() throws InterruptedException {
-        limiter.createPermit().acquire();
+        limiter.createPermit(usage).acquire();
         IoTask task = () -> {
             Thread waiter = startWaiter();
             new ActiveRequest("id", null).waitForClient(() -> {
@@ -77,10 +78,28 @@ final class CpuLimiterTest {
         };
 
         new RequestContext(new MemoryPool(MemoryLayout.forHeap(0), _ -> {}), 0, Runnable::run, () -> false)
-                .runRequest(
-                        () -> assertThatThrownBy(() -> limiter.runTask(task)).hasMessage("disconnected"));
+                .runRequest(() ->
+                        assertThatThrownBy(() -> limiter.runTask(usage, task)).hasMessage("disconnected"));
 
-        Thread.ofPlatform().daemon().start(limiter.createPermit()::acquire).join();
+        Thread.ofPlatform().daemon().start(limiter.createPermit(usage)::acquire).join();
+    }
+
+    @Test
+    void lightSubjectDoesNotWaitForTheSliceOfAHeavyOne() throws InterruptedException {
+        CpuShares shares = new CpuShares();
+        usage.setAccount(shares.getAccount("heavy", 1));
+        usage.addCpuNanos(1_000_000_000);
+        shares.decayCounters();
+        limiter.createPermit(usage).acquire();
+        limiter.createPermit(usage).acquire();
+        Thread heavyWaiter = startWaiter();
+        RequestUsage light = new RequestUsage();
+        light.setAccount(shares.getAccount("light", 1));
+
+        limiter.createPermit(light).acquire();
+
+        assertThat(limiter.getWaitingCount()).isOne();
+        heavyWaiter.interrupt();
     }
 
     private CpuLimiter createLimiter(int coreCount) {
@@ -89,7 +108,7 @@ final class CpuLimiterTest {
 
     /** Returns a thread that is waiting for a permit, and ends once it has had one. */
     private Thread startWaiter() {
-        RequestCpu.CpuPermit permit = limiter.createPermit();
+        RequestCpu.CpuPermit permit = limiter.createPermit(usage);
         Thread thread = Thread.ofPlatform().daemon().start(() -> {
             permit.acquire();
             permit.release();

@@ -1,0 +1,99 @@
+package dev.packtable.frontend.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.packtable.frontend.request.ActiveRequest;
+import dev.packtable.frontend.request.RequestScheduler;
+import dev.packtable.table.UnavailableException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Refuses work while the front end is overloaded. Thread-safe. See journal/load-shedding.md.
+ *
+ * <p>One git command is several requests, so a refusal wastes least at the first. Later requests, and connections before
+ * their TLS handshake, are refused only if that does not suffice.
+ */
+public final class LoadShedder {
+    /** The workloads whose requests are short, so that a long wait means overload. */
+    private static final List<Workload> SHORT_WORKLOADS = List.of(Workload.SMALL, Workload.PUSH);
+
+    /** A queue that lasts longer than a leader election and its backlog is overload, and waiting in it gains nothing. */
+    private static final Duration MAX_BURST = Duration.ofSeconds(10);
+
+    private static final Duration OVERLOAD_QUEUE_TIMEOUT = Duration.ofMillis(250);
+    private static final long MAX_ACCEPT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A command with no share of the CPU time is refused at this multiple of the target delay. */
+    private static final int MAX_DELAY_MULTIPLE = 5;
+
+    private final OverloadDetector detector = new OverloadDetector();
+    private final Map<Workload, FairQueue<AdmissionPermit>> queues;
+    private final Counter commandRefusals;
+    private final Counter connectionRefusals;
+
+    LoadShedder(Map<Workload, FairQueue<AdmissionPermit>> queues, MeterRegistry registry) {
+        this.queues = queues;
+        commandRefusals = registry.counter(AdmissionController.REFUSAL_METRIC, "resource", "overload");
+        connectionRefusals = registry.counter(AdmissionController.REFUSAL_METRIC, "resource", "connection");
+        registry.gauge("packtable.admission.overloaded", detector, current -> current.isOverloaded() ? 1 : 0);
+    }
+
+    public boolean isOverloaded() {
+        return detector.isOverloaded();
+    }
+
+    /** Returns whether to serve a new connection that has waited {@code delayNanos} for its event loop. */
+    public boolean admitConnection(long delayNanos) {
+        detector.recordDelay(delayNanos);
+        boolean isAdmitted = delayNanos < MAX_ACCEPT_DELAY_NANOS || !detector.isOverloaded();
+        if (!isAdmitted) {
+            connectionRefusals.increment();
+        }
+        return isAdmitted;
+    }
+
+    /** Throws if a command that starts with {@code request}, and needs a slot of {@code workload}, would wait too long. */
+    void checkNewCommand(ActiveRequest request, ShareKey key, Workload workload) {
+        long delayNanos = request.getStartDelayNanos();
+        detector.recordDelay(delayNanos);
+        if (!detector.isOverloaded()) {
+            return;
+        }
+        double share = request.getUsage().getCpuShare();
+        // The run queue delays a request in proportion to its share, since that sets its priority.
+        delayNanos += (long) (share * RequestScheduler.getQueueDelayNanos());
+        if (SHORT_WORKLOADS.contains(workload)) {
+            delayNanos += getQueue(workload).getQueueDelayNanos(key);
+        }
+        if (delayNanos > OverloadDetector.TARGET_DELAY_NANOS * (1 + (MAX_DELAY_MULTIPLE - 1) * (1 - share))) {
+            detector.recordDelay(delayNanos);
+            commandRefusals.increment();
+            throw new UnavailableException(
+                    "the server is overloaded (requests are queued for " + delayNanos / 1_000_000 + " ms)");
+        }
+    }
+
+    void recordSlotWait(Workload workload, long waitNanos) {
+        if (SHORT_WORKLOADS.contains(workload)) {
+            detector.recordDelay(waitNanos);
+        }
+    }
+
+    /** Updates the overload state, and shortens the queues of the requests that a client repeats. */
+    void shedQueuedRequests(int backlog) {
+        detector.recordDelay(RequestScheduler.getQueueDelayNanos());
+        detector.endInterval(backlog);
+        Duration maxBurst = detector.isOverloaded() ? Duration.ZERO : MAX_BURST;
+        SHORT_WORKLOADS.forEach(workload -> getQueue(workload).shedStandingQueues(maxBurst, OVERLOAD_QUEUE_TIMEOUT));
+        getQueue(Workload.BROWSE).shedStandingQueues(MAX_BURST, OVERLOAD_QUEUE_TIMEOUT);
+    }
+
+    private FairQueue<AdmissionPermit> getQueue(Workload workload) {
+        return requireNonNull(queues.get(workload));
+    }
+}

@@ -1,0 +1,79 @@
+package dev.packtable.frontend.request;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Each subject's and each pool's fraction of the CPU time that requests have used in about the last second. Thread-safe.
+ * It has a fixed number of counters, so two keys share one with a probability of 1 in 4,096.
+ */
+public final class CpuShares {
+    private static final int INDEX_BITS = 12;
+    private static final int COUNTER_COUNT = 1 << INDEX_BITS;
+    private static final double DECAY_FACTOR = 0.9;
+
+    /** Shares are of at least this total, so nobody has a large share of a front end that is nearly idle. */
+    private static final long MIN_TOTAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final AtomicLongArray subjectNanos = new AtomicLongArray(COUNTER_COUNT);
+    private final AtomicLongArray poolNanos = new AtomicLongArray(COUNTER_COUNT);
+    private volatile long totalNanos = MIN_TOTAL_NANOS;
+    private volatile int activeSubjectCount;
+
+    /** The counters of one subject and one pool. */
+    public final class Account {
+        private final int subjectIndex;
+        private final int poolIndex;
+
+        private Account(int subjectIndex, int poolIndex) {
+            this.subjectIndex = subjectIndex;
+            this.poolIndex = poolIndex;
+        }
+
+        void addCpuNanos(long nanos) {
+            subjectNanos.addAndGet(subjectIndex, nanos);
+            poolNanos.addAndGet(poolIndex, nanos);
+        }
+
+        /** Returns the mean of the subject's and the pool's share, from 0 to 1. */
+        double getShare() {
+            return Math.min(1, (subjectNanos.get(subjectIndex) + poolNanos.get(poolIndex)) / (2.0 * totalNanos));
+        }
+
+        /** Returns whether the subject has used most of the CPU time while another subject was active. */
+        boolean isSubjectDominant() {
+            return activeSubjectCount > 1 && subjectNanos.get(subjectIndex) > totalNanos / 2;
+        }
+    }
+
+    public Account getAccount(String subject, long poolId) {
+        return new Account(computeIndex(subject.hashCode()), computeIndex(poolId));
+    }
+
+    /** Call it ten times a second, from one thread. */
+    public void decayCounters() {
+        decay(poolNanos);
+        decay(subjectNanos);
+        long sumNanos = 0;
+        int activeCount = 0;
+        for (int i = 0; i < COUNTER_COUNT; i++) {
+            sumNanos += subjectNanos.get(i);
+            activeCount += subjectNanos.get(i) > 0 ? 1 : 0;
+        }
+        totalNanos = Math.max(MIN_TOTAL_NANOS, sumNanos);
+        activeSubjectCount = activeCount;
+    }
+
+    private static void decay(AtomicLongArray counters) {
+        for (int i = 0; i < COUNTER_COUNT; i++) {
+            if (counters.get(i) != 0) {
+                counters.updateAndGet(i, nanos -> (long) (nanos * DECAY_FACTOR));
+            }
+        }
+    }
+
+    /** Fibonacci hashing. */
+    private static int computeIndex(long key) {
+        return (int) (key * 0x9e3779b97f4a7c15L >>> (Long.SIZE - INDEX_BITS));
+    }
+}

@@ -1,0 +1,18 @@
+package dev.packtable.frontend.request;
+
+/**
+ * The totals of some requests.
+ *
+ * @param refusalCount how many of the {@code requestCount} requests ended with 429 or 503
+ */
+public record Usage(long requestCount, long refusalCount, long cpuNanos, long sentBytes) {
+    public static final Usage ZERO = new Usage(0, 0, 0, 0);
+
+    public Usage plus(Usage other) {
+        return new Usage(
+                requestCount + other.requestCount,
+                refusalCount + other.refusalCount,
+                cpuNanos + other.cpuNanos,
+                sentBytes + other.sentBytes);
+    }
+}
