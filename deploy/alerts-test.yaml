@@ -17,6 +17,12 @@ tests:
       - {expr: 'count(ALERTS{alertname="PacktableRequestsFailing",alertstate="firing"})', eval_time: 1h, exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'packtable_admission_overloaded', values: 0x2 1x200}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 2m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacktableFrontendOverloaded",alertstate="firing"})', eval_time: 1h, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'packtable_admission_queued', values: 0x2 5x200}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 2m, exp_samples: []}

@@ -20,6 +20,13 @@ groups:
           summary: "Over 1% of {{ $labels.kind }} requests fail or are refused."
           runbook: Requests are slow or get 503
 
+      - alert: PacktableFrontendOverloaded
+        expr: avg_over_time(packtable_admission_overloaded[5m]) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has been refusing requests for most of the last 5 minutes."
+          runbook: One user causes the load
+
       - alert: PacktableRequestsQueueing
         expr: min_over_time(packtable_admission_queued[5m]) > 0
         labels: {severity: warning}

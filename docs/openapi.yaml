@@ -5,6 +5,7 @@ info:
   description: >-
     The REST API and operator endpoints of a front end. docs/api.md has examples and limits, and docs/access.md describes
     the optional request headers Packtable-Repository-Id, Packtable-Transfer-Record and Packtable-Passive-Reader.
+    docs/usage.md describes Packtable-Ignore-Limits.
 security:
   - bearer: []
   - basic: []
