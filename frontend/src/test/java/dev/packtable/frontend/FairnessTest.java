@@ -1,5 +1,6 @@
 package dev.packtable.frontend;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -86,7 +87,7 @@ final class FairnessTest extends FrontendTestBase {
 
         stallEnd.complete(null);
         for (Socket socket : sockets) {
-            assertThat(new Scanner(socket.getInputStream(), "UTF-8").nextLine()).contains("200");
+            assertThat(new Scanner(socket.getInputStream(), UTF_8).nextLine()).contains("200");
         }
     }
 

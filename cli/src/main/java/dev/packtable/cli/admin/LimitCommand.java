@@ -1,6 +1,7 @@
 package dev.packtable.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.packtable.cli.client.ApiClient;
 import dev.packtable.cli.client.EndpointOptions;
 import dev.packtable.cli.client.UsageClient;
 import dev.packtable.cli.support.TextTable;
@@ -35,7 +36,7 @@ public final class LimitCommand {
         String resolveKey() throws IOException, InterruptedException {
             return scope == Scope.SUBJECT || Repository.isValidId(key)
                     ? key
-                    : createClient().findRepositoryId(new RepositoryName(key));
+                    : ApiClient.getId(new ApiClient(endpoint.resolveEndpoint()).getRepository(new RepositoryName(key)));
         }
     }
 

@@ -9,6 +9,7 @@ import dev.packtable.cli.support.CommandException;
 import dev.packtable.cli.support.HttpClients;
 import dev.packtable.cli.support.Json;
 import dev.packtable.frontend.access.Grant;
+import dev.packtable.frontend.api.ApiRoutes;
 import dev.packtable.frontend.api.EventEndpoint;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.store.MaintenanceTask;
@@ -67,6 +68,11 @@ public final class ApiClient {
         return new ApiClient(endpoint, client, headers);
     }
 
+    /** An operator must be able to inspect, back up and delete a repository that they have blocked. */
+    private ApiClient ignoreLimits() {
+        return withHeader(ApiRoutes.IGNORE_LIMITS_HEADER, "true");
+    }
+
     /** Creates an empty repository, or a fork if {@code parent} is not null. */
     public JsonNode createRepository(RepositoryName name, @Nullable RepositoryName parent)
             throws IOException, InterruptedException {
@@ -85,11 +91,11 @@ public final class ApiClient {
     }
 
     public JsonNode getRepository(RepositoryName name) throws IOException, InterruptedException {
-        return call("GET", REPOSITORIES + "/" + name, null);
+        return ignoreLimits().call("GET", REPOSITORIES + "/" + name, null);
     }
 
     public Optional<JsonNode> findRepository(RepositoryName name) throws IOException, InterruptedException {
-        return callUnlessAbsent("GET", REPOSITORIES + "/" + name);
+        return ignoreLimits().callUnlessAbsent("GET", REPOSITORIES + "/" + name);
     }
 
     public boolean hasRepository(RepositoryName name) throws IOException, InterruptedException {
@@ -98,11 +104,11 @@ public final class ApiClient {
 
     public JsonNode updateRepository(RepositoryName name, Map<String, ?> changes)
             throws IOException, InterruptedException {
-        return call("PATCH", REPOSITORIES + "/" + name, changes);
+        return ignoreLimits().call("PATCH", REPOSITORIES + "/" + name, changes);
     }
 
     public void deleteRepository(RepositoryName name) throws IOException, InterruptedException {
-        call("DELETE", REPOSITORIES + "/" + name, null);
+        ignoreLimits().call("DELETE", REPOSITORIES + "/" + name, null);
     }
 
     /** Returns whether it existed. */

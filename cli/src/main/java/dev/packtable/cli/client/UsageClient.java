@@ -3,9 +3,7 @@ package dev.packtable.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.packtable.cli.support.CommandException;
 import dev.packtable.frontend.admission.RateLimits.Scope;
-import dev.packtable.store.RepositoryName;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.List;
@@ -34,17 +32,6 @@ public final class UsageClient {
 
     public void deleteLimit(Scope scope, String key) throws IOException, InterruptedException {
         api.call("DELETE", getLimitPath(scope, key), null);
-    }
-
-    /** Uses the listing, which the repository's own limit does not refuse. A name sorts first among those that it is a prefix of. */
-    public String findRepositoryId(RepositoryName name) throws IOException, InterruptedException {
-        return api.call("GET", "/repositories?page_size=1&prefix=" + name, null)
-                .required("repositories")
-                .valueStream()
-                .filter(repository -> ApiClient.getName(repository).equals(name))
-                .map(ApiClient::getId)
-                .findFirst()
-                .orElseThrow(() -> new CommandException("repository " + name + " not found"));
     }
 
     private static String getLimitsPath(Scope scope) {

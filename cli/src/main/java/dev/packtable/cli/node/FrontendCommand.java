@@ -71,6 +71,7 @@ public final class FrontendCommand implements Callable<Integer> {
         Future<?> refill = CompletableFuture.runAsync(cacheRefill::refillCache, runtime::startCpuTask)
                 .orTimeout(MAX_REFILL_WAIT.toSeconds(), TimeUnit.SECONDS);
         Future<?> warmUp = CompletableFuture.runAsync(() -> runWarmUp(settings), runtime::startCpuTask);
+        AccessLogWriter accessLog = new AccessLogWriter();
         FrontendServer server = FrontendServer.start(
                 serverConfig,
                 new FrontendServices(
@@ -81,7 +82,7 @@ public final class FrontendCommand implements Callable<Integer> {
                         () -> client.isReady() && refill.isDone() && warmUp.isDone(),
                         () -> StatusTables.describeCluster(client.getStatus())));
         LOG.info("front end listens on {}", settings.listen());
-        NodeProcess.serveUntilTerminated(server, cacheRefill, store, caches, client);
+        NodeProcess.serveUntilTerminated(server, accessLog, cacheRefill, store, caches, client);
         return 0;
     }
 

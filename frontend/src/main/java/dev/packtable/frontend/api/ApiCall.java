@@ -39,10 +39,14 @@ record ApiCall(Exchange exchange, Grant grant, AdmissionPermit permit, Authentic
 
     /** Takes the call's first slot. A callback's reads are part of a push that has been admitted. */
     void admit(Workload workload) {
-        if (grant.quarantineId() == null) {
-            permit.admitNewCommand(workload);
-        } else {
+        boolean isCallback = grant.quarantineId() != null;
+        if (isCallback
+                || (grant.isClusterAdmin()
+                        && Boolean.parseBoolean(exchange.getHeader(ApiRoutes.IGNORE_LIMITS_HEADER)))) {
             permit.waiveRateLimits();
+        }
+        if (!isCallback) {
+            permit.admitNewCommand(workload);
         }
         acquireSlot(workload);
     }

@@ -33,6 +33,9 @@ import java.util.Set;
 
 /** The endpoints of the REST API. Each request is authenticated and admitted here, and authorized by its endpoint. */
 public final class ApiRoutes {
+    /** If this request header is {@code true}, no rate limit applies to the call of an admin of {@code *}. */
+    public static final String IGNORE_LIMITS_HEADER = "Packtable-Ignore-Limits";
+
     private static final String REPOSITORY = "/repositories/{repository}";
     private static final String SUBJECT_LIMIT = "/limits/subjects/{subject}";
     private static final String REPOSITORY_LIMIT = "/limits/repositories/{id}";

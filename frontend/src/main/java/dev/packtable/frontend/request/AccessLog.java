@@ -5,7 +5,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.spi.LoggingEventBuilder;
 
 /** Writes one event per request. The process's log encoder turns its key-value pairs into the fields of a JSON line. */
-final class AccessLog {
+public final class AccessLog {
     private static final Logger LOG = LoggerFactory.getLogger(AccessLog.class);
 
     private AccessLog() {}

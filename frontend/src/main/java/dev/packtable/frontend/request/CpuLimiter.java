@@ -178,6 +178,7 @@ public final class CpuLimiter {
         }
 
         @Override
+        @SuppressWarnings("ThreadPriorityCheck") // only latency depends on the yield
         public void renewIfExpired() {
             long nowNanos = nanoClock.getAsLong();
             if (isGranted && usedSliceNanos + nowNanos - grantNanos >= SLICE_NANOS) {

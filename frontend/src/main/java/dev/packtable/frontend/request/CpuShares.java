@@ -74,6 +74,6 @@ public final class CpuShares {
 
     /** Fibonacci hashing. */
     private static int computeIndex(long key) {
-        return (int) (key * 0x9e3779b97f4a7c15L >>> (Long.SIZE - INDEX_BITS));
+        return (int) ((key * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - INDEX_BITS));
     }
 }

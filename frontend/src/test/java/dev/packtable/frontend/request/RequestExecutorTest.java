@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
+@SuppressWarnings("ThreadPriorityCheck") // a yield returns a virtual thread to the scheduler under test
 final class RequestExecutorTest {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long MILLISECOND_NANOS = 1_000_000;
