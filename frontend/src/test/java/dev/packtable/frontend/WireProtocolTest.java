@@ -135,18 +135,15 @@ final class WireProtocolTest extends FrontendTestBase {
             ids.addFirst(commitFile("README", "version " + i));
         }
         pushAll();
-        String haves =
-                encodeLines("have " + ids.get(1), "have " + ids.get(2), "have " + ids.get(4), "have " + tipId, "0000");
+        List<String> haveIds = List.of(ids.get(1), ids.get(2), ids.get(4));
 
-        assertThat(frontend.callService("upload-pack", 2, encodeLines("command=fetch", "0001", "wait-for-done") + haves)
-                        .getText())
+        assertThat(negotiate("want " + tipId, haveIds))
                 .isEqualTo(encodeLines("acknowledgments", "ACK " + ids.get(1), "ACK " + ids.get(4), "0000"));
-        assertThat(frontend.callService(
-                                "upload-pack",
-                                2,
-                                encodeLines("command=fetch", "0001", "want " + ids.getFirst()) + haves)
-                        .getText())
+        assertThat(negotiate("want " + ids.getFirst(), haveIds))
                 .startsWith(encodeLines("acknowledgments", "ACK " + ids.get(1), "ready", "0001"));
+        assertThat(negotiate("wait-for-done", haveIds))
+                .as("the answer on which an import relies")
+                .contains(haveIds.stream().map(id -> "ACK " + id).toList());
     }
 
     @Test
@@ -241,6 +238,12 @@ final class WireProtocolTest extends FrontendTestBase {
             }
         }
         return pack.toString();
+    }
+
+    private String negotiate(String argument, List<String> haveIds) throws Exception {
+        String haves = encodeLines(haveIds.stream().map(id -> "have " + id).toArray(String[]::new));
+        return frontend.callService("upload-pack", 2, encodeLines("command=fetch", "0001", argument) + haves + "0000")
+                .getText();
     }
 
     private String listRefs(String... arguments) throws Exception {

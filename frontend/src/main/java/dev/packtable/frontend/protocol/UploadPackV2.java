@@ -99,8 +99,14 @@ final class UploadPackV2 {
         haves.retainAll(repository.findCommon(haves));
         boolean isReady =
                 !isWaitingForDone && !haves.isEmpty() && repository.hasCommonBase(arguments.getWants(), haves);
-        // An acknowledgment only guides the next round, and none follows "ready".
-        List<ObjectId> acknowledgedIds = isReady ? haves.subList(0, 1) : repository.omitImpliedHaves(haves);
+        List<ObjectId> acknowledgedIds = haves;
+        if (isReady) {
+            // An acknowledgment only guides the next round, and none follows.
+            acknowledgedIds = haves.subList(0, 1);
+        } else if (!isWaitingForDone) {
+            // With wait-for-done, "packtable import" asks which of its tips the repository reaches.
+            acknowledgedIds = repository.omitImpliedHaves(haves);
+        }
         writer.writeLine("acknowledgments");
         if (haves.isEmpty()) {
             writer.writeLine("NAK");
