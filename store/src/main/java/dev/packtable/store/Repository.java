@@ -50,7 +50,10 @@ public interface Repository {
     /** Returns those of {@code ids} that this repository reaches, with one batched lookup. */
     Set<ObjectId> findReachable(Collection<ObjectId> ids);
 
-    /** Like {@link #findReachable}, for the haves of a fetch. It also prefetches what the rest of the fetch needs. */
+    /**
+     * Like {@link #findReachable}, for the haves of a fetch. A result that is not empty can lack some of them, if a replica is
+     * behind. It also loads what the rest of the fetch needs.
+     */
     Set<ObjectId> findCommon(Collection<ObjectId> haves);
 
     /** Returns {@code commonIds} without each that is, or is a parent of, an earlier one. A client infers those. */

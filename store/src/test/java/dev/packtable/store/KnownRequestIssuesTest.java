@@ -77,16 +77,16 @@ class KnownRequestIssuesTest {
                 "[pack size]", () -> assertThat(rightGuessBytes).as("pack size").isEqualTo(wrongGuessBytes));
     }
 
-    /** Counts table calls, which determine the duration of a small push. */
+    /** Counts sequential round trips, which determine the duration of a small push. */
     @Test
     @ExpectedToFail(withExceptions = KnownIssue.class)
     void pushDurationHidesSiblingContent(@TempDir Path directory) throws IOException {
-        int wrongGuessCallCount = countTableCallsOfGuess(directory, 1234);
-        int rightGuessCallCount = countTableCallsOfGuess(directory, 7391);
+        int wrongGuessCount = countRoundTripsOfGuess(directory, 1234);
+        int rightGuessCount = countRoundTripsOfGuess(directory, 7391);
 
         assertFixed(
-                "[table calls]",
-                () -> assertThat(rightGuessCallCount).as("table calls").isEqualTo(wrongGuessCallCount));
+                "[round trips]",
+                () -> assertThat(rightGuessCount).as("round trips").isEqualTo(wrongGuessCount));
     }
 
     /** Every entry has the same encoding, whoever pushed it first. */
@@ -212,16 +212,16 @@ class KnownRequestIssuesTest {
         return "# settings\n".repeat(5) + "PIN=" + pin;
     }
 
-    private static int countTableCallsOfGuess(Path directory, int guess) throws IOException {
+    private static int countRoundTripsOfGuess(Path directory, int guess) throws IOException {
         StoreFixture pool = new StoreFixture(directory);
         pool.store.fork(UPSTREAM, FORK);
         pool.push(UPSTREAM, MAIN, pool.history.createCommit(Map.of("settings", formatSettings(7391))));
         pool.store.close();
         byte[] content = formatSettings(guess).getBytes(ISO_8859_1);
-        AtomicInteger callCount = new AtomicInteger();
-        try (RepositoryStore store = pool.createHookedStore(callCount::incrementAndGet)) {
+        RoundTripCounter counter = new RoundTripCounter();
+        try (RepositoryStore store = counter.createColdStore(pool, StoreFixture.createOptions(directory, false))) {
             new TestPack().addObject(OBJ_BLOB, content).pushTag(store.open(FORK), TestPack.computeBlobId(content));
-            return callCount.get();
+            return counter.getRoundTripCount();
         }
     }
 

@@ -8,17 +8,26 @@ import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.MetadataTable;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Counts the sequential storage round trips of the calling thread and its tasks, without a clock. A table call blocks
  * until no thread can continue, and all calls that are blocked then form one round trip.
  */
 public final class RoundTripCounter {
+    private static final int MAX_CALLER_COUNT = 7;
+
     private int runningThreadCount = 1;
     private int blockedCallCount;
     private int roundTripCount;
+    private final List<String> calls = new ArrayList<>();
 
     /** Returns a store with empty caches whose calls are counted. */
     public RepositoryStore createColdStore(StoreFixture fixture, StoreOptions options) {
@@ -35,10 +44,33 @@ public final class RoundTripCounter {
         return roundTripCount;
     }
 
+    /** Returns one line for each table call, with its round trip and its callers. */
+    public synchronized String formatCalls() {
+        return String.join("\n", calls);
+    }
+
+    private static String describeCall(Method method, Object[] arguments) {
+        String size = arguments != null && arguments[0] instanceof List<?> batch ? " " + batch.size() : "";
+        return method.getName()
+                + size
+                + StackWalker.getInstance()
+                        .walk(frames -> frames.filter(frame -> frame.getClassName()
+                                                .matches(
+                                                        "dev\\.packtable\\.store\\.(?!runtime|support|chunk)[a-z]+\\..*")
+                                        && !frame.getMethodName().startsWith("lambda$"))
+                                .map(frame -> " < " + frame.getClassName().replaceAll(".*\\.", "") + "."
+                                        + frame.getMethodName())
+                                .filter(name -> !name.endsWith("Relocating"))
+                                .distinct()
+                                .limit(MAX_CALLER_COUNT)
+                                .collect(Collectors.joining()));
+    }
+
     private <T> T wrapTable(Class<T> type, T table) {
         return createProxy(type, (_, method, arguments) -> {
-            if (!StoreFixture.CACHED_TABLE_METHODS.contains(method.getName())) {
-                awaitRoundTrip();
+            if (!StoreFixture.CACHED_TABLE_METHODS.contains(method.getName())
+                    && !method.getName().equals("getGeneration")) {
+                awaitRoundTrip(describeCall(method, arguments));
             }
             return method.invoke(table, arguments);
         });
@@ -48,7 +80,15 @@ public final class RoundTripCounter {
         return createProxy(StoreRuntime.class, (_, method, arguments) -> {
             switch (method.getName()) {
                 case "startIoTask", "startCpuTask" -> startTask((Runnable) arguments[0]);
-                case "await" -> awaitFuture((CompletableFuture<?>) arguments[0]);
+                case "await" -> {
+                    var future = (CompletableFuture<?>) arguments[0];
+                    awaitFuture(
+                            arguments.length == 1
+                                    ? future
+                                    : future.copy()
+                                            .orTimeout(((Duration) arguments[1]).toNanos(), TimeUnit.NANOSECONDS));
+                    return future.isDone();
+                }
                 default -> {
                     return method.invoke(runtime, arguments);
                 }
@@ -74,7 +114,8 @@ public final class RoundTripCounter {
         resumed.join();
     }
 
-    private synchronized void awaitRoundTrip() throws InterruptedException {
+    private synchronized void awaitRoundTrip(String call) throws InterruptedException {
+        calls.add("  " + (roundTripCount + 1) + ". " + call);
         int startCount = roundTripCount;
         blockedCallCount++;
         addRunningThreads(-1);

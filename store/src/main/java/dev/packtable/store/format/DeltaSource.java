@@ -3,7 +3,7 @@ package dev.packtable.store.format;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Pack entries under integer keys. Thread-safe. */
+/** Pack entries under integer keys. Thread-safe, unless only one {@link ContentReader} uses it. */
 public interface DeltaSource {
     /** The base key of an entry that is not a delta. */
     int NO_BASE = -1;

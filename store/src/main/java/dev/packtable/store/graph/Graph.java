@@ -113,14 +113,20 @@ public final class Graph {
                 }
             }
             List<GraphNode> nodes = getNodes(nodeNumbers);
-            loadAncestors(closure, nodes);
+            loadAncestors(
+                    closure,
+                    nodes,
+                    sorted.subList(Math.min(end, sorted.size()), Math.min(end + TIP_BATCH_SIZE, sorted.size())));
             nodes.forEach(node -> addReachable(closure, node));
         }
     }
 
-    /** Loads the targets of tags in one batch and all skip chains in another, instead of two reads for each node. */
-    private void loadAncestors(RoaringBitmap closure, List<GraphNode> nodes) {
-        if (nodes.size() > 1) {
+    /**
+     * Loads the targets of tags in one batch and all skip chains in another, instead of two reads for each node. The second batch
+     * also has the tags among {@code nextTips}, since no commit reaches a tag.
+     */
+    private void loadAncestors(RoaringBitmap closure, List<GraphNode> nodes, List<NumberedObject> nextTips) {
+        if (nodes.size() > 1 || !nextTips.isEmpty()) {
             List<GraphNode> targets = getNodesOutside(
                     closure,
                     nodes.stream()
@@ -128,7 +134,12 @@ public final class Graph {
                             .flatMap(tag -> tag.getParentsList().stream()));
             getNodesOutside(
                     closure,
-                    Stream.concat(nodes.stream(), targets.stream()).flatMap(node -> node.getSkipChainList().stream()));
+                    Stream.concat(
+                            Stream.concat(nodes.stream(), targets.stream())
+                                    .flatMap(node -> node.getSkipChainList().stream()),
+                            nextTips.stream()
+                                    .filter(tip -> tip.type() == OBJ_TAG)
+                                    .map(NumberedObject::number)));
         }
     }
 

@@ -44,6 +44,9 @@ final class TreeComparison {
         roots.stream()
                 .filter(pair -> pair.tree() != pair.counterpart())
                 .forEach(pair -> addChange(pair.tree(), pair.counterpart(), /* isTree= */ true));
+        if (levelCount > 1 && !nextLevel.isEmpty()) {
+            loader.loadTipIndex();
+        }
         for (int depth = 1; depth < levelCount && !nextLevel.isEmpty(); depth++) {
             List<TreePair> level = nextLevel;
             nextLevel = new ArrayList<>();

@@ -6,12 +6,10 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.ObjectLoader;
-import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.store.support.SharedCache;
-import dev.packtable.table.DataLossException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -19,8 +17,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
@@ -34,11 +30,7 @@ public final class TreeWalker {
     private static final int TREE_BATCH_SIZE = 256;
     private static final int MAX_BATCH_BYTES = 1 << 20;
 
-    /** About this many rows of a local index cost as much as one lookup in the object index. */
-    private static final int LOCAL_ROWS_PER_LOOKUP = 32;
-
     private final ObjectLoader loader;
-    private final Set<SegmentEntry> cachedTipTrees = ConcurrentHashMap.newKeySet();
 
     public TreeWalker(ObjectLoader loader) {
         this.loader = loader;
@@ -53,6 +45,9 @@ public final class TreeWalker {
 
     /** Returns the trees and blobs in the first {@code levelCount} levels below and including {@code rootTrees}. */
     public RoaringBitmap walk(RoaringBitmap rootTrees, int levelCount) {
+        if (levelCount == Integer.MAX_VALUE && !rootTrees.isEmpty()) {
+            loader.loadTipTrees();
+        }
         return walkLevels(
                 rootTrees,
                 levelCount,
@@ -159,29 +154,8 @@ public final class TreeWalker {
 
     /** Returns the live objects among {@code ids}, which are likely to be stored near {@code neighbors}. */
     private Map<ObjectId, NumberedObject> findNumbers(Collection<ObjectId> ids, List<Integer> neighbors) {
-        int lookupCount = loader.cacheNumbersNear(ids, toBitmap(neighbors), loader::isLive)
-                .size();
-        if (lookupCount > 0) {
-            cacheTipTreeIfCheaper(neighbors.get(neighbors.size() / 2), lookupCount);
-        }
+        loader.cacheNumbersNear(ids, toBitmap(neighbors), loader::isLive);
         return loader.findNumbers(ids, loader::isLive);
-    }
-
-    /** A cold walk needs most of the tip tree, whose numbers are far cheaper to read from its local indexes. */
-    private void cacheTipTreeIfCheaper(int sampleNumber, int lookupCount) {
-        SegmentEntry entry = loader.getSegmentOrThrow(sampleNumber);
-        if (lookupCount > loader.getSegment(entry).getTipTreeObjectCount() / LOCAL_ROWS_PER_LOOKUP
-                && cachedTipTrees.add(entry)) {
-            try {
-                loader.getSegment(entry)
-                        .readTipTreeObjects()
-                        .filter(object -> loader.isLive(object.number()))
-                        .forEach(object ->
-                                loader.cacheNumber(object.id(), new NumberedObject(object.number(), object.type())));
-            } catch (DataLossException _) {
-                // A push may have superseded the objects of the lost local index, and then the lookup finds them.
-            }
-        }
     }
 
     private List<ObjectId> readChildIds(int treeNumber) {

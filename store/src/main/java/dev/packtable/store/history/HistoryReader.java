@@ -69,7 +69,7 @@ final class HistoryReader {
      */
     int resolveNumber(ObjectId id, int neighbor) {
         if (neighbor != NO_NUMBER) {
-            loader.callRelocating(current ->
+            loader.runRelocating(current ->
                     current.cacheNumbersNear(List.of(id), RoaringBitmap.bitmapOf(neighbor), this::isReachable));
         }
         NumberedObject object = findObjects(List.of(id)).get(id);

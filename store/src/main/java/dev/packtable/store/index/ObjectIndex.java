@@ -59,6 +59,16 @@ public final class ObjectIndex {
      * subject to the same test, so it cannot be stale.
      */
     public Map<ObjectId, NumberedObject> find(PoolId pool, Collection<ObjectId> ids, IntPredicate isValid) {
+        return find(pool, ids, isValid, /* needsQuorum= */ true);
+    }
+
+    /** Like {@link #find}, with one round trip. If the replica that answers is behind, any object can be missing. */
+    public Map<ObjectId, NumberedObject> findOnAnyReplica(PoolId pool, Collection<ObjectId> ids, IntPredicate isValid) {
+        return find(pool, ids, isValid, /* needsQuorum= */ false);
+    }
+
+    private Map<ObjectId, NumberedObject> find(
+            PoolId pool, Collection<ObjectId> ids, IntPredicate isValid, boolean needsQuorum) {
         Map<ObjectId, NumberedObject> found = new ConcurrentHashMap<>();
         Set<ObjectId> uncached = new HashSet<>();
         for (ObjectId id : ids) {
@@ -76,7 +86,7 @@ public final class ObjectIndex {
             collectValid(pool, batch, table::readRowsFromAny, isValid, found);
             List<ObjectId> missingIds =
                     batch.stream().filter(id -> !found.containsKey(id)).toList();
-            if (!missingIds.isEmpty()) {
+            if (needsQuorum && !missingIds.isEmpty()) {
                 collectValid(pool, missingIds, table::readRows, isValid, found);
             }
         });

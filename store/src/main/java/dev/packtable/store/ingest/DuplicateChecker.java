@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Compares pushed objects with the pool's copies of the same IDs, in parallel and in bounded memory. */
 final class DuplicateChecker {
     private static final int BATCH_SIZE = 512;
+    private static final int MAX_CONCURRENT_ENTRY_COUNT = 64;
 
     private final ChunkStore chunkStore;
     private final ObjectHasher hasher;
@@ -64,10 +67,20 @@ final class DuplicateChecker {
      */
     int[] findLinkable(int[] entries) {
         boolean[] isLinkable = new boolean[entries.length];
-        Parallel.forEachIndex(pack.getRuntime(), entries.length, BATCH_SIZE, () -> {
+        Supplier<IntConsumer> bodyFactory = () -> {
             Comparer comparer = new Comparer();
             return i -> isLinkable[i] = comparer.isLinkable(entries[i]);
-        });
+        };
+        if (entries.length <= MAX_CONCURRENT_ENTRY_COUNT) {
+            // Few duplicates are in as many chunks, and each waits for several reads in sequence.
+            Parallel.forEachBatch(
+                    pack.getRuntime(),
+                    entries.length,
+                    1,
+                    (i, _) -> bodyFactory.get().accept(i));
+        } else {
+            Parallel.forEachIndex(pack.getRuntime(), entries.length, BATCH_SIZE, bodyFactory);
+        }
         IntStream linkable =
                 IntStream.range(0, entries.length).filter(i -> isLinkable[i]).map(i -> entries[i]);
         if (IntStream.range(0, entries.length).allMatch(i -> isLinkable[i])) {
@@ -122,7 +135,9 @@ final class DuplicateChecker {
 
         @Override
         public Entry getEntry(int number) {
-            ObjectLocation location = loader.locate(number);
+            // Other requests need the locator page, so the tip index must not hide its loss.
+            ObjectLocation location =
+                    loader.getSegment(loader.getSegmentOrThrow(number)).locate(number);
             if (!confirmedChunks.contains(location.chunk())) {
                 confirmChunk(location.chunk(), number);
                 confirmedChunks.add(location.chunk());

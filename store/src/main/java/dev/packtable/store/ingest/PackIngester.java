@@ -5,12 +5,15 @@ import dev.packtable.store.format.PackHeader;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.layout.SpooledPack;
 import dev.packtable.store.maintenance.IndexRebuild;
+import dev.packtable.store.pool.NumberAllocator;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.RepositoryState;
 import dev.packtable.store.runtime.Backoff;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.eclipse.jgit.lib.ObjectId;
@@ -18,6 +21,7 @@ import org.eclipse.jgit.lib.ObjectId;
 /** Reads a client's pack into a spool, and resolves, hashes and checks its objects. Stores nothing. */
 record PackIngester(
         StoreServices services,
+        NumberAllocator numbers,
         SpooledPack pack,
         ThinBases bases,
         long maxPackBytes,
@@ -42,17 +46,26 @@ record PackIngester(
         defects.setState(state);
         DeltaResolver resolver = new DeltaResolver(services.hasher(), pack, deltas, defects, progress);
         resolver.resolveSelfContained();
+        RepositoryState scannedState = state;
+        return numbers.callWhileReserving(
+                state.getId().pool(), pack.getEntryCount(), () -> resolveThinDeltas(scannedState, deltas, resolver));
+    }
+
+    private RepositoryState resolveThinDeltas(RepositoryState state, DeltaChildren deltas, DeltaResolver resolver) {
         // A thin pack's base must be reachable from this repository. Being in the pool is not enough.
         BaseLookup lookup = new Backoff(pack.getRuntime(), "the push")
-                .retryWhileStale(
-                        state,
-                        refresher,
-                        current -> new BaseLookup(current, current.startTransfer(deltas.listMissingBases())));
+                .retryWhileStale(state, refresher, current -> findBases(current, deltas.listMissingBases()));
         pack.setPool(lookup.state().getLoader());
         defects.setState(lookup.state());
         bases.recordBases(lookup.state().getId().pool(), lookup.bases());
         resolver.resolveThin(lookup.state(), lookup.bases());
         return lookup.state();
+    }
+
+    private static BaseLookup findBases(RepositoryState state, List<ObjectId> ids) {
+        Map<ObjectId, NumberedObject> bases = new HashMap<>();
+        state.startTransfer(state.getLoader()::loadTipIndex, () -> bases.putAll(state.findReachable(ids)));
+        return new BaseLookup(state, bases);
     }
 
     private record BaseLookup(RepositoryState state, Map<ObjectId, NumberedObject> bases) {}

@@ -95,7 +95,15 @@ public final class PushProcessor {
                 ThinBases bases = new ThinBases(pack);
                 RepositoryState current = input == null
                         ? state
-                        : new PackIngester(services, pack, bases, maxPackBytes, defects, refresher, progress)
+                        : new PackIngester(
+                                        services,
+                                        stager.numbers(),
+                                        pack,
+                                        bases,
+                                        maxPackBytes,
+                                        defects,
+                                        refresher,
+                                        progress)
                                 .ingest(state, header, input);
                 PackIndex packIndex = PackIndex.build(pack);
                 bases.preferPackEntries(packIndex);

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
@@ -18,9 +19,15 @@ import org.roaringbitmap.RoaringBitmap;
 public final class Negotiation {
     private Negotiation() {}
 
-    /** Returns those of {@code haves} that the repository reaches, and prefetches what the rest of the fetch needs. */
+    /**
+     * Returns haves that the repository reaches, and loads what the rest of the fetch needs. A missed have only makes the pack
+     * larger, so absence is confirmed only if none was found, when the pack would have the whole history.
+     */
     public static Set<ObjectId> findCommon(RepositoryState state, Collection<ObjectId> haves) {
-        return state.startTransfer(haves).keySet();
+        Set<ObjectId> common = new HashSet<>();
+        state.startTransfer(() -> common.addAll(
+                state.getLoader().findSomeNumbers(haves, state::isReachable).keySet()));
+        return common.isEmpty() ? state.findReachable(haves).keySet() : common;
     }
 
     /** See {@link dev.packtable.store.Repository#omitImpliedHaves}. An older ancestor can be beyond a shallow client's boundary. */

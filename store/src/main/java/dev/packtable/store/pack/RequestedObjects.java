@@ -26,7 +26,7 @@ final class RequestedObjects {
 
     /** Looks for wants among the refs first, so that a clone of many refs needs no index lookup. */
     RequestedObjects(RepositoryState state, Collection<ObjectId> wants, Collection<ObjectId> otherIds) {
-        state.startTransfer(List.of());
+        state.startTransfer();
         Set<ObjectId> unresolved = new HashSet<>(wants);
         Stream.concat(
                         state.getRefs().list(R_HEADS, ""),

@@ -7,7 +7,6 @@ import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.ObjectLocation;
-import dev.packtable.store.segment.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -19,7 +18,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Loads the chunks of several delta chains. Each round follows every chain as far as the caches allow, and then reads what
+ * Loads the chunks of several delta chains. Each round follows every chain as far as the caches and the segment headers allow, and then reads what
  * all of them lack at once, so the round trips are those of the longest chain. Not thread-safe.
  */
 final class DeltaChainLoader {
@@ -82,19 +81,23 @@ final class DeltaChainLoader {
                 missingHeaders.add(entry);
                 return number;
             }
-            Segment segment = loader.getSegment(entry);
-            if (requestChunk(segment.getLocatorPage(number))) {
+            if (loader.findLocatorPage(number).filter(this::requestChunk).isPresent()) {
                 return number;
             }
-            ObjectLocation location = segment.locate(number);
+            ObjectLocation location = loader.locate(number);
             if (numbersWithLocalIndex.contains(number)) {
                 requestChunk(location.chunk().index());
+                location.chunk().continuations().forEach(this::requestChunk);
             }
-            if (requestChunk(location.chunk().data())) {
+            int base = location.chunk().findChainBase(location.entry());
+            boolean mustWait = requestChunk(location.chunk().data());
+            if (base == DeltaSource.NO_BASE && mustWait) {
                 return number;
             }
             visitedNumbers.add(number);
-            number = new DataChunk(chunks.read(location.chunk().data())).findExternalBase(location.entry());
+            number = base != DeltaSource.NO_BASE
+                    ? base
+                    : new DataChunk(chunks.read(location.chunk().data())).findExternalBase(location.entry());
         }
         return DeltaSource.NO_BASE;
     }

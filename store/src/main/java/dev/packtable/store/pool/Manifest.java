@@ -9,10 +9,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A pool's control cell and live segments at one version of its metadata. Immutable. */
 public final class Manifest {
     public static final int FORMAT_VERSION = 1;
+
+    private static final int SELECTED_SEGMENT_COUNT = 32;
 
     static final Manifest EMPTY =
             new Manifest(0, 0, ControlRecord.getDefaultInstance(), new Segments(List.of(), List.of(), List.of()));
@@ -59,6 +62,17 @@ public final class Manifest {
     /** Returns the live segments by ascending rank. */
     public List<SegmentEntry> getSegments() {
         return segments.byRank();
+    }
+
+    /** Returns a bounded number of the oldest segments, which are the largest, and of the newest, by ascending rank. */
+    List<SegmentEntry> listOldestAndNewest() {
+        List<SegmentEntry> all = getSegments();
+        return all.size() <= 2 * SELECTED_SEGMENT_COUNT
+                ? all
+                : Stream.concat(
+                                all.stream().limit(SELECTED_SEGMENT_COUNT),
+                                all.subList(all.size() - SELECTED_SEGMENT_COUNT, all.size()).stream())
+                        .toList();
     }
 
     public Set<ByteString> listWriteIds() {

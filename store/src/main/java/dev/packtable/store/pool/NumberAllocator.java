@@ -7,6 +7,7 @@ import dev.packtable.store.StaleSnapshotException;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.runtime.Mutex;
 import dev.packtable.store.runtime.StoreRuntime;
+import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.table.Condition;
 import dev.packtable.table.MetadataTable;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -48,7 +50,7 @@ public final class NumberAllocator {
 
     /** Returns the first of {@code count} consecutive numbers. */
     public int allocate(PoolId pool, int count) {
-        Block block = blocks.get(pool, _ -> new Block(services.runtime()));
+        Block block = getBlock(pool);
         int failureCount = block.failureCount.get();
         // Without a quorum, each holder of the mutex would wait for its own timeout in turn.
         return block.mutex
@@ -58,8 +60,39 @@ public final class NumberAllocator {
                 .orElseGet(() -> reserveBlock(pool, count));
     }
 
-    private int takeNumbers(PoolId pool, Block block, int count) {
-        if (block.end - block.next < count) {
+    /**
+     * Runs {@code task}, and meanwhile reserves a block if this process lacks {@code count} numbers of {@code pool}. The next push
+     * gets the numbers that the caller does not allocate. A large count is left to {@link #allocate}, since that push may be refused.
+     */
+    public <T> T callWhileReserving(PoolId pool, int count, Supplier<T> task) {
+        Block block = getBlock(pool);
+        if (count <= block.getRemainingCount()
+                || services.runtime().exceeds(Threshold.FIRST_NUMBER_BLOCK_SIZE, count)) {
+            return task.get();
+        }
+        int failureCount = block.failureCount.get();
+        // A failure is left to allocate, which reports it unless the push is refused before.
+        var reservation = Tasks.startIo(
+                services.runtime(),
+                () -> block.mutex.callLocked(() -> {
+                    if (block.failureCount.get() == failureCount) {
+                        refillBlock(pool, block, count);
+                    }
+                    return true;
+                }));
+        try {
+            return task.get();
+        } finally {
+            Tasks.join(services.runtime(), reservation);
+        }
+    }
+
+    private Block getBlock(PoolId pool) {
+        return blocks.get(pool, _ -> new Block(services.runtime()));
+    }
+
+    private void refillBlock(PoolId pool, Block block, int count) {
+        if (block.getRemainingCount() < count) {
             int size = count + block.nextSize;
             try {
                 block.next = reserveBlock(pool, size);
@@ -70,6 +103,10 @@ public final class NumberAllocator {
             block.end = block.next + size;
             block.nextSize = Math.min(MAX_BLOCK_SIZE, 2 * block.nextSize);
         }
+    }
+
+    private int takeNumbers(PoolId pool, Block block, int count) {
+        refillBlock(pool, block, count);
         block.next += count;
         return block.next - count;
     }
@@ -117,6 +154,11 @@ public final class NumberAllocator {
         Block(StoreRuntime runtime) {
             mutex = new Mutex(runtime);
             nextSize = runtime.getThreshold(Threshold.FIRST_NUMBER_BLOCK_SIZE);
+        }
+
+        /** Without the mutex, the result is only an estimate. */
+        int getRemainingCount() {
+            return end - next;
         }
     }
 }

@@ -16,9 +16,11 @@ import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.proto.GraphNode;
 import dev.packtable.store.proto.StoredValue;
+import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.ChunkSelection;
 import dev.packtable.store.segment.DataChunk;
 import dev.packtable.store.segment.GraphPage;
+import dev.packtable.store.segment.LocalIndexTable;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.segment.ObjectLocation;
 import dev.packtable.store.segment.Segment;
@@ -35,6 +37,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,11 +76,15 @@ public final class ObjectLoader implements DeltaSource {
     private static final int MAX_CACHED_CONTENT_BYTES = 128 << 10;
     private static final int MAX_RECENT_HEADER_COUNT = 64;
 
+    /** The tables of larger local indexes would not stay in their cache. */
+    private static final int CACHE_BYTES_PER_TIP_INDEX_BYTE = 8;
+
     private final StoreServices services;
     private final PoolSnapshot snapshot;
     private final SegmentMap segments;
     private final boolean isSuccessor;
     private volatile @Nullable RoaringBitmap dead;
+    private volatile TipIndex tips = TipIndex.EMPTY;
 
     /** The loader of the newest snapshot that {@link #callRelocating} has read. */
     private volatile @Nullable ObjectLoader successor;
@@ -216,7 +223,19 @@ public final class ObjectLoader implements DeltaSource {
     }
 
     public ObjectLocation locate(int number) {
-        return getSegment(getSegmentOrThrow(number)).locate(number);
+        SegmentEntry entry = getSegmentOrThrow(number);
+        LocalIndexTable table = tips.findTable(entry, number);
+        return table != null
+                ? getSegment(entry).locate(number, table)
+                : getSegment(entry).locate(number);
+    }
+
+    /** Returns the page that {@link #locate} reads for {@code number}, if it needs one. */
+    Optional<ChunkAddress> findLocatorPage(int number) {
+        SegmentEntry entry = getSegmentOrThrow(number);
+        return tips.findTable(entry, number) != null
+                ? Optional.empty()
+                : Optional.of(getSegment(entry).getLocatorPage(number));
     }
 
     /** Returns the entries of {@code numbers}, the oldest segment first, and in stored order within each. */
@@ -227,12 +246,25 @@ public final class ObjectLoader implements DeltaSource {
     }
 
     public SequencedMap<SegmentEntry, List<ChunkSelection>> selectEntriesBySegment(RoaringBitmap numbers) {
-        SequencedMap<SegmentEntry, List<ChunkSelection>> selections = new LinkedHashMap<>();
         Map<SegmentEntry, RoaringBitmap> parts = segments.partitionAndLoad(numbers);
+        Map<SegmentEntry, LocalIndexTable> tables = tips.selectTables(parts);
         List<ChunkAddress> locatorPages = new ArrayList<>();
-        parts.forEach((entry, part) -> locatorPages.addAll(getSegment(entry).listPrefetchableLocatorPages(part)));
-        services.chunks().readAll(locatorPages);
-        parts.forEach((entry, part) -> selections.put(entry, getSegment(entry).selectEntries(part)));
+        parts.forEach((entry, part) -> {
+            LocalIndexTable table = tables.get(entry);
+            locatorPages.addAll(getSegment(entry)
+                    .listPrefetchableLocatorPages(
+                            table != null ? RoaringBitmap.andNot(part, table.getNumbers()) : part));
+        });
+        readChunks(locatorPages);
+        SequencedMap<SegmentEntry, List<ChunkSelection>> selections = new LinkedHashMap<>();
+        parts.forEach((entry, part) -> {
+            LocalIndexTable table = tables.get(entry);
+            selections.put(
+                    entry,
+                    table == null
+                            ? getSegment(entry).selectEntries(part)
+                            : getSegment(entry).selectEntries(part, table));
+        });
         return selections;
     }
 
@@ -269,20 +301,66 @@ public final class ObjectLoader implements DeltaSource {
      * find them one at a time.
      */
     public void loadRecentSegments(RoaringBitmap reachable) {
-        try {
-            loadSegments(getManifest().getSegments().reversed().stream()
-                    .limit(MAX_RECENT_HEADER_COUNT)
-                    .filter(entry -> reachable.contains(entry.record().getMaxNumber()) && !segments.isLoaded(entry))
-                    .toList());
-        } catch (DataLossException _) {
-            // The request may not need the lost header. If it does, its own read fails.
-        }
+        ignoreDataLoss(() -> loadSegments(getManifest().getSegments().reversed().stream()
+                .limit(MAX_RECENT_HEADER_COUNT)
+                .filter(entry -> reachable.contains(entry.record().getMaxNumber()) && !segments.isLoaded(entry))
+                .toList()));
     }
 
     /** Returns whether the pool has segments, and this process holds the header of none. */
     public boolean isCold() {
         return !getManifest().getSegments().isEmpty()
                 && getManifest().getSegments().stream().noneMatch(segments::isLoaded);
+    }
+
+    /** Reads in one batch the headers that most requests need: those of the oldest and of the newest segments. */
+    public void loadInitialSegments() {
+        loadSegments(getManifest().listOldestAndNewest());
+    }
+
+    /** Lets later reads find most objects of the pool's current trees without the object index or a locator, if those are few. */
+    public void loadTipIndex() {
+        loadTipIndex(getMaxTipBytes(Threshold.PUSH_TIP_INDEX_BYTES));
+    }
+
+    /** Like {@link #loadTipIndex()} for trees of any size that the cache can hold, and also loads their chunks. For a walk of whole trees. */
+    public void loadTipTrees() {
+        long maxBytes = getMaxTipBytes(Threshold.WALK_TIP_INDEX_BYTES);
+        TipIndex index = loadTipIndex(maxBytes);
+        if (index.isNew()) {
+            ignoreDataLoss(() -> index.listTreeChunks(maxBytes).stream()
+                    .gather(Gatherers.windowFixed(2 * BATCH_SIZE))
+                    .forEach(this::readChunks));
+        }
+    }
+
+    private TipIndex loadTipIndex(long maxBytes) {
+        ignoreDataLoss(() -> {
+            if (isCold()) {
+                loadInitialSegments();
+            }
+            tips = TipIndex.load(
+                    getManifest().listOldestAndNewest(),
+                    segments,
+                    services.chunks(),
+                    services.caches().derived(),
+                    maxBytes);
+        });
+        return tips;
+    }
+
+    private long getMaxTipBytes(Threshold threshold) {
+        return Math.min(
+                services.runtime().getThreshold(threshold),
+                services.caches().heapBytes() / CACHE_BYTES_PER_TIP_INDEX_BYTE);
+    }
+
+    private static void ignoreDataLoss(Runnable speculativeRead) {
+        try {
+            speculativeRead.run();
+        } catch (DataLossException _) {
+            // The request may not need the lost chunk. If it does, its own read fails.
+        }
     }
 
     public Segment getSegment(SegmentEntry entry) {
@@ -295,7 +373,25 @@ public final class ObjectLoader implements DeltaSource {
 
     /** Returns those of {@code ids} that have a number for which {@code isValid} holds. */
     public Map<ObjectId, NumberedObject> findNumbers(Collection<ObjectId> ids, IntPredicate isValid) {
-        return services.index().find(getPoolId(), ids, isValid);
+        Map<ObjectId, NumberedObject> found = new HashMap<>();
+        List<ObjectId> unlistedIds = new ArrayList<>();
+        for (ObjectId id : ids) {
+            NumberedObject object = tips.findNumber(id, isValid);
+            if (object == null) {
+                unlistedIds.add(id);
+            } else {
+                found.put(id, object);
+            }
+        }
+        if (!unlistedIds.isEmpty()) {
+            found.putAll(services.index().find(getPoolId(), unlistedIds, isValid));
+        }
+        return found;
+    }
+
+    /** Like {@link #findNumbers}, but does not confirm absence, so any of {@code ids} can be missing from the result. */
+    public Map<ObjectId, NumberedObject> findSomeNumbers(Collection<ObjectId> ids, IntPredicate isValid) {
+        return services.index().findOnAnyReplica(getPoolId(), ids, isValid);
     }
 
     /** Like {@link #findNumbers}, for all IDs that start with {@code prefix}. */
@@ -304,7 +400,7 @@ public final class ObjectLoader implements DeltaSource {
     }
 
     public boolean isNumberCached(ObjectId id) {
-        return services.index().isCached(getPoolId(), id);
+        return services.index().isCached(getPoolId(), id) || tips.findNumber(id, _ -> true) != null;
     }
 
     /** Records a number that the caller has learned elsewhere, which saves a later lookup. */
@@ -313,10 +409,10 @@ public final class ObjectLoader implements DeltaSource {
     }
 
     /**
-     * Caches the numbers of those of {@code ids} that share a chunk with one of {@code neighbors} and pass {@code isValid}, and
-     * returns the IDs that still need a lookup. The versions of a path mostly share a chunk, and so do the objects of a push.
+     * Caches the numbers of those of {@code ids} that share a chunk with one of {@code neighbors} and pass {@code isValid}.
+     * The versions of a path mostly share a chunk, and so do the objects of a push.
      */
-    public Set<ObjectId> cacheNumbersNear(Collection<ObjectId> ids, RoaringBitmap neighbors, IntPredicate isValid) {
+    public void cacheNumbersNear(Collection<ObjectId> ids, RoaringBitmap neighbors, IntPredicate isValid) {
         Set<ObjectId> uncachedIds = new HashSet<>(ids);
         uncachedIds.removeIf(this::isNumberCached);
         if (!uncachedIds.isEmpty()) {
@@ -328,7 +424,6 @@ public final class ObjectLoader implements DeltaSource {
                             .forEach(object ->
                                     cacheNumber(object.id(), new NumberedObject(object.number(), object.type()))));
         }
-        return uncachedIds;
     }
 
     public ObjectInfo readInfo(int number) {
@@ -363,8 +458,9 @@ public final class ObjectLoader implements DeltaSource {
     public ByteBuffer readContent(int number) {
         ByteBuffer content = findContent(number);
         if (content == null) {
-            content = callRelocating(current ->
-                    ContentReader.createSingleUse(current, services.scratch()).read(number));
+            content =
+                    callRelocating(current -> ContentReader.createSingleUse(current.createCursor(), services.scratch())
+                            .read(number));
             if (content.remaining() <= MAX_CACHED_CONTENT_BYTES) {
                 services.caches().content().put(new ContentKey(getPoolId(), number), content);
             }
@@ -402,7 +498,7 @@ public final class ObjectLoader implements DeltaSource {
     }
 
     public ContentReader createReader() {
-        return new ContentReader(this, services.scratch());
+        return new ContentReader(createCursor(), services.scratch());
     }
 
     @Override
@@ -449,6 +545,10 @@ public final class ObjectLoader implements DeltaSource {
     public <K extends SharedCache.Key<V>, V> List<V> computeAllIfAbsent(
             List<K> keys, Function<List<K>, List<V>> computation) {
         return services.caches().derived().getAll(keys, computation);
+    }
+
+    private EntryCursor createCursor() {
+        return new EntryCursor(this, services.chunks(), services.scratch());
     }
 
     private void loadChains(List<Integer> numbers, List<Integer> numbersWithLocalIndex) {
@@ -501,11 +601,9 @@ public final class ObjectLoader implements DeltaSource {
     }
 
     private List<ObjectLocation> locateAll(List<Integer> numbers) {
-        List<SegmentEntry> entries =
-                numbers.stream().map(segments::getSegmentOrThrow).toList();
-        loadSegments(entries);
-        readChunks(IntStream.range(0, numbers.size())
-                .mapToObj(i -> getSegment(entries.get(i)).getLocatorPage(numbers.get(i)))
+        loadSegments(numbers.stream().map(segments::getSegmentOrThrow).toList());
+        readChunks(numbers.stream()
+                .flatMap(number -> findLocatorPage(number).stream())
                 .distinct()
                 .toList());
         return numbers.stream().map(this::locate).toList();

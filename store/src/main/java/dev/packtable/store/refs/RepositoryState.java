@@ -18,7 +18,6 @@ import dev.packtable.store.pool.PoolCells;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.PushPause;
 import dev.packtable.store.pool.RemovedObjects;
-import dev.packtable.store.pool.SegmentEntry;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.RevokedSettings;
@@ -35,7 +34,6 @@ import dev.packtable.table.UnavailableException;
 import dev.packtable.table.VersionedCell;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -49,8 +47,6 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** A repository's record and refs, and its pool, as one read returned them. Immutable and thread-safe. */
 public final class RepositoryState {
-    /** Applies to the oldest segments, which are the largest, and again to the newest. */
-    private static final int MAX_INITIAL_HEADER_COUNT = 32;
 
     private final StoreServices services;
 
@@ -315,38 +311,33 @@ public final class RepositoryState {
         if (ids.isEmpty()) {
             return Map.of();
         }
-        Map<ObjectId, NumberedObject> found = loader.findNumbers(ids, getReachable()::contains);
+        Map<ObjectId, NumberedObject> found = loader.findNumbers(ids, this::isReachable);
         getRemovedObjects().completeLookup(ids, found);
         return found;
     }
 
     /**
-     * Like {@link #findReachable}, as the first read of a fetch or push. If this process holds nothing of the pool, the same round
-     * trip loads the refs, the stored bitmaps and the segment headers. See journal/cold-fetches.md.
+     * Runs {@code firstReads} of a fetch or push. If this process holds nothing of the pool, they run in parallel, and their first
+     * round trip also loads the refs, the stored bitmaps and the segment headers. See journal/cold-fetches.md.
      */
-    public Map<ObjectId, NumberedObject> startTransfer(Collection<ObjectId> ids) {
+    public void startTransfer(Runnable... firstReads) {
         if (!loader.isCold()) {
-            return findReachable(ids);
+            Stream.of(firstReads).forEach(Runnable::run);
+            return;
         }
-        List<SegmentEntry> segments = loader.getManifest().getSegments();
-        Map<ObjectId, NumberedObject> found = new HashMap<>();
+        Stream<Runnable> optionalReads = Stream.of(
+                () -> loader.readBitmap(record.getSharedRefs().getReachable()),
+                () -> loader.readBitmap(record.getPrivateRefs().getReachable()),
+                loader::getDead,
+                loader::loadInitialSegments);
         Parallel.runAll(
                 services.runtime(),
-                () -> found.putAll(
-                        loader.findNumbers(ids, number -> getReachable().contains(number))),
-                this::getRefs,
-                ignoreReadFailure(() -> loader.readBitmap(record.getSharedRefs().getReachable())),
-                ignoreReadFailure(
-                        () -> loader.readBitmap(record.getPrivateRefs().getReachable())),
-                ignoreReadFailure(loader::getDead),
-                ignoreReadFailure(() -> loader.loadSegments(Stream.of(segments, segments.reversed())
-                        .flatMap(ordered -> ordered.stream().limit(MAX_INITIAL_HEADER_COUNT))
-                        .distinct()
-                        .toList())));
-        if (!ids.isEmpty()) {
-            getRemovedObjects().completeLookup(ids, found);
-        }
-        return found;
+                Stream.of(
+                                Stream.of(firstReads),
+                                Stream.<Runnable>of(this::getRefs),
+                                optionalReads.map(RepositoryState::ignoreReadFailure))
+                        .flatMap(reads -> reads)
+                        .toArray(Runnable[]::new));
     }
 
     private static Runnable ignoreReadFailure(Runnable read) {
@@ -357,6 +348,10 @@ public final class RepositoryState {
                 // The request may not need this data. If it does, its own read fails.
             }
         };
+    }
+
+    public boolean isReachable(int number) {
+        return getReachable().contains(number);
     }
 
     public RemovedObjects getRemovedObjects() {

@@ -51,6 +51,12 @@ public enum Threshold {
     UNTHROTTLED_SEGMENT_COUNT(4096),
     /** A segment embeds this many bytes of chunks in its header. */
     INLINE_CHUNK_BYTES(64 << 10),
+    /** A push reads the local indexes of the tip tree up to this size, 27,000 objects. More cost more than the round trips that they save. */
+    PUSH_TIP_INDEX_BYTES(1 << 20),
+    /** A walk of whole trees reads the local indexes of the tip tree up to this size, and as many bytes of its trees. */
+    WALK_TIP_INDEX_BYTES(64 << 20),
+    /** The header of a larger segment lists no chain bases, which take about 3 bytes per object. */
+    CHAIN_BASE_OBJECT_COUNT(16_384),
     /** A larger value or payload is split into chunks. */
     CHUNK_BYTES(256 << 10),
     /** This many small segments are due for a compaction. */

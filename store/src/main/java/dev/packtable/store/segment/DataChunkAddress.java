@@ -2,6 +2,7 @@ package dev.packtable.store.segment;
 
 import dev.packtable.store.chunk.ChunkAddress;
 import dev.packtable.store.chunk.ChunkStore;
+import dev.packtable.store.format.DeltaSource;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.support.ScratchSpace;
 import dev.packtable.table.CellKey;
@@ -15,8 +16,18 @@ import java.util.stream.Stream;
  * @param data a {@link DataChunk}
  * @param index its local index of {@link ObjectInfo} rows
  * @param continuations the payload of the only entry, if that exceeds a chunk
+ * @param chainBases see {@link #findChainBase}; can be empty
  */
-public record DataChunkAddress(ChunkAddress data, ChunkAddress index, List<ChunkAddress> continuations) {
+public record DataChunkAddress(
+        ChunkAddress data, ChunkAddress index, List<ChunkAddress> continuations, List<Integer> chainBases) {
+    /**
+     * Returns what {@link DataChunk#findExternalBase} would, without the chunk, or {@link DeltaSource#NO_BASE} if the header does
+     * not say.
+     */
+    public int findChainBase(int entry) {
+        return chainBases.isEmpty() ? DeltaSource.NO_BASE : chainBases.get(entry) - 1;
+    }
+
     int getEntryCount() {
         return index.size() / ObjectInfo.BYTES;
     }

@@ -11,11 +11,14 @@ import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.table.CellKey;
 import dev.packtable.table.DataLossException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -34,7 +37,7 @@ public final class Segment {
     private final ByteString externalBases;
     private final ByteString crossChunkBases;
     private final List<DataChunkAddress> dataChunks;
-    private final List<ChunkAddress> tipTreeIndexes;
+    private final IntList tipTreeChunkIndexes;
     private final PageDirectory locator;
     private final PageDirectory graph;
 
@@ -54,12 +57,11 @@ public final class Segment {
                         ChunkAddress.of(writeId, chunk.getIndex()),
                         chunk.getContinuationsList().stream()
                                 .map(part -> ChunkAddress.of(writeId, part))
-                                .toList()))
+                                .toList(),
+                        chunk.getChainBasesList()))
                 .toList();
-        tipTreeIndexes = IntStream.range(0, dataChunks.size())
-                .filter(i -> header.getDataChunks(i).getHasTipTreeObjects())
-                .mapToObj(i -> dataChunks.get(i).index())
-                .toList();
+        tipTreeChunkIndexes = IntArrayList.toList(IntStream.range(0, dataChunks.size())
+                .filter(i -> header.getDataChunks(i).getHasTipTreeObjects()));
         locator = new PageDirectory(writeId, header.getLocatorPagesList());
         graph = new PageDirectory(writeId, header.getGraphPagesList());
     }
@@ -101,16 +103,24 @@ public final class Segment {
         return keys;
     }
 
-    /** Returns the number of objects that {@link #readTipTreeObjects} returns. */
-    public int getTipTreeObjectCount() {
-        return tipTreeIndexes.stream()
-                .mapToInt(index -> index.size() / ObjectInfo.BYTES)
-                .sum();
+    public boolean hasTipTree() {
+        return !tipTreeChunkIndexes.isEmpty();
     }
 
-    /** Reads the local indexes of the chunks that hold the tip tree. */
-    public Stream<ObjectInfo> readTipTreeObjects() {
-        return chunks.readAll(tipTreeIndexes).stream().flatMap(ObjectInfo::parseAll);
+    /** Returns the local indexes that can list objects of a branch's current tree: those of the tip tree, or all if there is none. */
+    public List<ChunkAddress> listTipIndexes() {
+        return getTipChunkIndexes()
+                .intStream()
+                .mapToObj(i -> dataChunks.get(i).index())
+                .toList();
+    }
+
+    IntList getTipChunkIndexes() {
+        return hasTipTree() ? tipTreeChunkIndexes : IntArrayList.toList(IntStream.range(0, dataChunks.size()));
+    }
+
+    DataChunkAddress getDataChunk(int index) {
+        return dataChunks.get(index);
     }
 
     public List<ChunkAddress> listLocalIndexes() {
@@ -132,7 +142,15 @@ public final class Segment {
         int pageIndex = locator.findPage(number);
         LocatorPage page =
                 new LocatorPage(chunks.read(locator.pages().get(pageIndex)), locator.firstNumbers()[pageIndex]);
-        int location = page.getLocation(page.findRow(number, 0));
+        return parseLocation(page.getLocation(page.findRow(number, 0)));
+    }
+
+    /** Like {@link #locate(int)} without a read, for a number that {@code table} lists. */
+    public ObjectLocation locate(int number, LocalIndexTable table) {
+        return parseLocation(table.getLocation(number));
+    }
+
+    private ObjectLocation parseLocation(int location) {
         return new ObjectLocation(
                 dataChunks.get(LocatorPage.getChunkIndex(location)),
                 LocatorPage.getEntry(location),
@@ -148,9 +166,26 @@ public final class Segment {
                 .orElseGet(() -> selectEntries(subset, /* isComplement= */ false));
     }
 
+    /** Like {@link #selectEntries(RoaringBitmap)}, and reads locator pages only for the numbers that {@code table} lacks. */
+    public List<ChunkSelection> selectEntries(RoaringBitmap subset, LocalIndexTable table) {
+        return collectEntries(
+                /* isComplement= */ false, visitor -> {
+                    RoaringBitmap.and(subset, table.getNumbers()).stream()
+                            .forEach(number -> visitor.visit(number, table.getLocation(number)));
+                    visitLocations(RoaringBitmap.andNot(subset, table.getNumbers()), visitor);
+                });
+    }
+
     private List<ChunkSelection> selectEntries(RoaringBitmap subset, boolean isComplement) {
+        return collectEntries(
+                isComplement,
+                visitor -> visitLocations(isComplement ? RoaringBitmap.andNot(numbers, subset) : subset, visitor));
+    }
+
+    /** Selects the locations that {@code source} visits, or all others. */
+    private List<ChunkSelection> collectEntries(boolean isComplement, Consumer<LocationVisitor> source) {
         long[][] words = new long[dataChunks.size()][];
-        visitLocations(isComplement ? RoaringBitmap.andNot(numbers, subset) : subset, (_, location) -> {
+        source.accept((_, location) -> {
             int chunkIndex = LocatorPage.getChunkIndex(location);
             int entry = LocatorPage.getEntry(location);
             if (words[chunkIndex] == null) {

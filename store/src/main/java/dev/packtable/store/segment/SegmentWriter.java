@@ -43,11 +43,13 @@ public final class SegmentWriter {
     private final ByteArrayOutputStream localIndex = new ByteArrayOutputStream();
     private final Int2IntOpenHashMap entriesByNumber = new Int2IntOpenHashMap();
     private final IntArrayList entryOffsets = new IntArrayList();
+    private final IntArrayList chainBases = new IntArrayList();
     private final RoaringBitmap refDeltaBases = new RoaringBitmap();
     private final ScratchSpace scratch;
     private final LongBuffer locatorRows;
     private final boolean canSplitPages;
     private final boolean canWriteRuns;
+    private final boolean writesChainBases;
     private final ChunkSequence dataSequence = new ChunkSequence();
     private final ChunkSequence indexSequence = new ChunkSequence();
     private final ChunkSequence pageSequence = new ChunkSequence();
@@ -57,6 +59,8 @@ public final class SegmentWriter {
     public SegmentWriter(ChunkWriter chunks, ScratchSpace scratch, int expectedObjectCount, int clusterVersion) {
         canSplitPages = ClusterVersion.V3.isEnabledAt(clusterVersion);
         canWriteRuns = ClusterVersion.V4.isEnabledAt(clusterVersion);
+        writesChainBases = ClusterVersion.V4.isEnabledAt(clusterVersion)
+                && !chunks.getRuntime().exceeds(Threshold.CHAIN_BASE_OBJECT_COUNT, expectedObjectCount);
         this.scratch = scratch;
         this.chunks = chunks;
         locatorRows = scratch.allocateLongs(expectedObjectCount);
@@ -112,6 +116,7 @@ public final class SegmentWriter {
         int offset = dataChunk.getOffset();
         int inflatedSize = entry.payload().inflatedSize();
         int base = entry.baseKey();
+        chainBases.add(entriesByNumber.containsKey(base) ? chainBases.getInt(entriesByNumber.get(base)) : base + 1);
         EntryHeader entryHeader;
         if (base == DeltaSource.NO_BASE) {
             entryHeader = EntryHeader.ofWholeObject(type, inflatedSize);
@@ -137,15 +142,22 @@ public final class SegmentWriter {
             throw new InvalidRequestException(
                     "a segment exceeds the limit of " + LocatorPage.MAX_CHUNK_COUNT + " data chunks");
         }
-        header.addDataChunks(DataChunkRecord.newBuilder()
+        DataChunkRecord.Builder record = DataChunkRecord.newBuilder()
                 .setData(storeChunk(dataChunk.build(), dataSequence))
                 .setIndex(storeChunk(localIndex.toByteArray(), indexSequence))
                 .addAllContinuations(continuations)
-                .setHasTipTreeObjects(hasTipTreeObjects));
+                .setHasTipTreeObjects(hasTipTreeObjects);
+        if (writesChainBases
+                && record.getData().hasId()
+                && chainBases.intStream().anyMatch(base -> base > 0)) {
+            record.addAllChainBases(chainBases);
+        }
+        header.addDataChunks(record);
         hasTipTreeObjects = false;
         localIndex.reset();
         entriesByNumber.clear();
         entryOffsets.clear();
+        chainBases.clear();
     }
 
     private void writeGraphPages(List<GraphNode> nodes) {

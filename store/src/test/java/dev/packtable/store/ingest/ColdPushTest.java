@@ -47,6 +47,6 @@ class ColdPushTest {
             roundTripCounts.add(counter.getRoundTripCount());
         }
 
-        assertThat(roundTripCounts).allMatch(count -> count <= 10);
+        assertThat(roundTripCounts).allMatch(count -> count <= 7);
     }
 }

@@ -18,6 +18,7 @@ import dev.packtable.store.RefResult;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryStore;
 import dev.packtable.store.StoreFixture;
+import dev.packtable.store.StoreOptions;
 import dev.packtable.store.TestHistory;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.pool.DanglingReferenceException;
@@ -99,10 +100,13 @@ class SweeperTest {
     }
 
     @Test
-    void treeWalkThatOutlastsItsIndexCellsIsToldToRetry() throws IOException {
+    void treeWalkThatOutlastsItsIndexCellsIsToldToRetry(@TempDir Path directory) throws IOException {
         Set<CellKey> baseCells = Set.copyOf(fixture.objectIndex.getValues().keySet());
         ObjectId tip = pushTopicInTwoSegments();
-        Repository stale = fixture.createColdStore().open(UPSTREAM);
+        // The walk needs the object index only if the cache is too small for the local indexes.
+        var options = new StoreOptions(
+                directory, /* cacheBytes= */ 1, 1L << 30, false, Duration.ofHours(1), Duration.ofHours(6));
+        Repository stale = new TableRepositoryStore(fixture.tables, options, fixture.metrics).open(UPSTREAM);
         fixture.objectIndex.getValues().keySet().retainAll(baseCells);
         assertThatThrownBy(() -> StoreFixture.fetchDepthOnePack(stale, tip))
                 .as("the cells of live objects are lost")

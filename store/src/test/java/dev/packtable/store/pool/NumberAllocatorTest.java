@@ -64,6 +64,27 @@ class NumberAllocatorTest {
                 .isGreaterThan(version);
     }
 
+    @Test
+    void blockThatWasReservedForARefusedPushServesTheNextOne() {
+        assertThatThrownBy(() -> allocator.callWhileReserving(pool, 3, () -> {
+                    throw new InvalidRequestException("refused");
+                }))
+                .hasMessage("refused");
+        long version = services.readPoolOrThrow(pool).loader().getManifest().getVersion();
+
+        assertThat(allocator.allocate(pool, 3)).isZero();
+        assertThat(services.readPoolOrThrow(pool).loader().getManifest().getVersion())
+                .isEqualTo(version);
+    }
+
+    @Test
+    void largeCountIsNotReservedAhead() {
+        assertThat(allocator.callWhileReserving(pool, SPARE_COUNT + 1, () -> true))
+                .isTrue();
+
+        assertThat(new NumberAllocator(services).allocate(pool, 1)).isZero();
+    }
+
     /** Without a quorum, each table call takes a whole timeout, so the waiters must not make theirs in sequence. */
     @Test
     void waitersOfAFailedReservationCallTheTableConcurrently(@TempDir Path directory) throws InterruptedException {
