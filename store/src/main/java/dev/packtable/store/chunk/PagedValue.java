@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Search;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
@@ -32,10 +33,27 @@ public final class PagedValue {
         return new PagedValue(List.of(new ChunkAddress.Inline(content)), _ -> List.of(content));
     }
 
-    public static PagedValue open(ChunkStore chunks, StoredValue value) {
-        return value.getPartsCount() <= MAX_RESIDENT_PART_COUNT
-                ? wrap(chunks.readValue(value).toByteArray())
-                : new PagedValue(ChunkAddress.listParts(value), chunks::readAll);
+    /** Reads the small values, and the last chunk of each large one, in one batch. */
+    public static List<PagedValue> openAll(ChunkStore chunks, List<StoredValue> values) {
+        List<ByteString> suffixes = chunks.readValues(values.stream()
+                .map(value -> value.toBuilder()
+                        .clearParts()
+                        .addAllParts(value.getPartsList().subList(countPagedParts(value), value.getPartsCount()))
+                        .build())
+                .toList());
+        List<PagedValue> opened = new ArrayList<>();
+        for (int i = 0; i < values.size(); i++) {
+            StoredValue value = values.get(i);
+            List<ChunkAddress> parts =
+                    new ArrayList<>(ChunkAddress.listParts(value).subList(0, countPagedParts(value)));
+            parts.add(new ChunkAddress.Inline(suffixes.get(i).toByteArray()));
+            opened.add(new PagedValue(parts, chunks::readAll));
+        }
+        return opened;
+    }
+
+    private static int countPagedParts(StoredValue value) {
+        return value.getPartsCount() <= MAX_RESIDENT_PART_COUNT ? 0 : value.getPartsCount() - 1;
     }
 
     public int getSizeBytes() {

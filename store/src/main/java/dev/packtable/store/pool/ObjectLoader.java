@@ -531,9 +531,9 @@ public final class ObjectLoader implements DeltaSource {
         return services.chunks().readValue(value);
     }
 
-    /** Returns random access to {@code value}, whose chunks are read on demand if it is large. */
-    public PagedValue openValue(StoredValue value) {
-        return PagedValue.open(services.chunks(), value);
+    /** Returns random access to {@code values}, with one batch. The chunks of a large one are read on demand. */
+    public List<PagedValue> openValues(List<StoredValue> values) {
+        return PagedValue.openAll(services.chunks(), values);
     }
 
     /** Returns a value that is derived from immutable data, and calls {@code computation} unless the process has it cached. */

@@ -16,6 +16,7 @@ import dev.packtable.store.support.Search;
 import dev.packtable.store.support.SharedCache;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -69,12 +70,18 @@ final class RefLayer {
         return new RefLayer(builder.build());
     }
 
-    static RefLayer read(ObjectLoader loader, StoredValue value) {
-
-        return loader.computeIfAbsent(
-                new Key(value),
-                () -> new RefLayer(
-                        loader.openValue(value), scan -> loader.computeIfAbsent(new TagTargetsKey(value), scan)));
+    /** Opens stored layers, with one batch for those that are not cached. */
+    static List<RefLayer> readAll(ObjectLoader loader, List<StoredValue> values) {
+        return loader.computeAllIfAbsent(values.stream().map(Key::new).toList(), keys -> {
+            List<PagedValue> contents =
+                    loader.openValues(keys.stream().map(Key::value).toList());
+            return IntStream.range(0, keys.size())
+                    .mapToObj(i -> new RefLayer(
+                            contents.get(i),
+                            scan -> loader.computeIfAbsent(
+                                    new TagTargetsKey(keys.get(i).value()), scan)))
+                    .toList();
+        });
     }
 
     /** Returns the whole layer, without a copy if {@link #create} made it. */

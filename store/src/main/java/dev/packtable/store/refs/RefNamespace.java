@@ -18,9 +18,7 @@ record RefNamespace(ObjectLoader loader, RefSnapshot snapshot, List<RefEntry> ch
     private static final int LAYER_SIZE_RATIO = 2;
 
     List<RefLayer> readSnapshotLayers() {
-        return snapshot.getLayersList().stream()
-                .map(layer -> RefLayer.read(loader, layer))
-                .toList();
+        return RefLayer.readAll(loader, snapshot.getLayersList());
     }
 
     /** Returns all layers, the newest first. */

@@ -20,9 +20,7 @@ public final class RefSet {
     }
 
     public static RefSet read(ObjectLoader loader, List<StoredValue> layersNewestFirst) {
-        return new RefSet(layersNewestFirst.stream()
-                .map(layer -> RefLayer.read(loader, layer))
-                .toList());
+        return new RefSet(RefLayer.readAll(loader, layersNewestFirst));
     }
 
     /** Returns the stored form of a layer. */

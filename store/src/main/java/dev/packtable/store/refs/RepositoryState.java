@@ -21,6 +21,7 @@ import dev.packtable.store.pool.RemovedObjects;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.RevokedSettings;
+import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.support.BitmapCacheKey;
 import dev.packtable.store.support.Codecs;
@@ -255,10 +256,12 @@ public final class RepositoryState {
 
     /** Returns the stored size of all snapshot layers, without reading them. */
     public long getSnapshotBytes() {
+        return listLayers().mapToLong(ChunkAddress::getSizeBytes).sum();
+    }
+
+    private Stream<StoredValue> listLayers() {
         return Stream.of(record.getSharedRefs(), record.getPrivateRefs())
-                .flatMap(snapshot -> snapshot.getLayersList().stream())
-                .mapToLong(ChunkAddress::getSizeBytes)
-                .sum();
+                .flatMap(snapshot -> snapshot.getLayersList().stream());
     }
 
     /** Returns the limit of {@link #getSnapshotBytes} in this process. */
@@ -273,8 +276,12 @@ public final class RepositoryState {
     public RefSet getRefs() {
         RefSet result = refs;
         if (result == null) {
-            List<RefLayer> layers = getSharedNamespace(List.of()).readLayers();
-            layers.addAll(getPrivateNamespace(List.of()).readLayers());
+            // The two namespaces have no name in common, so the order between their layers does not matter.
+            List<RefLayer> layers =
+                    new ArrayList<>(RefLayer.readAll(loader, listLayers().toList()));
+            if (!overlayCells.isEmpty()) {
+                layers.addFirst(RefLayer.create(listOverlay(0).iterator()));
+            }
             result = new RefSet(layers);
             refs = result;
         }
