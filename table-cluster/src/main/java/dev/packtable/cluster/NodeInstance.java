@@ -103,7 +103,10 @@ final class NodeInstance implements AutoCloseable {
         // Unlike a fixed pool, this one starts a thread only when the others are busy, and reuses the last idle one.
         ExecutorService readers = Executors.newWorkStealingPool(MAX_CONCURRENT_DISK_READS);
         closeActions.push(readers::close);
-        ExecutorService stateThreads = Executors.newWorkStealingPool(MAX_CONCURRENT_DISK_READS);
+        // A work-stealing pool would wake a second thread for each task.
+        ExecutorService stateThreads = Executors.newFixedThreadPool(
+                Math.clamp(budgetBytes / BUDGET_BYTES_PER_THREAD, 2, MAX_CONCURRENT_DISK_READS),
+                Thread.ofPlatform().name("table-metadata-", 1).daemon().factory());
         closeActions.push(stateThreads::close);
         EventLoops loops = new EventLoops(Math.clamp(threadCount / 2, 1, 4));
         closeActions.push(loops::close);

@@ -13,6 +13,8 @@ import dev.packtable.cluster.storage.Batch;
 import dev.packtable.cluster.storage.StorageException;
 import dev.packtable.cluster.storage.StoreReader;
 import dev.packtable.table.MetadataTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one Raft group: its partitions, and the outcomes of writes that a client may still retry. Not
@@ -81,15 +83,38 @@ public final class MetadataState {
     }
 
     public MetadataReadResult read(MetadataRead read) {
-        MetadataReadResult.Builder result =
-                MetadataReadResult.newBuilder().setVersion(getVersion()).setTermId(terms.getLastTermId());
         return partitions.usePartition(read.getPartition(), partition -> {
+            MetadataReadResult.Builder result = newReadResult();
             for (MetadataRead.Query query : read.getQueriesList()) {
                 result.addMatches(MetadataReadResult.Matches.newBuilder()
                         .addAllCells(partition.findNewer(query.getRange(), query.getLimit())));
             }
             return result.build();
         });
+    }
+
+    /** Like {@link #read}, but never blocks. Returns null if it would need the store, or has over {@code maxCellCount} matches. */
+    public @Nullable MetadataReadResult tryReadCached(MetadataRead read, int maxCellCount) {
+        Partition partition = partitions.findCached(read.getPartition());
+        if (partition == null) {
+            return null;
+        }
+        MetadataReadResult.Builder result = newReadResult();
+        int remainingCount = maxCellCount;
+        for (MetadataRead.Query query : read.getQueriesList()) {
+            List<MetadataCell> cells =
+                    partition.findNewerIfLoaded(query.getRange(), Math.min(query.getLimit(), remainingCount + 1));
+            if (cells == null || cells.size() > remainingCount) {
+                return null;
+            }
+            remainingCount -= cells.size();
+            result.addMatches(MetadataReadResult.Matches.newBuilder().addAllCells(cells));
+        }
+        return result.build();
+    }
+
+    private MetadataReadResult.Builder newReadResult() {
+        return MetadataReadResult.newBuilder().setVersion(getVersion()).setTermId(terms.getLastTermId());
     }
 
     /** Applies the log entry at {@code index}. A write without an idempotency ID is not deduplicated. */

@@ -92,6 +92,14 @@ final class Partition {
         return cells.findNewer(range, limit);
     }
 
+    /** Like {@link #findNewer}, but returns null instead of reading the store. */
+    @Nullable
+    List<MetadataCell> findNewerIfLoaded(VersionedRange range, int limit) {
+        boolean isLoaded = range.getVersion() >= loadedAfterVersion
+                || loadedRanges.findFirstMissingKey(new KeyRange(range.getStart(), range.getEnd())) == null;
+        return isLoaded ? cells.findNewer(range, limit) : null;
+    }
+
     /** Reads growing pages of both stored indexes in turn, so it costs the lesser of the cells in the range and the newer ones. */
     private void loadMatches(VersionedRange range, KeyRange keyRange, int limit) {
         boolean isSelectiveVersion = range.getVersion() > 0;

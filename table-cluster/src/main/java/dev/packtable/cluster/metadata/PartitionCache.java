@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One group's partitions on the heap: the recently used ones, and those whose changes are not durable yet. Not thread-safe. */
 final class PartitionCache {
@@ -29,6 +30,11 @@ final class PartitionCache {
         this.keys = keys;
         this.budget = budget;
         this.checkpointVersion = checkpointVersion;
+    }
+
+    @Nullable
+    Partition findCached(ByteString name) {
+        return recentPartitions.get(name);
     }
 
     /** Returns the result of {@code action}, which may read and change the partition but must not keep it. */

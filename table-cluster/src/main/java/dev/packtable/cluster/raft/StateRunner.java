@@ -35,6 +35,9 @@ final class StateRunner {
     /** The tasks wait while the checkpoints that are not durable yet exceed this multiple of the usual size. */
     private static final int MAX_PENDING_CHECKPOINT_RATIO = 32;
 
+    /** A cached read of up to this many cells costs the scheduler less than waking a state thread would. */
+    private static final int MAX_INLINE_READ_CELLS = 64;
+
     /** A committed entry, with the members that were committed at its index. */
     record CommittedEntry(long index, int term, RaftGroupMembers members, LogCommand command) {}
 
@@ -63,7 +66,7 @@ final class StateRunner {
     /** The index of the last state that was loaded or installed. The tasks of earlier indexes are obsolete. */
     private volatile long baseIndex;
 
-    // Only the tasks use the remaining fields.
+    // Only the tasks, and a read while there are none, use the remaining fields.
     private @Nullable MetadataState state;
     private long checkpointIndex;
     private long logBytesSinceCheckpoint;
@@ -184,10 +187,23 @@ final class StateRunner {
 
     /** Sees every entry that was passed to {@link #apply} before this call. */
     CompletableFuture<ReadOutcome> read(MetadataRead read) {
-        return submit(baseIndex, () -> {
-            boolean canAnswer = !summary.isHalted() && !summary.hasLost(read.getObserved());
-            return new ReadOutcome(summary, canAnswer ? requireNonNull(state).read(read) : null);
-        });
+        ReadOutcome cached = tasks.callIfIdle(() -> tryReadCached(read));
+        return cached != null
+                ? CompletableFuture.completedFuture(cached)
+                : submit(
+                        baseIndex,
+                        () -> new ReadOutcome(
+                                summary, canAnswer(read) ? requireNonNull(state).read(read) : null));
+    }
+
+    private @Nullable ReadOutcome tryReadCached(MetadataRead read) {
+        MetadataReadResult result =
+                stopped || state == null || !canAnswer(read) ? null : state.tryReadCached(read, MAX_INLINE_READ_CELLS);
+        return result == null ? null : new ReadOutcome(summary, result);
+    }
+
+    private boolean canAnswer(MetadataRead read) {
+        return !summary.isHalted() && !summary.hasLost(read.getObserved());
     }
 
     /** Fails all waiting and later tasks. */

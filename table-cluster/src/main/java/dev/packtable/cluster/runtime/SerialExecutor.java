@@ -6,6 +6,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs tasks one at a time and in order on the threads of a shared executor. Thread-safe. Tasks must not throw. */
 public final class SerialExecutor implements Executor {
@@ -29,6 +31,18 @@ public final class SerialExecutor implements Executor {
         tasks.add(task);
         if (taskCount.getAndIncrement() == 0) {
             startRun();
+        }
+    }
+
+    /** Calls {@code action} on this thread if no task is running or waiting. Otherwise returns null. */
+    public <T> @Nullable T callIfIdle(Supplier<@Nullable T> action) {
+        if (!taskCount.compareAndSet(0, 1)) {
+            return null;
+        }
+        try {
+            return action.get();
+        } finally {
+            resume();
         }
     }
 

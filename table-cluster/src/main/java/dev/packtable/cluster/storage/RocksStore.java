@@ -143,7 +143,8 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
             case CONTENT -> {
                 // Looking filters and block indexes up in the cache took half the time of a row read.
                 tableConfig.setWholeKeyFiltering(false);
-                options.useCappedPrefixExtractor(FILTER_PREFIX_BYTES);
+                options.useCappedPrefixExtractor(FILTER_PREFIX_BYTES)
+                        .setCompressionType(CompressionType.NO_COMPRESSION);
             }
             case METADATA -> {
                 tableConfig
@@ -151,7 +152,8 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
                         .setIndexType(IndexType.kTwoLevelIndexSearch)
                         .setPartitionFilters(true);
                 // A scan steps over each tombstone, so a file is compacted early if half of 4,096 adjacent entries are.
-                options.setMemtableWholeKeyFiltering(true)
+                options.setCompressionType(CompressionType.LZ4_COMPRESSION)
+                        .setMemtableWholeKeyFiltering(true)
                         .setTablePropertiesCollectorFactory(List.of(registerResource(
                                 TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(4096, 2048, 0))));
             }
@@ -164,7 +166,6 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
                 .setTargetFileSizeBase(32 << 20)
                 .setMaxCompactionBytes(RocksCompactions.MAX_COMPACTION_BYTES)
                 .setDisableAutoCompactions(true)
-                .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setAllowFAllocate(false)
                 .setMaxFileOpeningThreads(1)
                 .setStatsDumpPeriodSec(0)

@@ -216,7 +216,10 @@ class MetadataStateTest {
             int limit = random.nextInt(1 << random.nextInt(10));
             MetadataRead.Builder read = MetadataRead.newBuilder().setPartition(partition);
             read.addQueriesBuilder().setRange(range).setLimit(limit);
-            assertThat(state.read(read.build()).getMatches(0).getCellsList())
+            MetadataReadResult cached = state.tryReadCached(read.build(), 20);
+            MetadataReadResult result = state.read(read.build());
+            assertThat(cached).isIn(null, result);
+            assertThat(result.getMatches(0).getCellsList())
                     .isEqualTo(model.values().stream()
                             .filter(cell -> isInRange(cell, range) && cell.getVersion() > range.getVersion())
                             .limit(limit)
@@ -275,6 +278,8 @@ class MetadataStateTest {
         assertThat(state.read(poll.build()).getMatches(0).getCellsList()).hasSize(10);
         assertThat(readCount.getAndSet(0)).isLessThan(100);
         assertThat(state.read(poll.build()).getMatches(0).getCellsList()).hasSize(10);
+        assertThat(state.tryReadCached(poll.build(), 10)).isEqualTo(state.read(poll.build()));
+        assertThat(state.tryReadCached(poll.build(), 9)).isNull();
         assertThat(readCount).hasValue(0);
     }
 
