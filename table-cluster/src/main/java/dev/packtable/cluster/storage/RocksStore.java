@@ -41,14 +41,17 @@ import org.rocksdb.WriteOptions;
 public final class RocksStore implements FlushableStore, AutoCloseable {
     /** What a store is tuned for. A store can be reopened with another workload. */
     public enum Workload {
-        /** Reads of rows, by a prefix of their keys. The filters and block indexes stay in memory, and grow with the data. */
+        /** Reads of rows, by a prefix of their keys. The filters stay in memory, and take 10 bits per row. */
         CONTENT,
-        /** Reads of keys and short ranges, among frequent deletes. The block cache bounds the filters and block indexes too. */
+        /** Reads of keys and short ranges, among frequent deletes. The block cache bounds the filters too. */
         METADATA
     }
 
     /** Bloom filters cover this many leading key bytes, so they also answer scans of prefixes at least as long. */
     private static final int FILTER_PREFIX_BYTES = 24;
+
+    /** The same for {@link Workload#METADATA}, whose keys start with a group and the hash of a partition. */
+    private static final int METADATA_FILTER_PREFIX_BYTES = 10;
 
     /** For a new manifest and options file. */
     private static final long BOOKKEEPING_BYTES = 2 << 20;
@@ -137,20 +140,19 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
     private Options createOptions(long memoryBytes) {
         BlockBasedTableConfig tableConfig = new BlockBasedTableConfig()
                 .setBlockCache(registerResource(new LRUCache(memoryBytes / 2, 2)))
-                .setFilterPolicy(registerResource(new BloomFilter(10)));
+                .setFilterPolicy(registerResource(new BloomFilter(10)))
+                .setIndexType(IndexType.kTwoLevelIndexSearch);
         Options options = registerResource(new Options());
         switch (workload) {
             case CONTENT -> {
-                // Looking filters and block indexes up in the cache took half the time of a row read.
+                // With the filters in the cache, the read of an absent row takes over twice as long.
                 tableConfig.setWholeKeyFiltering(false);
                 options.useCappedPrefixExtractor(FILTER_PREFIX_BYTES)
                         .setCompressionType(CompressionType.NO_COMPRESSION);
             }
             case METADATA -> {
-                tableConfig
-                        .setCacheIndexAndFilterBlocks(true)
-                        .setIndexType(IndexType.kTwoLevelIndexSearch)
-                        .setPartitionFilters(true);
+                tableConfig.setCacheIndexAndFilterBlocks(true).setPartitionFilters(true);
+                options.useCappedPrefixExtractor(METADATA_FILTER_PREFIX_BYTES);
                 // A scan steps over each tombstone, so a file is compacted early if half of 4,096 adjacent entries are.
                 options.setCompressionType(CompressionType.LZ4_COMPRESSION)
                         .setMemtableWholeKeyFiltering(true)
@@ -184,7 +186,9 @@ public final class RocksStore implements FlushableStore, AutoCloseable {
 
     @Override
     public void scan(byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
-        scan(orderedRead, /* fillsCache= */ workload == Workload.METADATA, start, end, visitor);
+        boolean isMetadata = workload == Workload.METADATA;
+        boolean filtered = isMetadata && Arrays.mismatch(start, end) >= METADATA_FILTER_PREFIX_BYTES;
+        scan(filtered ? filteredRead : orderedRead, /* fillsCache= */ isMetadata, start, end, visitor);
     }
 
     private void scan(

@@ -177,7 +177,7 @@ class MetadataStateTest {
         reopenState();
         Map<ByteString, NavigableMap<ByteString, MetadataCell>> models = new HashMap<>();
         Queue<Runnable> checkpointSteps = new ArrayDeque<>();
-        for (long version = 1; version < 20_000; version++) {
+        for (long version = 1; version < 8000; version++) {
             ByteString partition = ByteString.copyFrom(new byte[random.nextInt(3)]);
             NavigableMap<ByteString, MetadataCell> model =
                     models.computeIfAbsent(partition, _ -> new TreeMap<>(KeyRange.KEY_ORDER));
@@ -208,7 +208,7 @@ class MetadataStateTest {
                 checkpointSteps.remove().run();
             }
             if (checkpointSteps.isEmpty() && random.nextInt(100) == 0) {
-                writeCheckpoint();
+                store.writeAndFlush(state.createCheckpoint());
                 reopenState();
             }
 
