@@ -3,7 +3,6 @@ package dev.packtable.frontend;
 import dev.packtable.frontend.access.Authenticator;
 import dev.packtable.frontend.access.ForgeClient;
 import dev.packtable.frontend.access.LfsServer;
-import dev.packtable.frontend.access.NameHistory;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.access.SshAuthorizer;
@@ -27,7 +26,6 @@ import dev.packtable.frontend.usage.UsageService;
 import dev.packtable.store.MemoryPool;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -55,7 +53,7 @@ public final class FrontendServer implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("frontend-timer").daemon().factory());
 
-    FrontendServer(FrontendConfig config, FrontendServices services, InstantSource clock) throws IOException {
+    private FrontendServer(FrontendConfig config, FrontendServices services) throws IOException {
         this.config = config;
         FrontendLimits limits = config.limits();
         ServerCertificate certificate = config.tls() == null
@@ -74,20 +72,19 @@ public final class FrontendServer implements AutoCloseable {
         AdmissionController admission =
                 new AdmissionController(limits.admission(), memory, usage.getRateLimits(), services.registry());
         TokenSigner signer = new TokenSigner(config.tokenSigningKey());
-        NameHistory names = new NameHistory(services.metadata(), clock);
         Authenticator authenticator =
-                new Authenticator(config.adminToken(), signer, names, new TransferFence(services.metadata()));
+                new Authenticator(config.adminToken(), signer, new TransferFence(services.metadata()));
         RepositoryAccess access = new RepositoryAccess(services.store());
         ForgeClient forge = new ForgeClient(signer, ForgeClient.DEFAULT_TIMEOUT);
         PushAuthorizer pushAuthorizer = new PushAuthorizer(config.forge().preReceiveUrl(), forge);
         LfsServer lfs = new LfsServer(config.forge().lfsUrl(), access, forge);
         GitProtocol protocol =
                 new GitProtocol(access, pushAuthorizer, admission, heartbeats, limits.advertisementCacheBytes());
-        SshKeyStore sshKeys = new SshKeyStore(services.metadata(), names, services.store());
+        SshKeyStore sshKeys = new SshKeyStore(services.metadata(), services.store());
         RequestStatistics statistics = new RequestStatistics(services.registry());
 
         routes.addAll(new SmartHttpRoutes(authenticator, protocol).listRoutes());
-        routes.addAll(new ApiRoutes(authenticator, admission, names)
+        routes.addAll(new ApiRoutes(authenticator, admission)
                 .listRoutes(services.store(), access, pushAuthorizer, sshKeys, services.metadata(), heartbeats, usage));
         routes.addAll(new LfsRoutes(authenticator, admission, lfs).listRoutes());
         routes.addAll(new OperatorRoutes(
@@ -132,7 +129,7 @@ public final class FrontendServer implements AutoCloseable {
 
     /** Returns once the front end is listening. */
     public static FrontendServer start(FrontendConfig config, FrontendServices services) throws IOException {
-        return new FrontendServer(config, services, InstantSource.system());
+        return new FrontendServer(config, services);
     }
 
     public int getHttpPort() {

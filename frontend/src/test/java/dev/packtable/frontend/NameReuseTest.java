@@ -4,9 +4,7 @@ import static dev.packtable.frontend.TestFrontend.ADMIN_TOKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.packtable.frontend.access.NameHistory;
 import dev.packtable.frontend.access.Permission;
-import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.table.KeyRange;
 import dev.packtable.table.KnownIssue;
@@ -19,19 +17,27 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token for an exact name does not pass to the next repository of that name. */
+@ParameterizedClass(name = "cluster version {0}")
+@ValueSource(ints = {3, 4})
 final class NameReuseTest extends FrontendTestBase {
     private static final Duration CLOCK_MARGIN = Duration.ofMinutes(5);
     private static final String HINT = "grant id:ID";
+
+    @Parameter
+    int clusterVersion;
 
     private String oldToken;
 
     @BeforeEach
     void startFrontend() throws Exception {
+        ((InMemoryMetadataTable) frontend.metadata).setClusterVersion(clusterVersion);
         frontend.start(directory);
         oldToken = createToken(Permission.ADMIN, "acme/app");
         assertReadStatus(oldToken, 200);
@@ -84,35 +90,24 @@ final class NameReuseTest extends FrontendTestBase {
     void tokenIssuedDuringDeletionDoesNotOpenNextRepository(boolean isConfirmationLost) throws Exception {
         List<String> tokens = new CopyOnWriteArrayList<>();
         frontend.storeMetadataInterceptor.beforeCall = methodName -> {
-            if (methodName.equals("write") && tokens.isEmpty()) {
-                // The deletion is slow, so only a time from after its commit can refuse this token.
+            if (methodName.equals("write")) {
+                // The deletion is slow, so only a time from after its commit can refuse the last token.
                 advanceClock();
-                tokens.add(createToken(Permission.READ, "acme/app"));
-                if (isConfirmationLost) {
-                    frontend.interceptor.injectFailure("write", new UnavailableException("no quorum"));
+                String token = createToken(Permission.READ, "acme/app");
+                if (!frontend.store.list("acme/app", "", 1).isEmpty()) {
+                    tokens.add(token);
+                } else if (isConfirmationLost) {
+                    throw new UnavailableException("no quorum");
                 }
             }
         };
         frontend.callApi("DELETE", APP, "").assertStatus(204);
-        frontend.interceptor.replacements.clear();
+        frontend.storeMetadataInterceptor.beforeCall = _ -> {};
         createRepository(ADMIN_TOKEN).assertStatus(201);
 
         advanceClock();
         assertReadStatus(createToken(Permission.READ, "acme/app"), 200);
-        assertReadStatus(tokens.getFirst(), 404);
-    }
-
-    @Test
-    void lateReleaseKeepsTokensOfNextRepository() throws Exception {
-        Repository deleted = frontend.store.open(new RepositoryName("acme/app"));
-        frontend.callApi("DELETE", APP, "").assertStatus(204);
-        createRepository(ADMIN_TOKEN).assertStatus(201);
-        advanceClock();
-        String newToken = createToken(Permission.READ, "acme/app");
-
-        new NameHistory(frontend.metadata, this::getTime).recordRelease(deleted, frontend.store);
-
-        assertReadStatus(newToken, 200);
+        assertReadStatus(tokens.getLast(), 404);
     }
 
     @Test
@@ -157,6 +152,7 @@ final class NameReuseTest extends FrontendTestBase {
 
         assertReadStatus(lastOldToken, 404);
         assertReadStatus(newToken, 200);
+        advanceClock();
         renameAndRenameBack();
         assertReadStatus(lastOldToken, 404);
         assertReadStatus(newToken, 200);
@@ -278,7 +274,8 @@ final class NameReuseTest extends FrontendTestBase {
         String id = frontend.callApi("GET", APP, "").getJson().get("id").asText();
         try (TestFrontend restored = new TestFrontend()) {
             restored.start(directory);
-            restored.store.delete(new RepositoryName("acme/app"), _ -> {});
+            restored.store.delete(new RepositoryName("acme/app"));
+            deleteHistory(restored);
             restored.callApi("POST", "/repositories", "{'name':'acme/app','id':'" + id + "'}")
                     .assertStatus(201);
 
@@ -319,7 +316,7 @@ final class NameReuseTest extends FrontendTestBase {
     }
 
     /** Makes the order of what precedes and what follows certain. */
-    private void advanceClock() {
+    private synchronized void advanceClock() {
         frontend.clockOffset = frontend.clockOffset.plus(CLOCK_MARGIN).plusSeconds(1);
     }
 
@@ -342,13 +339,17 @@ final class NameReuseTest extends FrontendTestBase {
     }
 
     private void loseHistory() {
+        deleteHistory(frontend);
+        ((InMemoryMetadataTable) frontend.metadata).createRollback().run();
+    }
+
+    private static void deleteHistory(TestFrontend target) {
         for (int index = 0; index < 16; index++) {
-            frontend.metadata.write(
+            target.metadata.write(
                     ByteString.copyFromUtf8("name_history/" + index),
                     List.of(),
                     List.of(Mutation.deleteRange(KeyRange.ALL)));
         }
-        ((InMemoryMetadataTable) frontend.metadata).createRollback().run();
     }
 
     /** Renames {@code acme/app} to {@code retiredName}, and then {@code replacementName} to {@code acme/app}. */

@@ -81,10 +81,9 @@ final class SshTransportTest extends TransportTestBase {
 
     @Test
     void keyOfFrontendWhoseClockIsAheadDoesNotOpenNextRepository() throws Exception {
-        frontend.clockOffset = Duration.ofSeconds(30);
         frontend.callApi("PATCH", "/ssh-keys/" + keyId, "{'repositories':['acme/app']}")
                 .assertStatus(200);
-        frontend.clockOffset = Duration.ZERO;
+        frontend.clockOffset = Duration.ofSeconds(-30);
 
         frontend.callApi("DELETE", APP, "").assertStatus(204);
         frontend.callApi("POST", "/repositories", "{'name':'acme/app'}").assertStatus(201);

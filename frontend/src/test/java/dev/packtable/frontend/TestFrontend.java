@@ -43,7 +43,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -93,7 +92,7 @@ final class TestFrontend implements AutoCloseable {
     int maxConnections = 1_000;
     long advertisementCacheBytes = 1 << 20;
     AdmissionLimits admission = new AdmissionLimits(16, 4, 4, 2, 256, 1 << 20);
-    /** How far the clock of the names' history is ahead. */
+    /** How far the store's clock is ahead. */
     volatile Duration clockOffset = Duration.ZERO;
 
     volatile boolean isReady = true;
@@ -111,13 +110,15 @@ final class TestFrontend implements AutoCloseable {
                         storeMetadataInterceptor.wrap(MetadataTable.class, metadata))
                 .withRoundTripCounting();
         StoreOptions options = StoreOptions.createDefault(Files.createTempDirectory(scratchDirectory, "store"));
-        StoreRuntime runtime = new SystemRuntime(registry);
+        StoreInterceptor clock = new StoreInterceptor();
+        clock.replacements.put("getEpochMillis", () -> System.currentTimeMillis() + clockOffset.toMillis());
+        StoreRuntime runtime = clock.wrap(StoreRuntime.class, new SystemRuntime(registry));
         StoreCaches caches = StoreCaches.create(runtime, options.cacheBytes());
         store = new TableRepositoryStore(tables, options, runtime, caches, ObjectHasher.SHA_1);
         store.create(RepositorySettings.createDefault(new RepositoryName("acme/app")));
         FrontendLimits limits =
                 new FrontendLimits(1, maxConnections, clientTimeout, advertisementCacheBytes, admission);
-        server = new FrontendServer(
+        server = FrontendServer.start(
                 new FrontendConfig(
                         ANY_PORT,
                         ADMIN_TOKEN,
@@ -136,8 +137,7 @@ final class TestFrontend implements AutoCloseable {
                         interceptor.wrap(MetadataTable.class, tables.metadata()),
                         registry,
                         () -> isReady,
-                        () -> clusterStatus.get()),
-                () -> Instant.now().plus(clockOffset));
+                        () -> clusterStatus.get()));
     }
 
     static String createToken(Permission permission, String... repositories) {

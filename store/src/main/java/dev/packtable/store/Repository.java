@@ -31,8 +31,11 @@ public interface Repository {
 
     RepositorySettings getSettings();
 
-    /** Returns a time by which no other repository had this one's name any more, or 0 if that was before cluster version 3. */
-    long getNameEpochMillis();
+    /** Returns false if {@code grant} for this repository's name may have been issued while another repository had that name. */
+    boolean acceptsNameGrant(GrantIssuance grant);
+
+    /** Makes {@link #acceptsNameGrant} true for {@code grant}, whatever its age. */
+    void admitNameGrant(GrantIssuance grant);
 
     /** Returns a key that is equal for two instances only if their settings and refs are. Reads nothing. */
     RepositoryVersion getVersion();

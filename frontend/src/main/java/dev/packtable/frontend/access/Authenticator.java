@@ -16,12 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class Authenticator {
     private final byte[] adminToken;
     private final TokenSigner signer;
-    private final NameHistory names;
     private final TransferFence fence;
 
-    public Authenticator(String adminToken, TokenSigner signer, NameHistory names, TransferFence fence) {
+    public Authenticator(String adminToken, TokenSigner signer, TransferFence fence) {
         this.fence = fence;
-        this.names = names;
         this.adminToken = adminToken.getBytes(UTF_8);
         this.signer = signer;
     }
@@ -65,7 +63,7 @@ public final class Authenticator {
     private Optional<Grant> findGrant(String token) {
         return MessageDigest.isEqual(token.getBytes(UTF_8), adminToken)
                 ? Optional.of(Grant.CLUSTER_ADMIN)
-                : signer.verifyToken(token, names);
+                : signer.verifyToken(token);
     }
 
     private static String decodeBase64(String credentials) {

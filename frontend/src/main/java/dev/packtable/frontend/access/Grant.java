@@ -2,6 +2,7 @@ package dev.packtable.frontend.access;
 
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.store.GrantIssuance;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.Repository;
 import dev.packtable.store.RepositoryName;
@@ -43,6 +44,18 @@ public record Grant(
 
         /** Makes {@link #accepts} true for {@code repository}, if the binding outlives the request. */
         default void addRepository(Repository repository) {}
+    }
+
+    private record IssuanceBinding(GrantIssuance issuance) implements NameBinding {
+        @Override
+        public boolean accepts(Repository repository) {
+            return repository.acceptsNameGrant(issuance);
+        }
+
+        @Override
+        public void addRepository(Repository repository) {
+            repository.admitNameGrant(issuance);
+        }
     }
 
     public Grant {
@@ -129,6 +142,11 @@ public record Grant(
     private boolean isBound(RepositoryName name) {
         return nameBinding != null
                 && scopes.stream().anyMatch(scope -> scope.matchesExactName(name) && !scope.matchesWildcard(name));
+    }
+
+    /** Returns this grant without the repositories that may have taken one of its exact names from another after {@code issuance}. */
+    public Grant bindNames(GrantIssuance issuance) {
+        return bindNames(new IssuanceBinding(issuance));
     }
 
     Grant bindNames(NameBinding binding) {

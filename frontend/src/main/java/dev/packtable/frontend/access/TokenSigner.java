@@ -14,6 +14,7 @@ import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import com.nimbusds.jwt.proc.ExpiredJWTException;
+import dev.packtable.store.GrantIssuance;
 import dev.packtable.store.InvalidRequestException;
 import java.math.BigDecimal;
 import java.text.ParseException;
@@ -106,7 +107,7 @@ public final class TokenSigner {
      * Returns nothing if {@code token} is malformed, wrongly signed, expired or not yet valid. An expired object token is
      * answered like one whose callback has ended.
      */
-    Optional<Grant> verifyToken(String token, NameHistory names) {
+    Optional<Grant> verifyToken(String token) {
         try {
             SignedJWT jwt = SignedJWT.parse(token);
             boolean isExpired = verifyAndCheckExpiry(jwt);
@@ -126,11 +127,10 @@ public final class TokenSigner {
                     claims.getStringClaim(QUARANTINE_CLAIM),
                     /* excludesPublic= */ false,
                     null);
-            return Optional.of(names.bindNames(
-                    grant,
+            return Optional.of(grant.bindNames(
                     payload.get("iat") instanceof Number seconds
-                            ? new NameHistory.Issuance(grant.subject(), toEpochMicros(seconds.doubleValue()))
-                            : NameHistory.Issuance.withoutTime(computeFingerprint(jwt))));
+                            ? new GrantIssuance(grant.subject(), toEpochMicros(seconds.doubleValue()))
+                            : GrantIssuance.withoutTime(computeFingerprint(jwt))));
         } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
             return Optional.empty();
         }

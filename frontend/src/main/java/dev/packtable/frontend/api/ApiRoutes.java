@@ -8,7 +8,6 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import dev.packtable.frontend.access.Authenticator;
 import dev.packtable.frontend.access.Grant;
-import dev.packtable.frontend.access.NameHistory;
 import dev.packtable.frontend.access.PushAuthorizer;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.admission.AdmissionController;
@@ -59,10 +58,8 @@ public final class ApiRoutes {
 
     private final Authenticator authenticator;
     private final AdmissionController admission;
-    private final NameHistory names;
 
-    public ApiRoutes(Authenticator authenticator, AdmissionController admission, NameHistory names) {
-        this.names = names;
+    public ApiRoutes(Authenticator authenticator, AdmissionController admission) {
         this.authenticator = authenticator;
         this.admission = admission;
     }
@@ -75,7 +72,7 @@ public final class ApiRoutes {
             MetadataTable metadata,
             Heartbeats heartbeats,
             UsageService usageService) {
-        RepositoryEndpoints repositories = new RepositoryEndpoints(store, access, names);
+        RepositoryEndpoints repositories = new RepositoryEndpoints(store, access);
         MaintenanceEndpoint maintenance = new MaintenanceEndpoint(store, heartbeats);
         RefEndpoints refs = new RefEndpoints(access, pushAuthorizer);
         CommitEndpoints commits = new CommitEndpoints(access, pushAuthorizer);

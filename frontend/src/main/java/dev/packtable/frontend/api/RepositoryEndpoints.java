@@ -1,7 +1,6 @@
 package dev.packtable.frontend.api;
 
 import dev.packtable.frontend.access.Grant;
-import dev.packtable.frontend.access.NameHistory;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.RepositoryAccess;
 import dev.packtable.frontend.request.Json;
@@ -25,10 +24,8 @@ import java.util.stream.Stream;
 final class RepositoryEndpoints {
     private final RepositoryStore store;
     private final RepositoryAccess access;
-    private final NameHistory names;
 
-    RepositoryEndpoints(RepositoryStore store, RepositoryAccess access, NameHistory names) {
-        this.names = names;
+    RepositoryEndpoints(RepositoryStore store, RepositoryAccess access) {
         this.store = store;
         this.access = access;
     }
@@ -92,28 +89,22 @@ final class RepositoryEndpoints {
             RepositoryName newName =
                     name.isStaging() ? new RepositoryName(change.name()) : RepositoryName.parseNew(change.name());
             call.grant().requirePermission(Permission.ADMIN, newName);
-            permissionCheck = permissionCheck.andThen(current -> names.recordRelease(current, store));
         }
         Repository repository =
                 store.updateSettings(name, permissionCheck.andThen(_ -> call.readCurrentGrant()), change::applyTo);
         if (!repository.getSettings().name().equals(name)) {
-            names.confirmRelease(name);
             recordCreator(repository, call.grant());
         }
         call.sendJson(RepositoryJson.from(repository, call.grant()));
     }
 
     void deleteRepository(ApiCall call) {
-        store.delete(
-                call.getRepositoryName(),
-                call.createPermissionCheck(Permission.ADMIN).andThen(current -> names.recordRelease(current, store)));
-        names.confirmRelease(call.getRepositoryName());
+        store.delete(call.getRepositoryName(), call.createPermissionCheck(Permission.ADMIN));
         call.exchange().setStatus(HttpResponseStatus.NO_CONTENT.code());
     }
 
-    private void recordCreator(Repository repository, Grant grant) {
+    private static void recordCreator(Repository repository, Grant grant) {
         RequestCancellation.recordCommit();
-        names.confirmRelease(repository.getSettings().name());
         grant.bindRepository(repository);
     }
 

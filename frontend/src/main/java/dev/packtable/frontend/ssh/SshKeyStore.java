@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.protobuf.ByteString;
 import dev.packtable.frontend.access.Grant;
-import dev.packtable.frontend.access.NameHistory;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.frontend.access.RefPatterns;
 import dev.packtable.frontend.access.Scope;
 import dev.packtable.frontend.request.Json;
 import dev.packtable.frontend.request.Problem;
 import dev.packtable.frontend.request.ProblemException;
+import dev.packtable.store.GrantIssuance;
 import dev.packtable.store.InvalidRequestException;
 import dev.packtable.store.RepositoryName;
 import dev.packtable.store.RepositoryNotFoundException;
@@ -27,6 +27,8 @@ import dev.packtable.table.VersionedCell;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -72,12 +74,10 @@ public final class SshKeyStore {
     private record KeyCell(VersionedCell cell, long readVersion) {}
 
     private final MetadataTable table;
-    private final NameHistory names;
     private final RepositoryStore store;
 
-    public SshKeyStore(MetadataTable table, NameHistory names, RepositoryStore store) {
+    public SshKeyStore(MetadataTable table, RepositoryStore store) {
         this.store = store;
-        this.names = names;
         this.table = table;
     }
 
@@ -87,7 +87,7 @@ public final class SshKeyStore {
     }
 
     public Optional<SshKey> findKey(String id) {
-        return readCell(id).map(this::decodeKey);
+        return readCell(id).map(SshKeyStore::decodeKey);
     }
 
     Optional<SshKey> findEnabledKey(String id) {
@@ -132,7 +132,7 @@ public final class SshKeyStore {
                 .gather(Gatherers.windowFixed(MAX_CONCURRENT_READS))
                 .flatMap(partitions -> readConcurrently(partitions, query).stream())
                 .limit(limit)
-                .map(this::decodeKey);
+                .map(SshKeyStore::decodeKey);
     }
 
     /**
@@ -140,13 +140,14 @@ public final class SshKeyStore {
      * effect until the key is stored with this time.
      */
     private @Nullable Long bindCurrentRepositories(SshKey key) {
-        Long grantMicros = names.findIssueMicros();
-        if (grantMicros != null) {
-            Grant grant = bindNames(key.id(), key.grant(), grantMicros);
-            grant.listExactNames().stream()
-                    .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, name -> tryBindRepository(grant, name)))
-                    .forEach(_ -> {});
+        if (!table.isEnabled(ClusterVersion.V3)) {
+            return null;
         }
+        long grantMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        Grant grant = key.grant().bindNames(new GrantIssuance(key.id(), grantMicros));
+        grant.listExactNames().stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, name -> tryBindRepository(grant, name)))
+                .forEach(_ -> {});
         return grantMicros;
     }
 
@@ -157,10 +158,6 @@ public final class SshKeyStore {
         } catch (RepositoryNotFoundException _) {
             return false;
         }
-    }
-
-    private Grant bindNames(String keyId, Grant grant, long grantMicros) {
-        return names.bindNames(grant, new NameHistory.Issuance(keyId, grantMicros));
     }
 
     private List<KeyCell> readConcurrently(List<ByteString> partitions, RangeQuery query) {
@@ -234,7 +231,7 @@ public final class SshKeyStore {
         }
     }
 
-    private SshKey decodeKey(KeyCell keyCell) {
+    private static SshKey decodeKey(KeyCell keyCell) {
         VersionedCell cell = keyCell.cell();
         StoredKey stored = parseKey(cell);
         String id = cell.key().toStringUtf8();
@@ -242,8 +239,8 @@ public final class SshKeyStore {
         return new SshKey(
                 id,
                 stored.publicKey(),
-                bindNames(
-                        id, new Grant(stored.subject(), List.of(scope)), requireNonNullElse(stored.grantMicros(), 0L)),
+                new Grant(stored.subject(), List.of(scope))
+                        .bindNames(new GrantIssuance(id, requireNonNullElse(stored.grantMicros(), 0L))),
                 MetadataTable.mayBeReverted(cell, keyCell.readVersion()));
     }
 

@@ -12,7 +12,6 @@ import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.MACSigner;
 import dev.packtable.table.memory.InMemoryMetadataTable;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -28,10 +27,7 @@ final class AuthenticatorTest {
     private static final Grant GRANT = new Grant("user-1", Permission.READ, List.of("acme/*"));
 
     private final Authenticator authenticator = new Authenticator(
-            ADMIN_TOKEN,
-            new TokenSigner(SIGNING_KEY),
-            new NameHistory(new InMemoryMetadataTable(), InstantSource.system()),
-            new TransferFence(new InMemoryMetadataTable()));
+            ADMIN_TOKEN, new TokenSigner(SIGNING_KEY), new TransferFence(new InMemoryMetadataTable()));
 
     @ParameterizedTest
     @ValueSource(strings = {"aud", "sub", "exp", "nbf", "iat", "permission", "repositories", "refs", "grants"})

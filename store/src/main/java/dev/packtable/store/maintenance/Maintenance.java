@@ -46,6 +46,7 @@ public final class Maintenance {
     private final StoreRuntime runtime;
     private final StoreOptions options;
     private final Consumer<PoolId> interruptedWorkResolver;
+    private final Runnable nameHistoryExpirer;
 
     private final BackgroundTasks tasks;
     private final Compactor compactor;
@@ -59,11 +60,13 @@ public final class Maintenance {
             StoreRuntime runtime,
             StoreOptions options,
             MemoryBudget memory,
-            Consumer<PoolId> interruptedWorkResolver) {
+            Consumer<PoolId> interruptedWorkResolver,
+            Runnable nameHistoryExpirer) {
         this.tables = tables;
         this.runtime = runtime;
         this.options = options;
         this.services = services;
+        this.nameHistoryExpirer = nameHistoryExpirer;
         this.interruptedWorkResolver = interruptedWorkResolver;
         tasks = new BackgroundTasks(runtime);
         runtime.getMetrics().counter(ConsistencyCheck.FAILURE_METRIC);
@@ -196,6 +199,7 @@ public final class Maintenance {
         Sweeper sweeper = new Sweeper(tables, services, runtime);
         if (sweeper.tryClaimPass(options.sweepInterval())) {
             runSweepStep(() -> startSweep(sweeper), SWEEP_CHECKS_PER_INTERVAL);
+            runSweepStep(nameHistoryExpirer, SWEEP_CHECKS_PER_INTERVAL);
         }
     }
 

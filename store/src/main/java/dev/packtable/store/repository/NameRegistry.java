@@ -18,7 +18,6 @@ import dev.packtable.store.runtime.Parallel;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.SharedCache;
-import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Condition;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.KeyRange;
@@ -40,7 +39,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Maps names to repositories. Thread-safe.
+ * Maps names to repositories, and keeps their {@link NameHistory}. Thread-safe.
  *
  * <p>A name and its repository are in different partitions, so no write covers both. A reservation here only points to a
  * repository, and the name in that repository's record decides. A reservation that a crash left behind is fenced in its
@@ -56,6 +55,7 @@ final class NameRegistry {
     private final ContentTable chunks;
     private final SharedCache cache;
     private final StoreRuntime runtime;
+    private final NameHistory history;
 
     NameRegistry(StoreServices services, Tables tables, SharedCache cache, StoreRuntime runtime) {
         this.services = services;
@@ -63,6 +63,8 @@ final class NameRegistry {
         chunks = tables.chunks();
         this.cache = cache;
         this.runtime = runtime;
+        history = new NameHistory(
+                metadata, cache, runtime, name -> tryResolveName(name).map(ResolvedName::state));
     }
 
     /** A recovery can leave two records with one name, of which the reservation decides. So it ends the use of the cache. */
@@ -137,13 +139,8 @@ final class NameRegistry {
         }
     }
 
-    /** Adds the current time, rounded up, to a {@code record} whose new name has already been {@linkplain #reserve reserved}. */
-    RepositoryRecord addNameTime(RepositoryRecord record) {
-        return metadata.isEnabled(ClusterVersion.V3)
-                ? record.toBuilder()
-                        .setNameEpochMillis(runtime.getEpochMillis() + 1)
-                        .build()
-                : record;
+    NameHistory getHistory() {
+        return history;
     }
 
     boolean isFenced(Reservation reservation) {

@@ -251,7 +251,8 @@ public final class Salvager {
                     .setName(reservation.name().value())
                     .setIsPublic(false)
                     .build();
-            if (SettingsChanges.addChange(state.startWrite(), state, names.addNameTime(record))
+            if (SettingsChanges.addChange(
+                            state.startWrite(), state, names.getHistory().addNameTimes(record, state.getPublicId()))
                     .require(reservation.requireUnfenced())
                     .tryCommit()) {
                 listener.onChange(new SalvagedRepository(reservation.name(), Set.of(Loss.NAME), List.of()));

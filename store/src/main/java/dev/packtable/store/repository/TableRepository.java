@@ -2,6 +2,7 @@ package dev.packtable.store.repository;
 
 import dev.packtable.store.FetchRequest;
 import dev.packtable.store.GitObject;
+import dev.packtable.store.GrantIssuance;
 import dev.packtable.store.History;
 import dev.packtable.store.PackResponse;
 import dev.packtable.store.PoolStatistics;
@@ -90,8 +91,13 @@ record TableRepository(
     }
 
     @Override
-    public long getNameEpochMillis() {
-        return state.getRecord().getNameEpochMillis();
+    public boolean acceptsNameGrant(GrantIssuance grant) {
+        return names.getHistory().acceptsGrant(state, grant);
+    }
+
+    @Override
+    public void admitNameGrant(GrantIssuance grant) {
+        names.getHistory().admitGrant(state, grant);
     }
 
     @Override

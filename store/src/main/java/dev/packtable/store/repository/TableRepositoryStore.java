@@ -114,7 +114,8 @@ public final class TableRepositoryStore implements RepositoryStore {
                 runtime,
                 options,
                 memory,
-                pool -> createDetacher().resolveIfInterrupted(pool));
+                pool -> createDetacher().resolveIfInterrupted(pool),
+                names.getHistory()::expireCells);
         recovery =
                 new Recovery(maintenance, (member, progress) -> createDetacher().detach(member, progress));
     }
@@ -138,7 +139,7 @@ public final class TableRepositoryStore implements RepositoryStore {
             List<Condition> reserved = new ArrayList<>(ids.reserveId(restoredId, id));
             reserved.add(names.reserve(settings.name(), id).requireUnfenced());
             List<Mutation> cells = new ArrayList<>(PoolSnapshot.listInitialCells());
-            cells.add(PoolCell.REPOSITORY.createPut(names.addNameTime(record), id.member()));
+            cells.add(PoolCell.REPOSITORY.createPut(addNameTimes(record, id), id.member()));
             EventMarks.markCreation(services, id, record).ifPresent(cells::add);
             return services.metadata().write(id.pool(), reserved, cells).isApplied();
         });
@@ -195,7 +196,7 @@ public final class TableRepositoryStore implements RepositoryStore {
                     .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_HEADS)))
                     .requireNoneNewer(KeyRange.ofPrefix(RepositoryState.getRefKey(parent.getId(), R_TAGS)))
                     .excludeFromGc(parent::getReachable)
-                    .add(PoolCell.REPOSITORY.createPut(names.addNameTime(record), id.member()));
+                    .add(PoolCell.REPOSITORY.createPut(addNameTimes(record, id), id.member()));
             EventMarks.markCreation(services, id, record).ifPresent(write::add);
             new RepositorySize(services, parent).addToFork(write, id);
             ids.reserveId(restoredId, id).forEach(write::require);
@@ -230,18 +231,21 @@ public final class TableRepositoryStore implements RepositoryStore {
             }
 
             boolean isRenamed = !settings.name().equals(name);
+            Runnable releaseFinisher = () -> {};
             if (isRenamed) {
                 if (state.hasForeignId()) {
                     var _ = ids.registerId(state);
                 }
                 write.require(names.reserve(settings.name(), state.getId()).requireUnfenced());
-                record = names.addNameTime(record);
+                record = names.getHistory().addNameTimes(record, state.getPublicId());
+                releaseFinisher = names.getHistory().startRelease(state);
             }
             SettingsChanges.addChange(write, state, record);
             if (!transaction.tryCommitPausingPushes(write, state.getId())) {
                 return Optional.empty();
             }
             if (isRenamed) {
+                releaseFinisher.run();
                 names.release(resolved.reservation());
             }
             return Optional.of(openAfterWrite(state.getId(), settings.name(), state.getCreatedAs(), notifier));
@@ -257,9 +261,12 @@ public final class TableRepositoryStore implements RepositoryStore {
             events.publishChanges(resolved.state());
             PoolWrite write = RefLog.requireUnchanged(resolved.state().startRemoval(), resolved.state());
             EventMarks.markDeletion(write, resolved.state());
-            return transaction.tryCommitPausingPushes(write, resolved.state().getId())
-                    ? Optional.of(resolved)
-                    : Optional.empty();
+            Runnable releaseFinisher = names.getHistory().startRelease(resolved.state());
+            if (!transaction.tryCommitPausingPushes(write, resolved.state().getId())) {
+                return Optional.empty();
+            }
+            releaseFinisher.run();
+            return Optional.of(resolved);
         });
         names.release(deleted.reservation());
         maintenance.scheduleGarbageCollection(deleted.state().getId().pool());
@@ -343,6 +350,10 @@ public final class TableRepositoryStore implements RepositoryStore {
         runtime.close();
     }
 
+    NameHistory getNameHistory() {
+        return names.getHistory();
+    }
+
     Detacher createDetacher() {
         return new Detacher(services, runtime, memory, pushes, trailers, names, ids, maintenance);
     }
@@ -361,11 +372,16 @@ public final class TableRepositoryStore implements RepositoryStore {
                     .filter(found -> found.getCreatedAs().equals(createdAs))
                     .orElseThrow();
             notifier.onChange(state);
+            names.getHistory().resolveStart(state);
             return toRepository(state);
         } catch (UnavailableException | NoSuchElementException e) {
             throw new UnknownOutcomeException(
                     "the change was applied, but the repository could not be read afterwards", e);
         }
+    }
+
+    private RepositoryRecord addNameTimes(RepositoryRecord record, MemberId id) {
+        return names.getHistory().addNameTimes(record, RepositoryState.getPublicId(id, record));
     }
 
     private static RepositoryRecord.Builder startRecord(@Nullable String restoredId) {

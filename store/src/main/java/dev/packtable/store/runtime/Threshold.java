@@ -45,6 +45,12 @@ public enum Threshold {
 
     /** A larger page of the ref log is full. */
     REF_LOG_PAGE_BYTES(128 << 10),
+    /** The issue time of a grant and the release of a name come from two clocks, and are ordered only if this far apart. */
+    CLOCK_MARGIN_SECONDS(5 * 60),
+    /** The history of a name that was given up longer ago expires. */
+    NAME_HISTORY_SECONDS(30 * 24 * 3600),
+    /** The cells of the names' history that the sweep reads at once. */
+    NAME_HISTORY_PAGE_SIZE(1000),
     /** The repositories that maintenance reads at one instant. */
     MEMBER_PAGE_SIZE(128),
     /** Pushes into a pool of more segments are delayed. */

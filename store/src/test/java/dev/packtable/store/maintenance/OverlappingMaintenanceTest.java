@@ -244,7 +244,8 @@ class OverlappingMaintenanceTest {
                 runtime,
                 StoreFixture.createOptions(directory, true),
                 new MemoryBudget(runtime.getMemory()),
-                _ -> {});
+                _ -> {},
+                () -> {});
     }
 
     /** Returns tables in which the first call of {@code methodName} on the chunk table fails. */

@@ -12,4 +12,5 @@ record ClientContext(
 
         EventConsumer events,
         RefusalChecker refusals,
-        int initialClusterVersion) {}
+        int initialClusterVersion,
+        int clockMarginSeconds) {}

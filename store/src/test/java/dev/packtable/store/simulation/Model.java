@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sequence of states that clients could observe. After each metadata write it reads the repositories as a new front
@@ -41,7 +42,9 @@ import java.util.Set;
  */
 final class Model {
     private final List<RepositoryName> names;
+    private final Scheduler scheduler;
     private final ObjectGraph graph;
+    private final List<NameUse> nameUses = new ArrayList<>();
     private final StoreCaches caches;
     private final RepositoryStore observer;
     private final List<Map<RepositoryName, ModelRepository>> states = new ArrayList<>(List.of(Map.of()));
@@ -51,7 +54,15 @@ final class Model {
     private ObjectSet pushedObjects = ObjectSet.EMPTY;
     private Set<ByteString> readPartitions = new HashSet<>();
 
-    Model(List<RepositoryName> names, ObjectGraph graph, Tables storage, Path scratchDirectory) {
+    /** A period in which a repository had a name. */
+    record NameUse(RepositoryName name, String repositoryId, long startNanos, long endNanos) {
+        boolean hasEnded() {
+            return endNanos != Long.MAX_VALUE;
+        }
+    }
+
+    Model(Scheduler scheduler, List<RepositoryName> names, ObjectGraph graph, Tables storage, Path scratchDirectory) {
+        this.scheduler = scheduler;
         this.names = names;
         this.graph = graph;
         StoreRuntime runtime = new InlineRuntime();
@@ -85,6 +96,10 @@ final class Model {
     MemberId getMemberId(ModelRepository repository) {
         return new MemberId(
                 repository.pool(), versionsByName.get(repository.getName()).repositoryId());
+    }
+
+    List<NameUse> listNameUses(RepositoryName name) {
+        return nameUses.stream().filter(use -> use.name().equals(name)).toList();
     }
 
     int getStateIndex() {
@@ -133,7 +148,23 @@ final class Model {
                 "a repository ID is reused: %s",
                 transition);
         pushedObjects = pushedObjects.union(transition.computeGainedObjects());
+        recordNameUses(transition.before(), transition.after());
         return Optional.of(transition);
+    }
+
+    private void recordNameUses(@Nullable ModelRepository before, @Nullable ModelRepository after) {
+        if (before != null && after != null && before.getName().equals(after.getName())) {
+            return;
+        }
+        long nowNanos = scheduler.getTimeNanos();
+        if (before != null) {
+            NameUse use = listNameUses(before.getName()).getLast();
+            nameUses.set(
+                    nameUses.indexOf(use), new NameUse(use.name(), use.repositoryId(), use.startNanos(), nowNanos));
+        }
+        if (after != null) {
+            nameUses.add(new NameUse(after.getName(), after.id(), nowNanos, Long.MAX_VALUE));
+        }
     }
 
     private Optional<ModelRepository> readRepository(RepositoryName name) {

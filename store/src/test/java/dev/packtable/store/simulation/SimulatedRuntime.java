@@ -25,7 +25,7 @@ record SimulatedRuntime(
         MemoryPool memory)
         implements StoreRuntime {
     private static final long HEAP_BYTES = 1L << 30;
-    private static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
+    static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
 
     SimulatedRuntime(
             SimulatedProcess process,

@@ -80,7 +80,7 @@ final class Simulation {
         List<RepositoryName> names = IntStream.range(0, random.nextInt(focus == Focus.ISOLATION ? 3 : 2, 6))
                 .mapToObj(i -> new RepositoryName("test/r" + i))
                 .toList();
-        model = new Model(names, graph, storage, scratchDirectory);
+        model = new Model(scheduler, names, graph, storage, scratchDirectory);
         EventConsumer events = new EventConsumer(metadata.getClusterVersion());
         checker = new StepChecker(scheduler, model, events, graph, storage, options);
         tables = new Tables(
@@ -100,7 +100,8 @@ final class Simulation {
                 model,
                 events,
                 new RefusalChecker(scheduler, faults, options.gracePeriod(), checker),
-                metadata.getClusterVersion());
+                metadata.getClusterVersion(),
+                thresholds.get(Threshold.CLOCK_MARGIN_SECONDS));
         workload = new Workload(context, focus);
     }
 
@@ -121,6 +122,9 @@ final class Simulation {
                 // The pushes of checkRecovery would replace a lost mark or claim.
                 checkEvents();
                 checkRecovery();
+                model.listRepositories()
+                        .forEach(repository ->
+                                runUntilSuccess(() -> new NameGrantOperation(context, repository.getName())));
                 checkEvents();
             });
         }

@@ -97,6 +97,7 @@ final class Workload {
         addGenerator(4, this::createFork);
         addGenerator(6, this::createRename);
         addGenerator(5, this::createDeletion);
+        addGenerator(4, () -> new NameGrantOperation(context, selectUsedName()));
         addGenerator(2, this::createListing);
         addGenerator(1, () -> createMaintenance(MaintenanceTask.DETACH));
     }
