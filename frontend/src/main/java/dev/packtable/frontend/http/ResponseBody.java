@@ -44,14 +44,35 @@ final class ResponseBody extends ResponseStream {
 
     @Override
     protected void send(ByteBuf content) throws IOException {
+        sendContent(content, /* mustFlush= */ true);
+    }
+
+    @Override
+    protected void sendPart(ByteBuf content) throws IOException {
+        sendContent(content, /* mustFlush= */ false);
+    }
+
+    @Override
+    public void discardBuffer() {
+        super.discardBuffer();
+        releaseDirectWriter();
+    }
+
+    private void releaseDirectWriter() {
+        if (directWriter != null) {
+            directWriter.release();
+        }
+    }
+
+    private void sendContent(ByteBuf content, boolean mustFlush) throws IOException {
         countSentBytes(content);
         try {
             if (lastWrite == null) {
                 lastWrite = writeHead(content.retain());
             } else {
                 awaitWrite(lastWrite);
-                lastWrite = directWriter != null && content.isReadable()
-                        ? directWriter.writeChunk(content.retain())
+                lastWrite = directWriter != null
+                        ? directWriter.writeChunk(content, mustFlush)
                         : channel.writeAndFlush(new DefaultHttpContent(content.retain()));
             }
         } finally {
@@ -60,6 +81,10 @@ final class ResponseBody extends ResponseStream {
     }
 
     void finish() throws IOException {
+        if (directWriter != null) {
+            send(takeBuffer());
+            releaseDirectWriter();
+        }
         if (lastWrite != null) {
             awaitWrite(lastWrite);
         }

@@ -22,13 +22,19 @@ public abstract class ResponseStream extends OutputStream {
     /** Sends and releases {@code content}. Blocks while the client is behind. */
     protected abstract void send(ByteBuf content) throws IOException;
 
+    /** Like {@link #send}, but more follows at once, so the transport may hold {@code content} until the next {@link #send}. */
+    protected void sendPart(ByteBuf content) throws IOException {
+        send(content);
+    }
+
     /**
      * Returns the buffer to append the next {@code byteCount} bytes to, at most 64 KiB. It is the same buffer as last
      * time, unless there was a flush or {@code byteCount} exceeds its {@link ByteBuf#maxWritableBytes}.
      */
     public final ByteBuf reserve(int byteCount) throws IOException {
         if (buffer != null && buffer.maxWritableBytes() < byteCount) {
-            flush();
+            sendPart(takeBuffer());
+            RequestCpu.yieldCpu();
         }
         if (buffer == null) {
             buffer = ByteBufAllocator.DEFAULT.directBuffer(nextBufferBytes, MAX_BUFFER_BYTES);
@@ -63,7 +69,7 @@ public abstract class ResponseStream extends OutputStream {
     }
 
     /** Drops the bytes that have not been sent. */
-    public final void discardBuffer() {
+    public void discardBuffer() {
         takeBuffer().release();
     }
 
