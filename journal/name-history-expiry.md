@@ -22,7 +22,9 @@ so the previous repository has lost it, and a release that is still pending can 
 - **A race that the move closed:** Any reader used to give a pending release its time. One that had been paused could do so before a
   later release had committed. Now only the releaser does, or a reader that has seen the name change hands after its read.
 - **Simulation:** `NameGrantOperation` presents tokens from both ends of each earlier use of a name, from a clock that is wrong by the
-  margin less 1 ms. The margin and the retention are thresholds of 1 to 24 s there.
+  margin less 1 ms. The margin and the retention are thresholds of 1 to 24 s there. The default seeds found three planted
+  bugs: a pending release that keeps its early time, an expiry without a watermark, and a period without the margin. They missed a
+  release that skips its check of the name. So did that bug's unit test, until it used a store with empty caches.
 
 Next: a restore of a deleted repository should keep its `name_start_micros` if nobody has had the name since. When the sweep becomes
 a queue, `NameHistory.expireCells` belongs in its slow full scan.

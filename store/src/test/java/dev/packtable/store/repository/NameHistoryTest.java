@@ -44,8 +44,12 @@ final class NameHistoryTest {
     private TableRepositoryStore store;
     private NameHistory history;
 
+    @TempDir
+    Path directory;
+
+    /** Also replaces the store by one with empty caches. */
     @BeforeEach
-    void createStore(@TempDir Path directory) {
+    void createStore() {
         InlineRuntime runtime = new InlineRuntime() {
             @Override
             public long getEpochMillis() {
@@ -130,6 +134,7 @@ final class NameHistoryTest {
                 assertThat(pauseIndex).isGreaterThan(3);
                 return;
             } catch (RepositoryNotFoundException _) {
+                createStore();
                 assertThat(store.open(name).acceptsNameGrant(grant.get()))
                         .as("pause %d", pauseIndex)
                         .isTrue();
