@@ -31,6 +31,7 @@ class ColdRequestBenchmark {
     private static final String GIT_DIRECTORY = System.getProperty("replay.git.directory");
     private static final int COMMIT_COUNT = Integer.getInteger("replay.commits", 300);
     private static final boolean IS_TRACED = Boolean.getBoolean("replay.trace");
+    private static final String BLAMED_PATH = System.getProperty("replay.path");
     private static final int PUSHES_PER_CLONE = 10;
     private static final int HAVE_COUNT = 16;
     private static final ObjectId UNKNOWN_ID = ObjectId.fromString("1".repeat(40));
@@ -104,6 +105,9 @@ class ColdRequestBenchmark {
                                 true)));
             }
         }
+        if (BLAMED_PATH != null) {
+            measure("all versions of a file", repository -> readVersions(repository, commits.getLast()));
+        }
         costsByRequest.forEach((name, costs) -> System.out.printf(
                 "%-27s n=%-3d round_trips: %-22s read_kb: %s%n",
                 name,
@@ -134,6 +138,21 @@ class ColdRequestBenchmark {
                 repository,
                 new FetchRequest(
                         List.of(want), common, List.of(), new Deepen.None(), ObjectFilter.NONE, true, true, true));
+    }
+
+    /** Makes the reads of a blame that follows first parents back to the creation of the file. */
+    private static void readVersions(Repository repository, ObjectId tip) throws IOException {
+        History history = repository.openHistory(repository);
+        for (ObjectId commit = tip; ; ) {
+            History.Change change = history.findLastChange(commit, BLAMED_PATH);
+            ObjectId blob = change.version().entry().id();
+            repository.findObjects(List.of(blob)).get(blob).openStream().close();
+            if (change.parents().isEmpty()
+                    || !change.parents().getFirst().entry().isBlob()) {
+                return;
+            }
+            commit = change.parents().getFirst().commitId();
+        }
     }
 
     private void measure(String name, Request request) throws IOException {

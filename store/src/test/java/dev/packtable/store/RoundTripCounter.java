@@ -11,9 +11,9 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -27,7 +27,7 @@ public final class RoundTripCounter {
     private int runningThreadCount = 1;
     private int blockedCallCount;
     private int roundTripCount;
-    private final List<String> calls = new ArrayList<>();
+    private final List<String> calls = new CopyOnWriteArrayList<>();
 
     /** Returns a store with empty caches whose calls are counted. */
     public RepositoryStore createColdStore(StoreFixture fixture, StoreOptions options) {
@@ -45,7 +45,7 @@ public final class RoundTripCounter {
     }
 
     /** Returns one line for each table call, with its round trip and its callers. */
-    public synchronized String formatCalls() {
+    public String formatCalls() {
         return String.join("\n", calls);
     }
 
@@ -70,7 +70,15 @@ public final class RoundTripCounter {
         return createProxy(type, (_, method, arguments) -> {
             if (!StoreFixture.CACHED_TABLE_METHODS.contains(method.getName())
                     && !method.getName().equals("getGeneration")) {
-                awaitRoundTrip(describeCall(method, arguments));
+                String call = (awaitRoundTrip() + 1) + ". " + describeCall(method, arguments);
+                Object result = method.invoke(table, arguments);
+                long readBytes = result instanceof List<?> values
+                        ? values.stream()
+                                .mapToLong(value -> value instanceof byte[] chunk ? chunk.length : 0)
+                                .sum()
+                        : 0;
+                calls.add("  " + call + ": " + readBytes + " bytes");
+                return result;
             }
             return method.invoke(table, arguments);
         });
@@ -114,14 +122,15 @@ public final class RoundTripCounter {
         resumed.join();
     }
 
-    private synchronized void awaitRoundTrip(String call) throws InterruptedException {
-        calls.add("  " + (roundTripCount + 1) + ". " + call);
+    /** Returns the number of earlier round trips. */
+    private synchronized int awaitRoundTrip() throws InterruptedException {
         int startCount = roundTripCount;
         blockedCallCount++;
         addRunningThreads(-1);
         while (roundTripCount == startCount) {
             wait();
         }
+        return startCount;
     }
 
     private synchronized void addRunningThreads(int count) {

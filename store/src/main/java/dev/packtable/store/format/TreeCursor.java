@@ -70,6 +70,14 @@ public final class TreeCursor {
         return Arrays.equals(tree, nameStart, nameEnd, name, 0, name.length);
     }
 
+    /** Advances to the entry that has {@code name} and returns it, or returns {@link TreeEntry#ABSENT}. */
+    public TreeEntry findEntry(byte[] name) {
+        while (hasEntry() && !hasName(name)) {
+            advance();
+        }
+        return hasEntry() ? getEntry() : TreeEntry.ABSENT;
+    }
+
     public TreeEntry getEntry() {
         return new TreeEntry(mode, getId());
     }

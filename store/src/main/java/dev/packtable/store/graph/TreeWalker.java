@@ -1,7 +1,10 @@
 package dev.packtable.store.graph;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import dev.packtable.store.RequestCancellation;
+import dev.packtable.store.TreeEntry;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.index.NumberedObject;
@@ -15,9 +18,13 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.eclipse.jgit.lib.ObjectId;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -77,6 +84,31 @@ public final class TreeWalker {
                             return findNumbers(ids, trees);
                         })
                         .compareTrees(pairs, levelCount));
+    }
+
+    /**
+     * Loads the trees along {@code path} below each of {@code rootTrees}, and caches the numbers for which {@code isValid} holds of
+     * all versions of its entries. Returns those and {@code rootTrees}. Each character of {@code path} is one byte.
+     */
+    public RoaringBitmap loadPath(List<Integer> rootTrees, String path, IntPredicate isValid) {
+        Iterator<String> names = List.of(path.split("/", -1)).iterator();
+        return walkLevels(toBitmap(rootTrees), Integer.MAX_VALUE, Integer.MAX_VALUE, trees -> {
+            loader.loadContents(trees);
+            if (!names.hasNext()) {
+                return List.of();
+            }
+            byte[] name = names.next().getBytes(ISO_8859_1);
+            Set<ObjectId> ids = new HashSet<>();
+            for (int tree : trees) {
+                RequestCancellation.checkCancelled();
+                TreeEntry entry = readTree(tree).findEntry(name);
+                if (entry.isTree() || entry.isBlob()) {
+                    ids.add(entry.id());
+                }
+            }
+            return List.of(
+                    Children.of(List.copyOf(loader.findNumbers(ids, isValid).values())));
+        });
     }
 
     /** {@code childReader} returns the children to visit, for up to {@code batchSize} trees of one level. */

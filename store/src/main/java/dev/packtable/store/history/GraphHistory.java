@@ -100,6 +100,8 @@ public final class GraphHistory implements History {
     @Override
     public Change findLastChange(ObjectId tip, String path) {
         Int2ObjectMap<Change> known = lastChanges.computeIfAbsent(path, _ -> new Int2ObjectOpenHashMap<>());
+        // A blame reads the versions that this finds.
+        reader.includeBlobs();
         IntList passedCommits = new IntArrayList();
         PathCursor cursor = PathCursor.open(reader, reader.getCommit(tip), path);
         while (!known.containsKey(cursor.getCommit().getNumber())) {

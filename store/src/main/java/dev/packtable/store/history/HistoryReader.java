@@ -25,10 +25,13 @@ final class HistoryReader {
 
     private final ObjectLoader loader;
     private final List<RepositoryState> members;
+    private final HistoryWindow window;
+    private boolean hasRecentSegments;
 
     HistoryReader(ObjectLoader loader, List<RepositoryState> members) {
         this.loader = loader;
         this.members = members;
+        window = new HistoryWindow(loader, this::isReachable);
     }
 
     boolean isReachable(int number) {
@@ -38,6 +41,16 @@ final class HistoryReader {
     GraphNode getCommit(int number) {
         RequestCancellation.checkCancelled();
         return new Graph(loader).getNode(number);
+    }
+
+    /** See {@link HistoryWindow#includeBlobs}. */
+    void includeBlobs() {
+        window.includeBlobs();
+    }
+
+    /** See {@link HistoryWindow#recordStep}. */
+    void recordStep(GraphNode commit, String path) {
+        window.recordStep(commit.getNumber(), path);
     }
 
     GraphNode getCommit(ObjectId id) {
@@ -72,6 +85,9 @@ final class HistoryReader {
             loader.runRelocating(current ->
                     current.cacheNumbersNear(List.of(id), RoaringBitmap.bitmapOf(neighbor), this::isReachable));
         }
+        if (!loader.isNumberCached(id)) {
+            window.recordLookup();
+        }
         NumberedObject object = findObjects(List.of(id)).get(id);
         if (object == null) {
             throw loader.createIndexMissError(id);
@@ -81,6 +97,10 @@ final class HistoryReader {
 
     /** Returns an empty cursor for {@link #NO_NUMBER}. */
     TreeCursor readTree(int number) {
+        if (!hasRecentSegments && number != NO_NUMBER && loader.findContent(number) == null) {
+            hasRecentSegments = true;
+            loader.runRelocating(current -> current.loadRecentSegments(this::isReachable));
+        }
         return new TreeCursor(number == NO_NUMBER ? new byte[0] : ScratchSpace.toArray(loader.readContent(number)));
     }
 

@@ -4,7 +4,6 @@ import static dev.packtable.store.history.HistoryReader.NO_NUMBER;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.packtable.store.TreeEntry;
-import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.proto.GraphNode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,10 +16,12 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class PathCursor {
     private final HistoryReader reader;
+    private final String path;
     private final GraphNode commit;
     private final List<Level> levels;
 
-    private PathCursor(HistoryReader reader, GraphNode commit, List<Level> levels) {
+    private PathCursor(HistoryReader reader, String path, GraphNode commit, List<Level> levels) {
+        this.path = path;
         this.reader = reader;
         this.commit = commit;
         this.levels = levels;
@@ -32,7 +33,7 @@ final class PathCursor {
                 : Arrays.stream(path.split("/", -1))
                         .map(name -> new Level(name.getBytes(ISO_8859_1), TreeEntry.ABSENT, NO_NUMBER))
                         .toList();
-        return new PathCursor(reader, commit, absentLevels).moveTo(commit);
+        return new PathCursor(reader, path, commit, absentLevels).moveTo(commit);
     }
 
     GraphNode getCommit() {
@@ -58,12 +59,13 @@ final class PathCursor {
     }
 
     PathCursor moveToParent(int index) {
+        reader.recordStep(commit, path);
         GraphNode parent = reader.getCommit(commit.getParents(index));
         boolean isUnchanged = levels.isEmpty()
                 || parent.getRoot() == commit.getRoot()
                 || HistoryReader.inheritsRootEntries(
                         commit, RoaringBitmap.bitmapOf(levels.getFirst().getNumber(reader)));
-        return isUnchanged ? new PathCursor(reader, parent, levels) : moveTo(parent);
+        return isUnchanged ? new PathCursor(reader, path, parent, levels) : moveTo(parent);
     }
 
     private PathCursor moveTo(GraphNode target) {
@@ -73,22 +75,13 @@ final class PathCursor {
                     ? target.getRoot()
                     : newLevels.get(i - 1).entry.isTree() ? newLevels.get(i - 1).getNumber(reader) : NO_NUMBER;
             Level level = levels.get(i);
-            TreeEntry entry = findEntry(tree, level.name);
+            TreeEntry entry = reader.readTree(tree).findEntry(level.name);
             if (entry.equals(level.entry)) {
                 break;
             }
             newLevels.set(i, new Level(level.name, entry, level.number));
         }
-        return new PathCursor(reader, target, newLevels);
-    }
-
-    private TreeEntry findEntry(int tree, byte[] name) {
-        for (TreeCursor cursor = reader.readTree(tree); cursor.hasEntry(); cursor.advance()) {
-            if (cursor.hasName(name)) {
-                return cursor.getEntry();
-            }
-        }
-        return TreeEntry.ABSENT;
+        return new PathCursor(reader, path, target, newLevels);
     }
 
     /** One version of one level of the path. Its number is resolved on demand. */

@@ -26,7 +26,7 @@ final class RequestedObjects {
 
     /** Looks for wants among the refs first, so that a clone of many refs needs no index lookup. */
     RequestedObjects(RepositoryState state, Collection<ObjectId> wants, Collection<ObjectId> otherIds) {
-        state.startTransfer();
+        state.startTransfer(() -> objects.putAll(state.findReachable(otherIds)));
         Set<ObjectId> unresolved = new HashSet<>(wants);
         Stream.concat(
                         state.getRefs().list(R_HEADS, ""),
@@ -40,7 +40,7 @@ final class RequestedObjects {
                         objects.put(ref.getId(), ref.getTarget());
                     }
                 });
-        unresolved.addAll(otherIds);
+        unresolved.removeAll(objects.keySet());
         objects.putAll(state.findReachable(unresolved));
     }
 

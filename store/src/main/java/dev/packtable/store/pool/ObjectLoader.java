@@ -297,13 +297,13 @@ public final class ObjectLoader implements DeltaSource {
     }
 
     /**
-     * Reads in one batch the headers of the newest pushes that {@code reachable} includes. A delta chain would otherwise
+     * Reads in one batch the headers of the newest pushes for whose objects {@code isReachable} holds. A delta chain or walk would otherwise
      * find them one at a time.
      */
-    public void loadRecentSegments(RoaringBitmap reachable) {
+    public void loadRecentSegments(IntPredicate isReachable) {
         ignoreDataLoss(() -> loadSegments(getManifest().getSegments().reversed().stream()
                 .limit(MAX_RECENT_HEADER_COUNT)
-                .filter(entry -> reachable.contains(entry.record().getMaxNumber()) && !segments.isLoaded(entry))
+                .filter(entry -> isReachable.test(entry.record().getMaxNumber()) && !segments.isLoaded(entry))
                 .toList()));
     }
 
@@ -524,6 +524,10 @@ public final class ObjectLoader implements DeltaSource {
 
     public List<byte[]> readChunks(List<ChunkAddress> addresses) {
         return services.chunks().readAll(addresses);
+    }
+
+    public boolean isChunkCached(ChunkAddress address) {
+        return services.chunks().isCached(address);
     }
 
     /** Reads a value without caching it. */

@@ -5,6 +5,7 @@ import dev.packtable.store.support.Codecs;
 import dev.packtable.store.support.RecordPage;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The format of a page of graph nodes, which are sorted by number. */
 public final class GraphPage {
@@ -28,12 +29,24 @@ public final class GraphPage {
 
     /** The concatenation of {@code parts} is the page. */
     public static GraphNode parseNode(List<byte[]> parts, int number) {
-        RecordPage page = new RecordPage(parts.size() == 1 ? parts.getFirst() : joinParts(parts));
+        RecordPage page = joinPage(parts);
         int row = page.findFirstRow(i -> page.getInt(i, NUMBER_COLUMN) >= number);
         if (row == page.getRowCount() || page.getInt(row, NUMBER_COLUMN) != number) {
             throw new IllegalStateException("object number " + number + " has no graph node");
         }
         return Codecs.parseRecord(GraphNode.parser(), page.getRecord(row));
+    }
+
+    /** Like {@link #parseNode}, for every node of the page. */
+    public static List<GraphNode> parseNodes(List<byte[]> parts) {
+        RecordPage page = joinPage(parts);
+        return IntStream.range(0, page.getRowCount())
+                .mapToObj(row -> Codecs.parseRecord(GraphNode.parser(), page.getRecord(row)))
+                .toList();
+    }
+
+    private static RecordPage joinPage(List<byte[]> parts) {
+        return new RecordPage(parts.size() == 1 ? parts.getFirst() : joinParts(parts));
     }
 
     private static byte[] joinParts(List<byte[]> parts) {

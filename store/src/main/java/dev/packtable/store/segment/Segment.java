@@ -261,6 +261,14 @@ public final class Segment {
         return graph.listParts(graph.findPage(number));
     }
 
+    /** Returns the chunks of the graph page of {@code number} and of those before it, up to {@code count} pages, the last first. */
+    public List<List<ChunkAddress>> listGraphPagesFrom(int number, int count) {
+        return IntStream.iterate(graph.findPage(number), page -> page >= 0, page -> page - 1)
+                .limit(count)
+                .mapToObj(graph::listParts)
+                .toList();
+    }
+
     private void visitLocations(RoaringBitmap subset, LocationVisitor visitor) {
         int[] pageIndexes = locator.findPages(subset);
         int[] pageNumbers = new int[Math.min(subset.getCardinality(), LocatorPage.MAX_ROW_COUNT)];
