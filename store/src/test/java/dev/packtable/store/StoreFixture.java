@@ -11,6 +11,7 @@ import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
 import dev.packtable.store.support.ScratchSpace;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.ContentTable;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.memory.InMemoryContentTable;
@@ -178,9 +179,11 @@ public final class StoreFixture {
         return (MetadataTable) Proxy.newProxyInstance(
                 MetadataTable.class.getClassLoader(),
                 new Class<?>[] {MetadataTable.class},
-                (_, method, arguments) -> CACHED_TABLE_METHODS.contains(method.getName())
-                        ? clusterVersion
-                        : method.invoke(table, arguments));
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "getClusterVersion" -> clusterVersion;
+                    case "isEnabled" -> ((ClusterVersion) arguments[0]).isEnabledAt(clusterVersion);
+                    default -> method.invoke(table, arguments);
+                });
     }
 
     private static <T> T addHook(Class<T> type, T table, Runnable hook) {

@@ -1,9 +1,10 @@
 package dev.packtable.store.chunk;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.support.Search;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,9 @@ public final class PagedValue {
     private static final int MAX_RESIDENT_PART_COUNT = 4;
 
     private static final int READ_AHEAD_PART_COUNT = 4;
+
+    private static final VarHandle INT_VIEW =
+            MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final List<ChunkAddress> parts;
     private final int[] startOffsets;
@@ -77,28 +81,43 @@ public final class PagedValue {
         private int sequentialMoveCount;
         private int partOffset;
         private byte[] part = {};
+        private byte[] array = {};
 
         private Reader() {}
 
         /** Reads a little-endian integer. */
         public int readInt(int offset) {
-            return readBytes(offset, Integer.BYTES)
-                    .asReadOnlyByteBuffer()
-                    .order(ByteOrder.LITTLE_ENDIAN)
-                    .getInt();
+            int index = load(offset, Integer.BYTES);
+            return (int) INT_VIEW.get(array, index);
         }
 
-        public ByteString readBytes(int offset, int length) {
-            ByteString bytes = ByteString.EMPTY;
-            while (bytes.size() < length) {
-                int position = offset + bytes.size();
-                if (position < partOffset || position >= partOffset + part.length) {
-                    loadPart(Search.findFirst(parts.size(), i -> startOffsets[i + 1] > position));
-                }
-                int count = Math.min(length - bytes.size(), partOffset + part.length - position);
-                bytes = bytes.concat(UnsafeByteOperations.unsafeWrap(part, position - partOffset, count));
+        /** Makes {@link #getArray} hold a range, and returns its index there. It copies only a range that spans chunks. */
+        public int load(int offset, int length) {
+            moveTo(offset);
+            if (offset + length <= partOffset + part.length) {
+                array = part;
+                return offset - partOffset;
             }
-            return bytes;
+            array = new byte[length];
+            for (int copiedBytes = 0; copiedBytes < length; ) {
+                int position = offset + copiedBytes;
+                moveTo(position);
+                int count = Math.min(length - copiedBytes, partOffset + part.length - position);
+                System.arraycopy(part, position - partOffset, array, copiedBytes, count);
+                copiedBytes += count;
+            }
+            return 0;
+        }
+
+        /** Returns the array of the last {@link #load}. The caller must not modify it. */
+        public byte[] getArray() {
+            return array;
+        }
+
+        private void moveTo(int position) {
+            if (position < partOffset || position >= partOffset + part.length) {
+                loadPart(Search.findFirst(parts.size(), i -> startOffsets[i + 1] > position));
+            }
         }
 
         /** A scan also reads the next chunks, into the cache. */

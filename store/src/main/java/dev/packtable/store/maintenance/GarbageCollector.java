@@ -46,6 +46,10 @@ final class GarbageCollector {
     private final ObjectLoader initialLoader;
     private final ConsistencyCheck consistency;
     private final RoaringBitmap marked = new RoaringBitmap();
+
+    /** What a walk of the refs found. An error in a reference count would persist, so no object dies by counts alone. */
+    private final RoaringBitmap walked = new RoaringBitmap();
+
     private final Set<RepositoryVersion> markedVersions = new HashSet<>();
 
     GarbageCollector(StoreServices services, ObjectLoader loader) {
@@ -86,8 +90,12 @@ final class GarbageCollector {
                     if (markedVersions.add(member.getVersion())) {
                         consistency.checkMember(member);
                         marked.or(member.getReachable());
+                        if (member.hasReferenceCounts()) {
+                            member.walkRefs(walked);
+                        }
                     }
                 });
+        marked.or(walked);
     }
 
     /**

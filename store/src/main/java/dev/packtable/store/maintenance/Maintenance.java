@@ -6,14 +6,12 @@ import dev.packtable.store.ProgressListener;
 import dev.packtable.store.StoreOptions;
 import dev.packtable.store.Tables;
 import dev.packtable.store.chunk.PoolId;
-import dev.packtable.store.graph.Graph;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCells;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.refs.RefLog;
 import dev.packtable.store.refs.RepositoryState;
-import dev.packtable.store.refs.StagedRefs;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Tasks;
 import dev.packtable.store.runtime.Threshold;
@@ -49,6 +47,7 @@ public final class Maintenance {
     private final Runnable nameHistoryExpirer;
 
     private final BackgroundTasks tasks;
+    private final OverlayMerger overlayMerger;
     private final Compactor compactor;
     private final Counter completedSweeps;
     private final Set<PoolId> compactingPools = ConcurrentHashMap.newKeySet();
@@ -69,6 +68,7 @@ public final class Maintenance {
         this.nameHistoryExpirer = nameHistoryExpirer;
         this.interruptedWorkResolver = interruptedWorkResolver;
         tasks = new BackgroundTasks(runtime);
+        overlayMerger = new OverlayMerger(services, tasks);
         runtime.getMetrics().counter(ConsistencyCheck.FAILURE_METRIC);
         completedSweeps = runtime.getMetrics().counter("packtable.maintenance.sweeps");
         compactor = new Compactor(
@@ -100,18 +100,8 @@ public final class Maintenance {
     public void onPush(RepositoryState state, boolean hasDroppedHistory) {
         scheduleCompaction(state.getLoader());
         MemberId id = state.getId();
-        if (runtime.exceeds(Threshold.OVERLAY_REF_COUNT, state.getOverlaySize() + 1L)
-                || (hasDroppedHistory && state.hasSnapshots())) {
-            scheduleAutomatic(
-                    "merge ref overlay",
-                    id,
-                    Duration.ZERO,
-                    () -> RepositoryState.read(services, id)
-                            .filter(current -> current.getRecordVersion() == state.getRecordVersion())
-                            .ifPresent(current -> StagedRefs.write(
-                                            services, current, List.of(), new Graph(current.getLoader()))
-                                    .addTo(current.startWrite())
-                                    .tryCommit()));
+        if (options.isMaintenanceAutomatic()) {
+            overlayMerger.onPush(state, hasDroppedHistory);
         }
         if (runtime.getRandom().nextInt(MEAN_PUSHES_PER_LOG_PAGE) == 0) {
             scheduleAutomatic(

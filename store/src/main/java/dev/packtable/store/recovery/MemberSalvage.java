@@ -216,9 +216,7 @@ final class MemberSalvage {
                 .requireNoneNewer(PoolCell.REF.getRange(state.getId().member()))
                 .put(PoolCell.GARBAGE.getKey(), ByteString.EMPTY)
                 // No ref may have reached a value that a force push had replaced.
-                .excludeFromGc(() -> RoaringBitmap.or(
-                        loader.readBitmap(fold.record().getSharedRefs().getReachable()),
-                        loader.readBitmap(fold.record().getPrivateRefs().getReachable())));
+                .excludeFromGc(fold::readReachable);
         if (!commands.isEmpty()) {
             RefLog.append(services, write, state, commands, SUBJECT);
         }

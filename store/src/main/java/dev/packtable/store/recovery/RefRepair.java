@@ -75,9 +75,10 @@ final class RefRepair {
         return storedIds.listDanglingRefs(member.getLoader(), member.getRefs());
     }
 
-    /** Returns whether no ref of {@code member} is dangling, and all that it reaches is live. */
+    /** Returns whether no ref of {@code member} is dangling, its reference counts hold, and all that it reaches is live. */
     boolean isConsistent(RepositoryState member) {
         return tryRead(() -> listDanglingRefs(member).isEmpty()
+                        && !member.hasWrongReferenceCounts()
                         && RoaringBitmap.andNot(
                                         member.getReachable(),
                                         member.getLoader().listLiveNumbers())

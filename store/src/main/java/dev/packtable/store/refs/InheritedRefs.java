@@ -33,7 +33,7 @@ public record InheritedRefs(RefSnapshot snapshot, List<RefEntry> overlay) {
             return new InheritedRefs(shared.snapshot(), shared.changes());
         }
         ChunkWriter writer = services.createChunkWriter(parent.getLoader().getSnapshot());
-        RefSnapshot snapshot = shared.writeSnapshot(new Graph(parent.getLoader()), writer);
+        RefSnapshot snapshot = shared.writeSnapshot(new Graph(parent.getLoader()), writer, Integer.MAX_VALUE);
         writer.flush();
         return new InheritedRefs(snapshot, List.of());
     }

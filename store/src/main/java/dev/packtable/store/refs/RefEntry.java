@@ -9,10 +9,15 @@ import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.RefRecord;
 import dev.packtable.store.support.Codecs;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
+import org.roaringbitmap.RoaringBitmap;
 
 /** A ref's value, or its deletion. */
 public record RefEntry(String name, RefRecord record) {
+    private static final int WALK_BATCH_SIZE = 65_536;
+
     public static RefEntry ofDeletion(String name) {
         return new RefEntry(name, RefRecord.getDefaultInstance());
     }
@@ -38,6 +43,14 @@ public record RefEntry(String name, RefRecord record) {
                 target,
                 new Graph(loader),
                 peeled -> loader.readInfo(peeled.number()).id());
+    }
+
+    /** Adds what {@code refs} reach to {@code closure}, which must hold everything that its members reach, in bounded memory. */
+    static void addReachable(Graph graph, RoaringBitmap closure, Stream<RefEntry> refs) {
+        refs.map(RefEntry::getTarget)
+                .filter(target -> !closure.contains(target.number()))
+                .gather(Gatherers.windowFixed(WALK_BATCH_SIZE))
+                .forEach(targets -> graph.addReachable(closure, targets));
     }
 
     public boolean isDeletion() {

@@ -5,6 +5,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.R_TAGS;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.packtable.store.chunk.PagedValue;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.proto.RefRecord;
@@ -15,6 +16,7 @@ import dev.packtable.store.support.RecordPage;
 import dev.packtable.store.support.Search;
 import dev.packtable.store.support.SharedCache;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
@@ -29,6 +31,8 @@ import org.roaringbitmap.RoaringBitmap;
  * through the chunk cache, so a search or a scan holds two chunks at a time.
  */
 final class RefLayer {
+    static final int COLUMN_COUNT = 3;
+
     private static final int OFFSET_COLUMN = 0;
     private static final int NAME_LENGTH_COLUMN = 1;
     private static final int PEELED_NUMBER_COLUMN = 2;
@@ -86,7 +90,13 @@ final class RefLayer {
 
     /** Returns the whole layer, without a copy if {@link #create} made it. */
     ByteString getBytes() {
-        return content.createReader().readBytes(0, content.getSizeBytes());
+        PagedValue.Reader reader = content.createReader();
+        int offset = reader.load(0, getSizeBytes());
+        return UnsafeByteOperations.unsafeWrap(reader.getArray(), offset, getSizeBytes());
+    }
+
+    int getSizeBytes() {
+        return content.getSizeBytes();
     }
 
     int getSize() {
@@ -100,8 +110,7 @@ final class RefLayer {
     @Nullable
     RefEntry find(String name) {
         Cursor cursor = createCursor();
-        int row = cursor.seek(name);
-        return row < rowCount && cursor.getName(row).equals(name) ? new RefEntry(name, cursor.getRecord(row)) : null;
+        return cursor.tryMoveTo(cursor.seek(name)) && cursor.compareName(name) == 0 ? cursor.getEntry() : null;
     }
 
     /** Returns the names of the annotated tags whose target is among {@code numbers}. */
@@ -110,31 +119,96 @@ final class RefLayer {
         return RoaringBitmap.intersects(tagTargetCache.apply(cursor::scanTagTargets), numbers)
                 ? cursor.listTagRows()
                         .filter(row -> numbers.contains(cursor.getInt(row, PEELED_NUMBER_COLUMN)))
-                        .mapToObj(cursor::getName)
+                        .mapToObj(row -> {
+                            cursor.tryMoveTo(row);
+                            return cursor.getName();
+                        })
                 : Stream.empty();
     }
 
-    /** Reads rows. Not thread-safe. */
+    /** Reads one row at a time, in place: its name, followed by its record. Not thread-safe. */
     final class Cursor {
         private final PagedValue.Reader table = content.createReader();
         private final PagedValue.Reader records = content.createReader();
+        private int currentRow;
+        private byte[] array = {};
+        private int nameOffset;
+        private int nameLength;
+        private int rowLength;
 
         /** Returns the first row whose name is not before {@code name}. */
         int seek(String name) {
-            return name.isEmpty()
-                    ? 0
-                    : Search.findFirst(rowCount, row -> getName(row).compareTo(name) >= 0);
+            return name.isEmpty() ? 0 : Search.findFirst(rowCount, row -> tryMoveTo(row) && compareName(name) >= 0);
         }
 
-        String getName(int row) {
-            return records.readBytes(getInt(row, OFFSET_COLUMN), getInt(row, NAME_LENGTH_COLUMN))
-                    .toString(ISO_8859_1);
+        /** Returns false if {@code row} is past the last one. */
+        boolean tryMoveTo(int row) {
+            if (row >= rowCount) {
+                return false;
+            }
+            int start = getInt(row, OFFSET_COLUMN);
+            currentRow = row;
+            nameLength = getInt(row, NAME_LENGTH_COLUMN);
+            rowLength = (row + 1 == rowCount ? tableOffset : getInt(row + 1, OFFSET_COLUMN)) - start;
+            nameOffset = records.load(start, rowLength);
+            array = records.getArray();
+            return true;
         }
 
-        RefRecord getRecord(int row) {
-            int start = getInt(row, OFFSET_COLUMN) + getInt(row, NAME_LENGTH_COLUMN);
-            int end = row + 1 == rowCount ? tableOffset : getInt(row + 1, OFFSET_COLUMN);
-            return Codecs.parseRecord(RefRecord.parser(), records.readBytes(start, end - start));
+        boolean tryMoveToNext() {
+            return tryMoveTo(currentRow + 1);
+        }
+
+        byte[] getArray() {
+            return array;
+        }
+
+        int getNameOffset() {
+            return nameOffset;
+        }
+
+        int getNameLength() {
+            return nameLength;
+        }
+
+        int getRowLength() {
+            return rowLength;
+        }
+
+        int getPeeledNumber() {
+            return getInt(currentRow, PEELED_NUMBER_COLUMN);
+        }
+
+        boolean isDeletion() {
+            return rowLength == nameLength;
+        }
+
+        boolean hasPrefix(byte[] prefix) {
+            return prefix.length <= nameLength
+                    && Arrays.equals(array, nameOffset, nameOffset + prefix.length, prefix, 0, prefix.length);
+        }
+
+        int compareName(Cursor other) {
+            return Arrays.compareUnsigned(
+                    array,
+                    nameOffset,
+                    nameOffset + nameLength,
+                    other.array,
+                    other.nameOffset,
+                    other.nameOffset + other.nameLength);
+        }
+
+        String getName() {
+            return new String(array, nameOffset, nameLength, ISO_8859_1);
+        }
+
+        RefEntry getEntry() {
+            ByteString record = UnsafeByteOperations.unsafeWrap(array, nameOffset + nameLength, rowLength - nameLength);
+            return new RefEntry(getName(), Codecs.parseRecord(RefRecord.parser(), record));
+        }
+
+        private int compareName(String name) {
+            return getName().compareTo(name);
         }
 
         private IntStream listTagRows() {

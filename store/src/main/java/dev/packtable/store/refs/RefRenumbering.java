@@ -35,12 +35,15 @@ public record RefRenumbering(RepositoryState base, RepositoryRecord record, List
                 (RefNames.isBranchOrTag(update.name()) ? sharedUpdates : privateUpdates).add(update);
             }
         }
+        boolean hasWrongCounts = base.hasWrongReferenceCounts();
         RepositoryRecord.Builder record = base.getRecord().toBuilder();
         if (record.getSharedRefs().hasReachable()) {
-            record.setSharedRefs(writeSnapshot(services, base.getLoader(), record.getSharedRefs(), sharedUpdates));
+            record.setSharedRefs(
+                    writeSnapshot(services, base.getLoader(), record.getSharedRefs(), sharedUpdates, hasWrongCounts));
         }
         if (record.getPrivateRefs().hasReachable()) {
-            record.setPrivateRefs(writeSnapshot(services, base.getLoader(), record.getPrivateRefs(), privateUpdates));
+            record.setPrivateRefs(
+                    writeSnapshot(services, base.getLoader(), record.getPrivateRefs(), privateUpdates, hasWrongCounts));
         }
         return new RefRenumbering(base, record.build(), overlayUpdates);
     }
@@ -64,8 +67,12 @@ public record RefRenumbering(RepositoryState base, RepositoryRecord record, List
 
     /** Adds {@code updates} as a new layer, so that forks go on sharing the older ones. */
     private static RefSnapshot writeSnapshot(
-            StoreServices services, ObjectLoader loader, RefSnapshot snapshot, List<RefEntry> updates) {
-        List<RefLayer> layers = new RefNamespace(loader, snapshot, updates).readLayers();
+            StoreServices services,
+            ObjectLoader loader,
+            RefSnapshot snapshot,
+            List<RefEntry> updates,
+            boolean hasWrongCounts) {
+        List<RefLayer> layers = new RefNamespace(services, loader, snapshot, updates).readLayers();
         RefSnapshot.Builder result = snapshot.toBuilder();
         if (!updates.isEmpty()) {
             result.addLayers(
@@ -73,19 +80,22 @@ public record RefRenumbering(RepositoryState base, RepositoryRecord record, List
                     services.writeValue(loader.getSnapshot(), layers.getFirst().getBytes()));
         }
         Graph graph = new Graph(loader);
-        RoaringBitmap oldReachable = loader.readBitmap(snapshot.getReachable());
-        RoaringBitmap reachable;
+        RoaringBitmap oldReachable = ReferenceCounts.readReachable(loader, snapshot);
+        RoaringBitmap reachable = new RoaringBitmap();
         try {
-            reachable = graph.computeReachable(
-                    new RefSet(layers).listAll().map(RefEntry::getTarget).toList());
+            RefEntry.addReachable(graph, reachable, new RefSet(layers).listAll());
         } catch (DanglingReferenceException | DataLossException _) {
             // The old bitmap is the only record of what the unreadable refs reach, and GC must keep seeing it.
             reachable = graph.computeReachable(
                     updates.stream().map(RefEntry::getTarget).toList());
             reachable.or(oldReachable);
         }
-        if (!reachable.equals(oldReachable)) {
-            result.setReachable(services.writeValue(loader.getSnapshot(), Codecs.encodeBitmap(reachable)));
+        boolean hasOutdatedCounts = snapshot.hasCountBits() && (hasWrongCounts || !updates.isEmpty());
+        if (hasOutdatedCounts || !reachable.equals(oldReachable)) {
+            // The next merge counts the references again.
+            result.setReachable(services.writeValue(loader.getSnapshot(), Codecs.encodeBitmap(reachable)))
+                    .clearCountBits()
+                    .clearFlippedBits();
         }
         return result.build();
     }

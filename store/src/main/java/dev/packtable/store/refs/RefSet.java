@@ -44,7 +44,7 @@ public final class RefSet {
 
     /** Returns, in order, the refs whose name starts with {@code prefix} and sorts after {@code after}. */
     public Stream<RefEntry> list(String prefix, String after) {
-        return new MergingIterator(layers, prefix, after).toStream().filter(entry -> !entry.isDeletion());
+        return new MergingCursor(layers, prefix, after).toStream().filter(entry -> !entry.isDeletion());
     }
 
     public Stream<RefEntry> listAll() {

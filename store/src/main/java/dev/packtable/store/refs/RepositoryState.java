@@ -11,6 +11,7 @@ import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.Limits;
 import dev.packtable.store.graph.Graph;
 import dev.packtable.store.index.NumberedObject;
+import dev.packtable.store.pool.DanglingReferenceException;
 import dev.packtable.store.pool.MemberId;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.PoolCell;
@@ -19,6 +20,7 @@ import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.PushPause;
 import dev.packtable.store.pool.RemovedObjects;
 import dev.packtable.store.pool.StoreServices;
+import dev.packtable.store.proto.RefSnapshot;
 import dev.packtable.store.proto.RepositoryRecord;
 import dev.packtable.store.proto.RevokedSettings;
 import dev.packtable.store.proto.StoredValue;
@@ -41,6 +43,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -254,14 +257,35 @@ public final class RepositoryState {
         return record.getSharedRefs().hasReachable() || record.getPrivateRefs().hasReachable();
     }
 
+    public boolean hasReferenceCounts() {
+        return listSnapshots().anyMatch(RefSnapshot::hasCountBits);
+    }
+
+    /** Returns whether the reference counts give another result than a walk of all refs. It is false if either needs lost data. */
+    public boolean hasWrongReferenceCounts() {
+        if (!hasReferenceCounts()) {
+            return false;
+        }
+        try {
+            RoaringBitmap expected = new RoaringBitmap();
+            walkRefs(expected);
+            return !expected.equals(getReachable());
+        } catch (DataLossException | DanglingReferenceException _) {
+            return false;
+        }
+    }
+
     /** Returns the stored size of all snapshot layers, without reading them. */
     public long getSnapshotBytes() {
         return listLayers().mapToLong(ChunkAddress::getSizeBytes).sum();
     }
 
     private Stream<StoredValue> listLayers() {
-        return Stream.of(record.getSharedRefs(), record.getPrivateRefs())
-                .flatMap(snapshot -> snapshot.getLayersList().stream());
+        return listSnapshots().flatMap(snapshot -> snapshot.getLayersList().stream());
+    }
+
+    private Stream<RefSnapshot> listSnapshots() {
+        return Stream.of(record.getSharedRefs(), record.getPrivateRefs());
     }
 
     /** Returns the limit of {@link #getSnapshotBytes} in this process. */
@@ -305,12 +329,22 @@ public final class RepositoryState {
         RepositorySettings settings = getSettings();
         return loader.computeIfAbsent(
                 new VisibleReachableKey(getVersion()),
-                () -> loader.callRelocating(current -> new Graph(current)
-                        .computeReachable(getRefs()
-                                .listAll()
-                                .filter(ref -> !settings.isHidden(ref.name()))
-                                .map(RefEntry::getTarget)
-                                .toList())));
+                () -> walkRefs(new RoaringBitmap(), ref -> !settings.isHidden(ref.name())));
+    }
+
+    /**
+     * Adds what the refs reach to {@code closure}, which must hold everything that its members reach. It visits every ref, and
+     * trusts no stored bitmap or count.
+     */
+    public void walkRefs(RoaringBitmap closure) {
+        walkRefs(closure, _ -> true);
+    }
+
+    private RoaringBitmap walkRefs(RoaringBitmap closure, Predicate<RefEntry> isIncluded) {
+        // An attempt that fails can leave only complete closures behind.
+        loader.runRelocating(current -> RefEntry.addReachable(
+                new Graph(current), closure, getRefs().listAll().filter(isIncluded)));
+        return closure;
     }
 
     /** Returns the objects among {@code ids} that the refs reach. */
@@ -332,11 +366,9 @@ public final class RepositoryState {
             Stream.of(firstReads).forEach(Runnable::run);
             return;
         }
-        Stream<Runnable> optionalReads = Stream.of(
-                () -> loader.readBitmap(record.getSharedRefs().getReachable()),
-                () -> loader.readBitmap(record.getPrivateRefs().getReachable()),
-                loader::getDead,
-                loader::loadInitialSegments);
+        Stream<Runnable> optionalReads = Stream.concat(
+                listSnapshots().flatMap(snapshot -> ReferenceCounts.listReachableReads(loader, snapshot).stream()),
+                Stream.of(loader::getDead, loader::loadInitialSegments));
         Parallel.runAll(
                 services.runtime(),
                 Stream.of(
@@ -434,7 +466,10 @@ public final class RepositoryState {
             }
         }
         return new RefNamespace(
-                loader, isShared ? record.getSharedRefs() : record.getPrivateRefs(), List.copyOf(changes.values()));
+                services,
+                loader,
+                isShared ? record.getSharedRefs() : record.getPrivateRefs(),
+                List.copyOf(changes.values()));
     }
 
     /** Returns what the refs would reach after {@code updates}. */

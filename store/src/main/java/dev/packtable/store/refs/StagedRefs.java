@@ -6,6 +6,8 @@ import dev.packtable.store.pool.PoolCell;
 import dev.packtable.store.pool.PoolWrite;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.RepositoryRecord;
+import dev.packtable.store.runtime.Threshold;
+import dev.packtable.table.ClusterVersion;
 import dev.packtable.table.Mutation;
 import java.util.List;
 import java.util.Set;
@@ -19,10 +21,27 @@ public record StagedRefs(RepositoryState base, RepositoryRecord record, List<Ref
 
     /** {@code graph} must hold the targets of {@code updates}. */
     public static StagedRefs write(StoreServices services, RepositoryState base, List<RefEntry> updates, Graph graph) {
+        return write(services, base, updates, graph, Integer.MAX_VALUE);
+    }
+
+    /** Stores the overlay of {@code base} in a time that does not grow with its refs. {@link LargeLayerMerge} does the rest. */
+    public static StagedRefs writeOverlay(StoreServices services, RepositoryState base) {
+        int maxAbsorbedRowCount = services.metadata().isEnabled(ClusterVersion.V4)
+                ? services.runtime().getThreshold(Threshold.SMALL_LAYER_ROW_COUNT)
+                : Integer.MAX_VALUE;
+        return write(services, base, List.of(), new Graph(base.getLoader()), maxAbsorbedRowCount);
+    }
+
+    private static StagedRefs write(
+            StoreServices services,
+            RepositoryState base,
+            List<RefEntry> updates,
+            Graph graph,
+            int maxAbsorbedRowCount) {
         ChunkWriter writer = services.createChunkWriter(base.getLoader().getSnapshot());
         RepositoryRecord record = base.getRecord().toBuilder()
-                .setSharedRefs(base.getSharedNamespace(updates).writeSnapshot(graph, writer))
-                .setPrivateRefs(base.getPrivateNamespace(updates).writeSnapshot(graph, writer))
+                .setSharedRefs(base.getSharedNamespace(updates).writeSnapshot(graph, writer, maxAbsorbedRowCount))
+                .setPrivateRefs(base.getPrivateNamespace(updates).writeSnapshot(graph, writer, maxAbsorbedRowCount))
                 .build();
         writer.flush();
         return new StagedRefs(base, record, updates);
@@ -51,8 +70,8 @@ public record StagedRefs(RepositoryState base, RepositoryRecord record, List<Ref
     /** Reads back the stored bitmaps of what the refs reach. */
     public RoaringBitmap readReachable() {
         return RoaringBitmap.or(
-                base.getLoader().readBitmap(record.getSharedRefs().getReachable()),
-                base.getLoader().readBitmap(record.getPrivateRefs().getReachable()));
+                ReferenceCounts.readReachable(base.getLoader(), record.getSharedRefs()),
+                ReferenceCounts.readReachable(base.getLoader(), record.getPrivateRefs()));
     }
 
     private long getBaseVersion() {

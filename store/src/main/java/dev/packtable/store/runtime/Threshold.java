@@ -42,6 +42,12 @@ public enum Threshold {
     DELTA_BASE_COUNT(16_384),
     /** More refs, in one push or in a repository's overlay, are stored as a layer. */
     OVERLAY_REF_COUNT(32),
+    /** A merge of the overlay absorbs no layer of more rows. Those are merged beside it. */
+    SMALL_LAYER_ROW_COUNT(8192),
+    /** A ref snapshot of more rows has reference counts, so that a deletion need not walk all refs. */
+    UNCOUNTED_REF_COUNT(1024),
+    /** The expected bits of reference counts that one merge flips. It decides when their base is rewritten. */
+    MERGE_FLIP_COUNT(256),
 
     /** A larger page of the ref log is full. */
     REF_LOG_PAGE_BYTES(128 << 10),

@@ -6,6 +6,10 @@ import org.roaringbitmap.RoaringBitmap;
 public interface BitmapCacheKey extends SharedCache.Key<RoaringBitmap> {
     @Override
     default int getSizeBytes(RoaringBitmap value) {
-        return value.getSizeInBytes() + 48 * value.getContainerCount();
+        return getHeapBytes(value);
+    }
+
+    static int getHeapBytes(RoaringBitmap bitmap) {
+        return bitmap.getSizeInBytes() + 48 * bitmap.getContainerCount();
     }
 }

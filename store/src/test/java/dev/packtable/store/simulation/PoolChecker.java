@@ -19,6 +19,7 @@ import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.proto.ControlRecord;
 import dev.packtable.store.proto.StoredValue;
 import dev.packtable.store.refs.RepositoryState;
+import dev.packtable.store.refs.SnapshotInspector;
 import dev.packtable.store.segment.ObjectInfo;
 import dev.packtable.store.segment.Segment;
 import dev.packtable.table.CellKey;
@@ -234,6 +235,7 @@ final class PoolChecker {
                 RepositoryState.read(services, model.getMemberId(repository)).orElseThrow();
         if (checkedVersions.add(state.getVersion())) {
             checkReachable(repository, state.getReachable(), expected);
+            checkInvariant(SnapshotInspector.hasExactCounts(state), "P6: %s has a wrong reference count", repository);
             state.getRefs()
                     .listAll()
                     .forEach(ref -> checkInvariant(

@@ -1,0 +1,96 @@
+package dev.packtable.store.refs;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+
+/**
+ * Merges ref layers in name order, without allocating per row. Not thread-safe. For each name it yields the row of the first
+ * layer that has one. A row costs one comparison while consecutive rows come from the same layer.
+ */
+final class MergingCursor {
+    private final byte[] prefix;
+
+    /** The cursors that have a row left, sorted by its name. No two have the same name. */
+    private final List<LayerCursor> cursors = new ArrayList<>();
+
+    private boolean hasRow;
+
+    /** Iterates over the names that start with {@code prefix} and sort after {@code after}. */
+    MergingCursor(List<RefLayer> layersNewestFirst, String prefix, String after) {
+        this.prefix = prefix.getBytes(ISO_8859_1);
+        String start = after.compareTo(prefix) < 0 ? prefix : after + '\0';
+        for (int age = 0; age < layersNewestFirst.size(); age++) {
+            RefLayer.Cursor rows = layersNewestFirst.get(age).createCursor();
+            if (rows.tryMoveTo(rows.seek(start)) && rows.hasPrefix(this.prefix)) {
+                cursors.addFirst(new LayerCursor(rows, age));
+                sortFirstCursor();
+            }
+        }
+    }
+
+    /** Moves to the next row, and returns false if there is none. */
+    boolean advance() {
+        if (hasRow) {
+            if (tryAdvance(cursors.getFirst())) {
+                sortFirstCursor();
+            } else {
+                cursors.removeFirst();
+            }
+        }
+        hasRow = !cursors.isEmpty();
+        return hasRow;
+    }
+
+    /** Returns the current row, which is valid until the next {@link #advance}. */
+    RefLayer.Cursor getRow() {
+        return cursors.getFirst().rows;
+    }
+
+    /** Returns the remaining rows, deletions included. */
+    Stream<RefEntry> toStream() {
+        return StreamSupport.stream(
+                new Spliterators.AbstractSpliterator<RefEntry>(Long.MAX_VALUE, Spliterator.ORDERED) {
+                    @Override
+                    public boolean tryAdvance(Consumer<? super RefEntry> action) {
+                        if (advance()) {
+                            action.accept(getRow().getEntry());
+                        }
+                        return hasRow;
+                    }
+                },
+                false);
+    }
+
+    private boolean tryAdvance(LayerCursor cursor) {
+        return cursor.rows.tryMoveToNext() && cursor.rows.hasPrefix(prefix);
+    }
+
+    /** Moves the first cursor to its index. Of two cursors at the same name, the older one skips its row and moves on. */
+    private void sortFirstCursor() {
+        for (int index = 0; index + 1 < cursors.size(); index++) {
+            LayerCursor moving = cursors.get(index);
+            LayerCursor next = cursors.get(index + 1);
+            int order = moving.rows.compareName(next.rows);
+            if (order < 0) {
+                return;
+            }
+            if (order > 0 || moving.age > next.age) {
+                cursors.set(index, next);
+                cursors.set(index + 1, moving);
+            }
+            if (order == 0 && !tryAdvance(cursors.get(index + 1))) {
+                cursors.remove(index + 1);
+                return;
+            }
+        }
+    }
+
+    private record LayerCursor(RefLayer.Cursor rows, int age) {}
+}
