@@ -28,11 +28,11 @@ Netty went from 19 / 22 to 7 / 7 for a push, from 6 / 6 to 4 / 4 for that fetch,
 fetch of jgit from 12 / 16 to 8 / 9.
 
 - **Haves.** A missed have only enlarges the pack. If none is found, absence is still confirmed, because one replica that is far behind would
-  otherwise turn a fetch into a clone.
+  otherwise turn a fetch into a clone. I first missed that an import asks with `wait-for-done` which tips are reachable, and needs every answer.
 - **Numbers** need no new mutation: the read and the conditional write run beside the two reads that a cold push makes anyway. A refused push leaves the block to the next.
 - **`EntryCursor`** saves a locator page for each delta base in the same chunk. I expected a gain at p90. It shows only in the largest pushes, and in 1% of the bytes at p90.
 - **`TipIndex`** reads the local indexes of the stored tip tree and of all newer segments at once. They answer for both the object index and the locator, in
-  every format. It costs a push 160 to 350 kB, of which the saved locator pages return up to half.
+  every format. It costs a push 160 to 350 kB, of which the saved locator pages return a quarter to three fifths.
 - **Chain bases.** A file's chain runs through one chunk of each compaction since the tip tree was stored, and only a chunk named the next one.
   The field adds 5 to 10 kB to the headers that a fetch reads.
 

@@ -27,6 +27,7 @@ import dev.packtable.store.format.ObjectHasher;
 import dev.packtable.store.repository.TableRepositoryStore;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.SystemRuntime;
+import dev.packtable.table.ContentTable;
 import dev.packtable.table.MetadataTable;
 import dev.packtable.table.memory.InMemoryContentTable;
 import dev.packtable.table.memory.InMemoryMetadataTable;
@@ -97,6 +98,8 @@ final class TestFrontend implements AutoCloseable {
 
     volatile boolean isReady = true;
     volatile Supplier<List<StatusTable>> clusterStatus = List::of;
+    ContentTable objectIndex = new InMemoryContentTable();
+    StoreCaches caches;
     TableRepositoryStore store;
     FrontendServer server;
     private final HttpClient client =
@@ -106,14 +109,14 @@ final class TestFrontend implements AutoCloseable {
     void start(Path scratchDirectory) throws IOException {
         Tables tables = new Tables(
                         new InMemoryContentTable(),
-                        new InMemoryContentTable(),
+                        objectIndex,
                         storeMetadataInterceptor.wrap(MetadataTable.class, metadata))
                 .withRoundTripCounting();
         StoreOptions options = StoreOptions.createDefault(Files.createTempDirectory(scratchDirectory, "store"));
         StoreInterceptor clock = new StoreInterceptor();
         clock.replacements.put("getEpochMillis", () -> System.currentTimeMillis() + clockOffset.toMillis());
         StoreRuntime runtime = clock.wrap(StoreRuntime.class, new SystemRuntime(registry));
-        StoreCaches caches = StoreCaches.create(runtime, options.cacheBytes());
+        caches = StoreCaches.create(runtime, options.cacheBytes());
         store = new TableRepositoryStore(tables, options, runtime, caches, ObjectHasher.SHA_1);
         store.create(RepositorySettings.createDefault(new RepositoryName("acme/app")));
         FrontendLimits limits =

@@ -5,12 +5,15 @@ import static dev.packtable.frontend.TestFrontend.encodeLines;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.packtable.frontend.access.Permission;
 import dev.packtable.store.ProgressListener;
 import dev.packtable.store.PushPolicy;
 import dev.packtable.store.PushRequest;
 import dev.packtable.store.RefCommand;
 import dev.packtable.store.RepositoryName;
+import dev.packtable.table.Cell;
+import dev.packtable.table.memory.InMemoryContentTable;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -32,9 +35,22 @@ final class WireProtocolTest extends FrontendTestBase {
 
     private String tipId;
 
+    /** The replica of the object index that answers first lacks this object. */
+    private volatile ByteString unreplicatedId = ByteString.fromHex(UNKNOWN_ID);
+
     @BeforeEach
     void startFrontend() throws Exception {
         frontend.advertisementCacheBytes = 100_000;
+        frontend.objectIndex = new InMemoryContentTable() {
+            @Override
+            public List<List<Cell>> readRowsFromAny(List<ByteString> rows) {
+                return readRows(rows).stream()
+                        .map(cells -> cells.stream()
+                                .filter(cell -> !cell.key().row().endsWith(unreplicatedId))
+                                .toList())
+                        .toList();
+            }
+        };
         tipId = startWithOneCommit();
     }
 
@@ -144,6 +160,20 @@ final class WireProtocolTest extends FrontendTestBase {
         assertThat(negotiate("wait-for-done", haveIds))
                 .as("the answer on which an import relies")
                 .contains(haveIds.stream().map(id -> "ACK " + id).toList());
+    }
+
+    @Test
+    void waitForDoneAcknowledgesAHaveThatOneReplicaLacks() throws Exception {
+        String newId = commitFile("README", "new");
+        pushAll();
+        frontend.caches.clear();
+        unreplicatedId = ByteString.fromHex(newId);
+
+        assertThat(negotiate("wait-for-done", List.of(newId, tipId))).contains("ACK " + newId, "ACK " + tipId);
+        frontend.caches.clear();
+        assertThat(negotiate("want " + newId, List.of(newId)))
+                .as("the only common have")
+                .contains("ACK " + newId);
     }
 
     @Test

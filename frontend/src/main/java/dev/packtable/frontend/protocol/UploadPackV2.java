@@ -96,7 +96,8 @@ final class UploadPackV2 {
 
     /** Returns whether the pack follows in this response. */
     private boolean acknowledgeHaves(Repository repository, boolean isWaitingForDone) throws IOException {
-        haves.retainAll(repository.findCommon(haves));
+        // With wait-for-done, the acknowledgments can be the result of the request, so none may be missing.
+        haves.retainAll(isWaitingForDone ? repository.findReachable(haves) : repository.findCommon(haves));
         boolean isReady =
                 !isWaitingForDone && !haves.isEmpty() && repository.hasCommonBase(arguments.getWants(), haves);
         List<ObjectId> acknowledgedIds = haves;
