@@ -65,8 +65,8 @@ final class BusyWorkload implements Workload {
             cluster.getRestClient().updateRepository(REPOSITORY, Map.of("allow_force_push", true));
             Retry.runUntilAccepted(() -> base.pushAllRefs(cluster, REPOSITORY));
             SharedBranch branch = new SharedBranch(REPOSITORY, base, job.seed);
-            Retry.callUntilAccepted(() ->
-                    branch.preparePush(cluster, SharedBranch.MAX_COMMITS_BEHIND).execute());
+            Retry.callUntilAccepted(() -> requireNonNull(branch.preparePush(cluster, SharedBranch.MAX_COMMITS_BEHIND))
+                    .execute());
             createIdleRefs(base);
         }
         base.awaitExpectedObjects();
@@ -134,7 +134,7 @@ final class BusyWorkload implements Workload {
         return requireNonNull(defaultBranch).listObservations();
     }
 
-    private Request prepareRequest(BusyPlan.Arrival arrival, RequestRoute route) throws IOException {
+    private @Nullable Request prepareRequest(BusyPlan.Arrival arrival, RequestRoute route) throws IOException {
         if (arrival.writerIndex() == BusyPlan.NO_WRITER) {
             SharedBranch branch = requireNonNull(defaultBranch);
             return arrival.kind().isPush()

@@ -64,10 +64,12 @@ final class ClientProcess {
     }
 
     ResultFile runPhases(Timetable timetable, String machine) throws IOException {
+        int maxIdleCount =
+                Math.ceilDiv(job.maxInFlightCount, cluster.endpoints().size());
         List<RequestRoute.Frontend> frontends = cluster.endpoints().stream()
                 .map(endpoint -> endpoint.withTimeout(Duration.ofSeconds(job.timeoutSeconds)))
                 .map(endpoint -> new RequestRoute.Frontend(
-                        endpoint, job.reusesConnections ? new ConnectionPool(endpoint) : null))
+                        endpoint, job.reusesConnections ? new ConnectionPool(endpoint, maxIdleCount) : null))
                 .toList();
         Semaphore inFlightPermits = new Semaphore(job.maxInFlightCount);
         List<PhaseRecorder> recorders = IntStream.range(0, loads.size())

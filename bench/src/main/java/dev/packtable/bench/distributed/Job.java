@@ -1,9 +1,11 @@
 package dev.packtable.bench.distributed;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.packtable.bench.result.Phase;
 import dev.packtable.bench.testbed.BaseHistories;
 import dev.packtable.bench.workload.TaskWriter;
 import dev.packtable.testkit.process.Subprocess;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.ITypeConverter;
@@ -11,6 +13,8 @@ import picocli.CommandLine.Option;
 
 /** The options that are the same for every process of a run. The default sizes are the full ones. */
 final class Job {
+    private static final int RESERVED_FILE_COUNT = 500;
+
     enum WorkloadName {
         FLEET,
         BUSY,
@@ -65,8 +69,9 @@ final class Job {
     @Option(
             names = "--max-in-flight",
             paramLabel = "N",
-            description = "With this many requests in flight, a process drops arrivals, and the report says so.")
-    int maxInFlightCount = 8000;
+            description =
+                    "With this many requests in flight, a process drops arrivals, and the report says so. The default follows the limit of open files.")
+    int maxInFlightCount = computeMaxInFlightCount();
 
     @Option(names = "--dir", paramLabel = "DIR", description = "Keeps the generated histories for later runs.")
     Path directory = Path.of("local/bench");
@@ -115,6 +120,13 @@ final class Job {
             paramLabel = "N",
             description = "writers: the size of each of a push's 1 to 10 files.")
     int fileBytes = 2048;
+
+    /** A TLS connection takes 3 file descriptors, and as many connections can be idle as in use. */
+    private static int computeMaxInFlightCount() {
+        long limit =
+                ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
+        return Math.clamp((limit - RESERVED_FILE_COUNT) / 6, 1, 10_000);
+    }
 
     /** Throws {@link IllegalArgumentException} if an option is out of range. */
     void checkOptions() {

@@ -153,6 +153,9 @@ final class PhaseRecorder {
                 new RequestRoute(frontends.get(ThreadLocalRandom.current().nextInt(frontends.size())), kind);
         try {
             Request request = preparer.prepareRequest(route);
+            if (request == null) {
+                return true;
+            }
             Timing.sleepUntil(startNanos);
             long arrivalNanos = isScheduled ? startNanos : System.nanoTime();
             Request.Transfer transfer = request.execute();

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One arrival of an open loop.
@@ -15,6 +16,8 @@ import java.util.stream.Stream;
  */
 record ScheduledRequest(long offsetNanos, RequestKind kind, Preparer preparer) {
     interface Preparer {
+        /** Returns null if the arrival needs no request of its own. */
+        @Nullable
         Request prepareRequest(RequestRoute route) throws IOException;
     }
 

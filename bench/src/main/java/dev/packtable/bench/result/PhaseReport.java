@@ -5,6 +5,7 @@ import static dev.packtable.bench.result.MarkdownTable.formatPercent;
 import static java.util.Objects.requireNonNull;
 
 import dev.packtable.bench.usage.UsageObserver;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,13 @@ final class PhaseReport {
     String formatSection() {
         return String.join(
                 "\n",
-                "### %s: %d s at load %s\n".formatted(phase.name(), phase.seconds(), formatCell(phase.load())),
+                "### %s: %d s at load %s\n"
+                        .formatted(
+                                phase.name(),
+                                phase.seconds(),
+                                BigDecimal.valueOf(phase.load())
+                                        .stripTrailingZeros()
+                                        .toPlainString()),
                 formatTimes(),
                 requests.formatLatencies(hardware),
                 formatMachines(),
@@ -150,19 +157,20 @@ final class PhaseReport {
                 - frontends.sumProcesses(UsageObserver.COMPILER)
                 - frontends.sumProcesses(UsageObserver.COLLECTOR);
         double runnableCount = frontends.sumProcesses(UsageObserver.RUN_QUEUE);
-        double queuedCount = frontends.sumProcesses("packtable_admission_queued")
-                + frontends.sumProcesses("packtable_admission_cpu_waiting");
+        double queuedCount = frontends.sumProcesses("packtable_admission_queued");
+        double permitCount = frontends.sumProcesses("packtable_admission_cpu_waiting");
         return """
-                - The front ends held %s requests on average: %s threads ran, %s waited for a core, and %s requests \
-                waited for admission or a CPU permit. That leaves %s waiting for storage, a lock or the client.
+                - The front ends held %s requests on average: %s threads ran, %s waited for a core, %s for a \
+                CPU permit and %s for admission. That leaves %s waiting for storage, a lock or the client.
                 - Per request, they made %s storage calls, read %s kB of chunks and wrote %s kB. %s maintenance tasks ran \
                 on average.
                 """.formatted(
                 formatCell(activeCount),
                 formatCell(runningCount),
                 formatCell(runnableCount),
+                formatCell(permitCount),
                 formatCell(queuedCount),
-                formatCell(Math.max(0, activeCount - runningCount - runnableCount - queuedCount)),
+                formatCell(Math.max(0, activeCount - runningCount - runnableCount - permitCount - queuedCount)),
                 formatCell(frontends.sumProcesses("packtable_storage_requests_total") / getRequestsPerSecond()),
                 formatCell(frontends.sumProcesses("packtable_chunk_read_bytes_total") / 1e3 / getRequestsPerSecond()),
                 formatCell(

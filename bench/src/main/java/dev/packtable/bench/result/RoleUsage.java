@@ -29,7 +29,7 @@ final class RoleUsage {
             "Waiting for disk",
             "Idle",
             "Stolen",
-            "Busiest machine",
+            "Least idle machine",
             "MB/s per machine: in, out",
             "Disk MB/s: read, written; busy");
 
@@ -63,7 +63,7 @@ final class RoleUsage {
         return sumRates(processes, name);
     }
 
-    /** Returns the share of its cores that the busiest machine used. */
+    /** Returns the largest share of a machine's cores that was in use, or that its hypervisor withheld. */
     double getMaxBusyShare() {
         return machines.stream().mapToDouble(this::getBusyShare).max().orElse(0);
     }
@@ -84,7 +84,10 @@ final class RoleUsage {
                 formatPercent(sumRates(machines, SystemCounters.MACHINE_IO_WAIT) / coreCount),
                 formatPercent(sumRates(machines, SystemCounters.MACHINE_IDLE) / coreCount),
                 formatPercent(sumRates(machines, SystemCounters.MACHINE_STEAL) / coreCount),
-                busiest.machine() + ": " + formatPercent(getBusyShare(busiest)),
+                busiest.machine() + ": " + formatPercent(sumRates(List.of(busiest), MACHINE_BUSY) / busiest.coreCount())
+                        + " used, "
+                        + formatPercent(sumRates(List.of(busiest), SystemCounters.MACHINE_STEAL) / busiest.coreCount())
+                        + " stolen",
                 formatMegabytes(SystemCounters.RECEIVED_BYTES) + ", " + formatMegabytes(SystemCounters.SENT_BYTES),
                 formatMegabytes(SystemCounters.DISK_READ_BYTES) + ", "
                         + formatMegabytes(SystemCounters.DISK_WRITTEN_BYTES) + "; "
@@ -108,7 +111,8 @@ final class RoleUsage {
     }
 
     private double getBusyShare(ResultFile.Usage usage) {
-        return sumRates(List.of(usage), MACHINE_BUSY) / usage.coreCount();
+        return (sumRates(List.of(usage), MACHINE_BUSY) + sumRates(List.of(usage), SystemCounters.MACHINE_STEAL))
+                / usage.coreCount();
     }
 
     private double sumRates(Collection<ResultFile.Usage> usages, String name) {

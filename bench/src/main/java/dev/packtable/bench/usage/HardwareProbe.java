@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.conscrypt.Conscrypt;
 import org.eclipse.jgit.lib.Constants;
 
 /** Measures the {@link HardwareCosts} of this machine in a few seconds. */
@@ -26,9 +27,9 @@ public final class HardwareProbe {
 
     private static final int WRITE_BYTES = 256 << 10;
     private static final int MESSAGE_BYTES = 200;
-    private static final int CONNECTION_COUNT = 20;
+    private static final int CONNECTION_COUNT = 100;
 
-    /** The JVM uses the processor's instructions for a cipher only once it has compiled the caller. */
+    /** Long enough for the JVM to compile the measured code. */
     private static final long CPU_NANOS_PER_COST = 1_000_000_000;
 
     private static final int CALLS_PER_BATCH = 100;
@@ -51,7 +52,8 @@ public final class HardwareProbe {
         byte[] output = new byte[2 * record.length];
         AtomicLong sequence = new AtomicLong();
         try {
-            Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+            // The JDK's cipher is 100 times slower until the optimizing compiler has reached it.
+            Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding", Conscrypt.newProvider());
             return measureCpuNanos(() -> {
                 try {
                     byte[] nonce = ByteBuffer.allocate(12)

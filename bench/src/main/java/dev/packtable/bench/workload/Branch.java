@@ -263,6 +263,10 @@ final class Branch {
         return pack.length;
     }
 
+    boolean hasPendingPack() {
+        return pendingPack != null;
+    }
+
     byte[] getPendingPack() {
         return requireNonNull(pendingPack, "no push is prepared");
     }

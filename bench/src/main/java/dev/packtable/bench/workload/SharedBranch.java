@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The default branch of the busy repository, which one process pushes to and all processes read. Its commits depend only
@@ -24,6 +26,7 @@ public final class SharedBranch {
     private final String repository;
     private final BaseHistory base;
     private final Branch branch;
+    private final AtomicInteger queuedCommitCount = new AtomicInteger();
 
     /** If the last request that saw a tip was early enough to see it, so were all others. */
     private final Map<ObjectId, AtomicLong> lastStartMillisByTip = new ConcurrentHashMap<>();
@@ -42,10 +45,18 @@ public final class SharedBranch {
         branch.predictCommits(predictedCount);
     }
 
-    /** Waits for the previous push, and prepares one of {@code commitCount} commits. */
-    public Request preparePush(GitServer server, int commitCount) throws IOException {
-        branch.pushPermit.acquireUninterruptibly();
-        branch.prepareCommits(commitCount);
+    /**
+     * Prepares a push of {@code commitCount} new commits. While another push is running, returns null and leaves them to
+     * the next one, as a merge queue would.
+     */
+    public @Nullable Request preparePush(GitServer server, int commitCount) throws IOException {
+        queuedCommitCount.addAndGet(commitCount);
+        if (!branch.pushPermit.tryAcquire()) {
+            return null;
+        }
+        if (!branch.hasPendingPack()) {
+            branch.prepareCommits(queuedCommitCount.getAndSet(0));
+        }
         return () -> {
             try (GitClient client = server.connect(repository)) {
                 return new Transfer(branch.sendPush(client), 0);

@@ -136,10 +136,17 @@ class RunReportTest {
                 1,
                 4,
                 List.of(Map.of(
-                        SystemCounters.PROCESS_USER, 0.7 * usedCores,
-                        SystemCounters.PROCESS_SYSTEM, 0.3 * usedCores,
-                        UsageObserver.COMPILER, 0.2 * usedCores,
-                        UsageObserver.COLLECTOR, 0.0,
-                        SystemCounters.MACHINE_BUSY, usedCores)));
+                        SystemCounters.PROCESS_USER,
+                        0.7 * usedCores,
+                        SystemCounters.PROCESS_SYSTEM,
+                        0.3 * usedCores,
+                        UsageObserver.COMPILER,
+                        0.2 * usedCores,
+                        UsageObserver.COLLECTOR,
+                        0.0,
+                        SystemCounters.MACHINE_STEAL,
+                        0.0,
+                        SystemCounters.MACHINE_BUSY,
+                        usedCores)));
     }
 }

@@ -100,7 +100,7 @@ class AnswerChecksTest {
 
     @Test
     void poolReusesAConnection() throws IOException {
-        ConnectionPool pool = new ConnectionPool(server.pickEndpoint());
+        ConnectionPool pool = new ConnectionPool(server.pickEndpoint(), 1);
         RandomFileWriter writer = new RandomFileWriter(ACCESS, 100);
         for (int i = 0; i < 3; i++) {
             try (GitClient pooled = pool.connect(NAME, "token")) {
@@ -163,6 +163,18 @@ class AnswerChecksTest {
 
         assertWrongAnswer(
                 () -> reader.prepareRead(RequestKind.POLL, server, random).execute(), MAIN);
+    }
+
+    @Test
+    void commitsThatArriveDuringAPushGoWithTheNextOne() throws IOException {
+        SharedBranch writer = new SharedBranch(NAME, base, 7);
+        Request running = writer.preparePush(server, 1);
+
+        assertThat(writer.preparePush(server, 1)).isNull();
+        running.execute();
+        writer.preparePush(server, 1).execute();
+
+        assertThat(server.resolveRevision(MAIN + "~3")).isEqualTo(base.getTip());
     }
 
     @Test

@@ -3,7 +3,7 @@ package dev.packtable.testkit.client;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.LinkedBlockingDeque;
 
 /** Reuses the connections to one server for later git commands, as a proxy in front of it would. Thread-safe. */
 public final class ConnectionPool {
@@ -13,9 +13,11 @@ public final class ConnectionPool {
     private record IdleConnection(HttpConnection connection, long releasedNanos) {}
 
     private final Endpoint endpoint;
-    private final Deque<IdleConnection> idleConnections = new ConcurrentLinkedDeque<>();
+    private final Deque<IdleConnection> idleConnections;
 
-    public ConnectionPool(Endpoint endpoint) {
+    /** Closes a released connection while {@code maxIdleCount} others are idle. */
+    public ConnectionPool(Endpoint endpoint, int maxIdleCount) {
+        idleConnections = new LinkedBlockingDeque<>(maxIdleCount);
         this.endpoint = endpoint;
     }
 
@@ -25,7 +27,7 @@ public final class ConnectionPool {
         return new GitClient(
                 connection,
                 repository,
-                released -> idleConnections.push(new IdleConnection(released, System.nanoTime())));
+                released -> idleConnections.offerFirst(new IdleConnection(released, System.nanoTime())));
     }
 
     private HttpConnection acquireConnection() throws IOException {

@@ -18,7 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.hc.core5.http.ContentType;
@@ -52,7 +52,7 @@ public final class GitClient implements Closeable {
 
     private final HttpConnection connection;
     private final String path;
-    private final @Nullable Consumer<HttpConnection> pool;
+    private final @Nullable Predicate<HttpConnection> pool;
     private boolean hasCapabilities;
     private boolean isResponsePending;
     private long refsListedNanos;
@@ -65,8 +65,8 @@ public final class GitClient implements Closeable {
         this(new HttpConnection(endpoint), repository, null);
     }
 
-    /** {@code pool} receives the connection on close, unless a request has failed. */
-    GitClient(HttpConnection connection, String repository, @Nullable Consumer<HttpConnection> pool) {
+    /** On close, {@code pool} is offered the connection unless a request has failed, and returns whether it took it. */
+    GitClient(HttpConnection connection, String repository, @Nullable Predicate<HttpConnection> pool) {
         this.connection = connection;
         this.pool = pool;
         path = "/" + repository + ".git";
@@ -139,10 +139,8 @@ public final class GitClient implements Closeable {
 
     @Override
     public void close() throws IOException {
-        if (pool == null || isResponsePending) {
+        if (pool == null || isResponsePending || !pool.test(connection)) {
             connection.close();
-        } else {
-            pool.accept(connection);
         }
     }
 
