@@ -4,7 +4,6 @@ import dev.packtable.bench.result.HardwareCosts;
 import dev.packtable.bench.result.ResultFile;
 import dev.packtable.bench.result.Role;
 import dev.packtable.bench.result.RunDescription;
-import dev.packtable.bench.usage.HardwareProbe;
 import dev.packtable.bench.usage.UsageObserver;
 import dev.packtable.testkit.client.ConnectionPool;
 import dev.packtable.testkit.process.Parallel;

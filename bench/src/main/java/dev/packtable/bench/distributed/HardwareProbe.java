@@ -1,4 +1,4 @@
-package dev.packtable.bench.usage;
+package dev.packtable.bench.distributed;
 
 import dev.packtable.bench.result.HardwareCosts;
 import dev.packtable.testkit.process.Parallel;
@@ -21,7 +21,7 @@ import org.conscrypt.Conscrypt;
 import org.eclipse.jgit.lib.Constants;
 
 /** Measures the {@link HardwareCosts} of this machine in a few seconds. */
-public final class HardwareProbe {
+final class HardwareProbe {
     /** The largest TLS record. */
     private static final int RECORD_BYTES = 16 << 10;
 
@@ -36,7 +36,7 @@ public final class HardwareProbe {
 
     private HardwareProbe() {}
 
-    public static HardwareCosts measureCosts(URI frontend) throws IOException {
+    static HardwareCosts measureCosts(URI frontend) throws IOException {
         byte[] record = new byte[RECORD_BYTES];
         MessageDigest digest = Constants.newMessageDigest();
         return new HardwareCosts(
