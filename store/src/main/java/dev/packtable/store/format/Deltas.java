@@ -98,7 +98,13 @@ public final class Deltas {
 
     /** Returns a checked delta from {@code base} to {@code result}, or null if it saves little. */
     public static @Nullable ByteBuffer create(ByteBuffer base, ByteBuffer result, ScratchSpace scratch) {
-        ByteBuffer delta = DeltaBase.of(base).createDelta(result, result.remaining() / 2 + 1, scratch);
+        return filterValid(
+                DeltaBase.of(base).createDelta(result, result.remaining() / 2 + 1, scratch), base, result, scratch);
+    }
+
+    /** Returns {@code delta} if it produces {@code result} and stock git accepts it, and otherwise null. */
+    static @Nullable ByteBuffer filterValid(
+            @Nullable ByteBuffer delta, ByteBuffer base, ByteBuffer result, ScratchSpace scratch) {
         return delta != null
                         && delta.remaining() >= MIN_DELTA_BYTES
                         && apply(base, delta, scratch).equals(result)

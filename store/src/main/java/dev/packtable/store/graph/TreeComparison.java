@@ -4,6 +4,8 @@ import dev.packtable.store.format.TreeCursor;
 import dev.packtable.store.index.NumberedObject;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.support.ScratchSpace;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class TreeComparison {
     private static final int PAIR_BATCH_SIZE = 256;
+    private static final int MAX_REPLACEMENT_COUNT = 50_000;
     private static final int ABSENT = -1;
 
     /** Two entries at one path. At least one exists. */
@@ -31,6 +34,7 @@ final class TreeComparison {
     private final BiFunction<List<ObjectId>, List<Integer>, Map<ObjectId, NumberedObject>> resolver;
     private final RoaringBitmap added = new RoaringBitmap();
     private final RoaringBitmap removed = new RoaringBitmap();
+    private final Int2IntMap removedByAdded = new Int2IntOpenHashMap();
     private List<TreePair> nextLevel = new ArrayList<>();
 
     /** {@code resolver} returns the live objects among some IDs, and is also given the trees that list them. */
@@ -52,7 +56,7 @@ final class TreeComparison {
             nextLevel = new ArrayList<>();
             level.stream().gather(Gatherers.windowFixed(PAIR_BATCH_SIZE)).forEach(this::compareBatch);
         }
-        return new TreeDifference(added, removed);
+        return new TreeDifference(added, removed, removedByAdded);
     }
 
     private void compareBatch(List<TreePair> pairs) {
@@ -79,6 +83,9 @@ final class TreeComparison {
     private void addChange(int addedNumber, int removedNumber, boolean isTree) {
         boolean isFirstAddition = addedNumber != ABSENT && added.checkedAdd(addedNumber);
         boolean isFirstRemoval = removedNumber != ABSENT && removed.checkedAdd(removedNumber);
+        if (isFirstAddition && removedNumber != ABSENT && removedByAdded.size() < MAX_REPLACEMENT_COUNT) {
+            removedByAdded.put(addedNumber, removedNumber);
+        }
         if (isTree && (addedNumber == ABSENT ? isFirstRemoval : isFirstAddition)) {
             nextLevel.add(new TreePair(addedNumber, removedNumber));
         }

@@ -231,10 +231,7 @@ public final class TreeWalker {
             implements SharedCache.Key<TreeDifference> {
         @Override
         public int getSizeBytes(TreeDifference value) {
-            return 300
-                    + 32 * pairs.size()
-                    + value.added().getSizeInBytes()
-                    + value.removed().getSizeInBytes();
+            return 32 * pairs.size() + value.getSizeBytes();
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.packtable.store.pack;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.ObjectFilter;
+import dev.packtable.store.graph.TreeDifference;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.support.Codecs;
 import java.security.MessageDigest;
@@ -54,14 +55,18 @@ record ClientBases(
         return !commits.isEmpty() && !comparedCommits.isEmpty() && filter.treeDepthLimit() > 0;
     }
 
-    /** Returns the client's versions of the paths that the pack changes or deletes. Reads the trees on those paths. */
-    RoaringBitmap findReplacedObjects(ObjectLoader loader) {
-        RoaringBitmap replaced = RoaringBitmap.andNot(
-                new ClientCommits(loader, commits)
-                        .compareTrees(comparedCommits, filter.treeDepthLimit())
-                        .removed(),
-                sent);
-        return filter.equals(ObjectFilter.NONE) ? replaced : loader.filterByType(replaced, type -> type == OBJ_TREE);
+    /**
+     * Reads the trees on the paths that the pack changes or deletes. The removed objects of the result are the client's versions
+     * of those that may be bases.
+     */
+    TreeDifference compareTrees(ObjectLoader loader) {
+        TreeDifference difference =
+                new ClientCommits(loader, commits).compareTrees(comparedCommits, filter.treeDepthLimit());
+        RoaringBitmap bases = RoaringBitmap.andNot(difference.removed(), sent);
+        return new TreeDifference(
+                difference.added(),
+                filter.equals(ObjectFilter.NONE) ? bases : loader.filterByType(bases, type -> type == OBJ_TREE),
+                difference.removedByAdded());
     }
 
     void addToFingerprint(MessageDigest digest) {

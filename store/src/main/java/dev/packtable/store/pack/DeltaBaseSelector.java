@@ -5,16 +5,21 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.packtable.store.format.SimilaritySketch;
+import dev.packtable.store.graph.TreeDifference;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.runtime.StoreRuntime;
 import dev.packtable.store.runtime.Threshold;
 import dev.packtable.store.segment.ObjectInfo;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -32,6 +37,11 @@ final class DeltaBaseSelector {
     /** Targets of under this share of the pack's estimated size do not justify reading its whole entries. */
     private static final int PACK_BYTES_PER_TARGET_BYTE = 4;
 
+    /** These bound the bases that are read on the chance that they are similar, such as the files of a deleted directory. */
+    private static final int BASE_BYTES_PER_TARGET_BYTE = 8;
+
+    private static final int MIN_BASE_BUDGET_BYTES = 256 << 10;
+    private static final double MAX_SIZE_DISTANCE = Math.log(8);
     private static final int LOAD_BATCH_SIZE = 1024;
 
     private final PackPlan plan;
@@ -41,13 +51,14 @@ final class DeltaBaseSelector {
     private final int capacity;
     private final DeltaBaseIndex index;
 
-    /** Possible bases that are not in the index, because no target has had their type and roughly their size. */
-    private final List<ObjectInfo> unindexedBases = new ArrayList<>();
+    /** Possible bases that are not in the index yet, by number. */
+    private final Int2ObjectMap<ObjectInfo> unindexedBases = new Int2ObjectLinkedOpenHashMap<>();
 
     private final RoaringBitmap knownBases = new RoaringBitmap();
-    private @Nullable RoaringBitmap replacedObjects;
+    private @Nullable TreeDifference difference;
     private boolean hasWholeEntries;
-    private long orphanBytes;
+    private long targetBytes;
+    private long indexedBytes;
 
     DeltaBaseSelector(StoreRuntime runtime, PackPlan plan, PackOutput output, ObjectEncoder encoder) {
         this.plan = plan;
@@ -60,47 +71,54 @@ final class DeltaBaseSelector {
 
     /** Returns whether a comparison of trees has shown that the client has {@code number}. */
     boolean isReplacedObject(int number) {
-        return replacedObjects != null && replacedObjects.contains(number);
+        return difference != null && difference.removed().contains(number);
     }
 
     /** Compares the pack's trees with the client's, if one of {@code targets} is large enough and has no other base there. */
     void findReplacedObjects(List<ObjectInfo> targets) {
         ClientBases clientBases = plan.getClientBases();
-        if (replacedObjects == null
+        if (difference == null
                 && clientBases.canCompareTrees()
                 && targets.stream()
                         .anyMatch(target -> (target.type() == OBJ_TREE || target.type() == OBJ_BLOB)
                                 && plan.qualifiesForNewDelta(target.size())
                                 && !hasClientHint(target))) {
-            replacedObjects = clientBases.findReplacedObjects(loader);
+            difference = clientBases.compareTrees(loader);
         }
     }
 
-    /** Indexes the existing bases that can suit {@code targets}. {@code newOrphanBytes} of those have no usable stored entry. */
-    void indexBases(List<ObjectInfo> targets, long newOrphanBytes) {
-        RoaringBitmap numbers = new RoaringBitmap();
-        orphanBytes += newOrphanBytes;
+    /** Indexes the existing bases that can suit {@code targets}. */
+    void indexBases(List<ObjectInfo> targets) {
+        targetBytes += targets.stream().mapToLong(ObjectInfo::size).sum();
         if (!hasWholeEntries
                 && plan.hasSeveralVersions()
-                && orphanBytes * PACK_BYTES_PER_TARGET_BYTE > plan.getEstimatedBytes()) {
+                && targetBytes * PACK_BYTES_PER_TARGET_BYTE > plan.getEstimatedBytes()) {
             hasWholeEntries = true;
             addWholeEntries();
         }
-        if (replacedObjects != null) {
-            numbers.or(replacedObjects.limit(capacity));
-        }
-        targets.stream().filter(this::hasClientHint).forEach(target -> numbers.add(target.baseHint()));
+        RoaringBitmap previousVersions = findPreviousVersions(targets);
+        RoaringBitmap numbers = difference == null
+                ? previousVersions.clone()
+                : RoaringBitmap.or(previousVersions, difference.removed().limit(capacity));
         numbers.andNot(knownBases);
         knownBases.or(numbers);
-        unindexedBases.addAll(loader.readInfos(numbers).values().stream()
-                .sorted(Comparator.comparingInt(ObjectInfo::number))
-                .toList());
+        Int2ObjectMap<ObjectInfo> infos = loader.readInfos(numbers);
+        numbers.stream().forEach(number -> unindexedBases.put(number, infos.get(number)));
 
-        Predicate<ObjectInfo> isSuitable = createSizeFilter(targets);
-        List<ObjectInfo> suitableBases =
-                unindexedBases.stream().filter(isSuitable).toList();
-        unindexedBases.removeIf(isSuitable);
-        suitableBases.stream().gather(Gatherers.windowFixed(LOAD_BATCH_SIZE)).forEach(this::indexExistingBases);
+        List<ObjectInfo> likelyBases = new ArrayList<>();
+        List<ObjectInfo> unmatchedTargets = new ArrayList<>();
+        for (ObjectInfo target : targets) {
+            ObjectInfo previous = unindexedBases.get(findPreviousVersion(target));
+            if (previous != null && previous.size() / DeltaBaseIndex.MAX_SIZE_RATIO <= target.size()) {
+                likelyBases.add(unindexedBases.remove(previous.number()));
+            } else {
+                unmatchedTargets.add(target);
+            }
+        }
+        // The previous versions come last, so that the index finds them first.
+        Stream.concat(takeClosestBases(unmatchedTargets).stream(), likelyBases.stream())
+                .gather(Gatherers.windowFixed(LOAD_BATCH_SIZE))
+                .forEach(this::indexExistingBases);
     }
 
     /**
@@ -123,6 +141,22 @@ final class DeltaBaseSelector {
         return bases;
     }
 
+    private RoaringBitmap findPreviousVersions(List<ObjectInfo> targets) {
+        return RoaringBitmap.bitmapOfUnordered(targets.stream()
+                .mapToInt(this::findPreviousVersion)
+                .filter(number -> number != NO_BASE)
+                .toArray());
+    }
+
+    /** Returns the client's object at the path of {@code target}, or {@code NO_BASE}. */
+    private int findPreviousVersion(ObjectInfo target) {
+        if (hasClientHint(target)) {
+            return target.baseHint();
+        }
+        int number = difference == null ? NO_BASE : difference.removedByAdded().getOrDefault(target.number(), NO_BASE);
+        return number != NO_BASE && isReplacedObject(number) ? number : NO_BASE;
+    }
+
     private boolean hasClientHint(ObjectInfo target) {
         return target.baseHint() != NO_BASE && plan.getClientBases().contains(target.baseHint());
     }
@@ -140,7 +174,7 @@ final class DeltaBaseSelector {
                         && output.getOffset(object.number()) != PackOffsets.UNKNOWN
                         && knownBases.checkedAdd(object.number()))
                 .limit(capacity)
-                .forEach(unindexedBases::add);
+                .forEach(object -> unindexedBases.put(object.number(), object));
     }
 
     private void indexExistingBases(List<ObjectInfo> bases) {
@@ -153,14 +187,42 @@ final class DeltaBaseSelector {
         }
     }
 
-    /** Accepts a base if a target has its type, and from an eighth to four times its size, in powers of two. */
-    private static Predicate<ObjectInfo> createSizeFilter(List<ObjectInfo> targets) {
-        BitSet classes = new BitSet();
-        targets.forEach(target -> classes.set(getSizeClass(target) - 2, getSizeClass(target) + 4));
-        return base -> base.size() >= MIN_OBJECT_BYTES && classes.get(getSizeClass(base));
+    /** Removes and returns the unindexed bases whose sizes are closest to those of {@code targets}, as far as the budget allows. */
+    private List<ObjectInfo> takeClosestBases(List<ObjectInfo> targets) {
+        double[] targetKeys = targets.stream()
+                .mapToDouble(DeltaBaseSelector::computeSizeKey)
+                .sorted()
+                .toArray();
+        List<ObjectInfo> bases = new ArrayList<>();
+        unindexedBases.values().stream()
+                .filter(base -> base.size() >= MIN_OBJECT_BYTES)
+                .map(base -> Map.entry(base, computeDistance(targetKeys, computeSizeKey(base))))
+                .filter(entry -> entry.getValue() <= MAX_SIZE_DISTANCE)
+                .sorted(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(base -> {
+                    if (indexedBytes + base.size()
+                            <= MIN_BASE_BUDGET_BYTES + BASE_BYTES_PER_TARGET_BYTE * targetBytes) {
+                        indexedBytes += base.size();
+                        bases.add(unindexedBases.remove(base.number()));
+                    }
+                });
+        // Objects with adjacent numbers tend to share their chunks and delta chains.
+        bases.sort(Comparator.comparingInt(ObjectInfo::number));
+        return bases;
     }
 
-    private static int getSizeClass(ObjectInfo object) {
-        return object.type() * Long.SIZE + Integer.SIZE - Integer.numberOfLeadingZeros(object.size());
+    /** Returns a logarithm of the size, in a range of its own for each type. */
+    private static double computeSizeKey(ObjectInfo object) {
+        return 100 * object.type() + Math.log1p(object.size());
+    }
+
+    private static double computeDistance(double[] sortedKeys, double key) {
+        int next = Arrays.binarySearch(sortedKeys, key);
+        next = next < 0 ? -next - 1 : next;
+        return Math.min(
+                next < sortedKeys.length ? sortedKeys[next] - key : Double.MAX_VALUE,
+                next > 0 ? key - sortedKeys[next - 1] : Double.MAX_VALUE);
     }
 }

@@ -93,12 +93,7 @@ final class EntryReencoder {
             selector.findReplacedObjects(group);
             List<ObjectInfo> targets = copyDeltasOfReplacedObjects(group, omittedBases.subList(start, end), selector);
             encoder.loadForSketches(targets);
-            selector.indexBases(
-                    targets,
-                    targets.stream()
-                            .filter(this::isOrphan)
-                            .mapToLong(ObjectInfo::size)
-                            .sum());
+            selector.indexBases(targets);
             for (List<ObjectInfo> batch : encoder.splitByBytes(targets, ObjectInfo::size)) {
                 writeBatch(batch, computeDeltas(batch, selector, encoder), encoder);
             }

@@ -28,6 +28,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Plans one fetch response. Not thread-safe. Only shallow requests and {@code tree:N} filters walk trees. */
 public final class FetchPlanner {
+    private static final int MAX_SMALL_PACK_OBJECT_COUNT = 32;
 
     private final StoreServices services;
     private final RepositoryState state;
@@ -120,9 +121,22 @@ public final class FetchPlanner {
         RoaringBitmap comparedCommits = RoaringBitmap.or(
                 ClientCommits.sampleCommits(RoaringBitmap.and(newTips, selected)),
                 ClientCommits.sampleCommits(RoaringBitmap.and(shallow.boundary(), selected)));
+        RoaringBitmap clientCommits = edgeCommits.clone();
+        if (!request.filter().equals(ObjectFilter.NONE)
+                && !edgeCommits.isEmpty()
+                && selected.getCardinality() <= MAX_SMALL_PACK_OBJECT_COUNT) {
+            // Without its blobs, a pack is mostly trees. Those of a merged branch are closest to where it has forked.
+            RoaringBitmap commits =
+                    ClientCommits.sampleCommits(loader.filterByType(selected, type -> type == OBJ_COMMIT));
+            comparedCommits.or(commits);
+            graph.getNodes(IntList.of(commits.toArray()))
+                    .forEach(commit -> commit.getParentsList().stream()
+                            .filter(common::contains)
+                            .forEach(clientCommits::add));
+        }
         return new ClientBases(
                 hasEveryStoredBaseType() ? RoaringBitmap.andNot(common, selected) : new RoaringBitmap(),
-                edgeCommits,
+                clientCommits,
                 comparedCommits,
                 request.filter(),
                 selected);
@@ -137,8 +151,8 @@ public final class FetchPlanner {
     }
 
     private PackPlan.Shape selectShape(RoaringBitmap newTips) {
-        if (clientShallows.isEmpty()
-                && shallow.boundary().isEmpty()
+        if (request.deepen() instanceof Deepen.None
+                && clientShallows.isEmpty()
                 && request.filter().equals(ObjectFilter.NONE)) {
             return PackPlan.Shape.HISTORY;
         }

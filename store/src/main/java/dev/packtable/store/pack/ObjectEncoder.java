@@ -3,9 +3,9 @@ package dev.packtable.store.pack;
 import dev.packtable.store.RequestCpu;
 import dev.packtable.store.chunk.PoolId;
 import dev.packtable.store.format.ContentReader;
-import dev.packtable.store.format.Deltas;
 import dev.packtable.store.format.Payload;
 import dev.packtable.store.format.SimilaritySketch;
+import dev.packtable.store.format.TrimmedDeltas;
 import dev.packtable.store.pool.ObjectLoader;
 import dev.packtable.store.pool.StoreServices;
 import dev.packtable.store.runtime.Parallel;
@@ -62,7 +62,7 @@ final class ObjectEncoder {
     /** Reads at once the chunks that {@link #getSketches} would read for several batches of {@code objects}. */
     void loadForSketches(List<ObjectInfo> objects) {
         loader.loadContents(objects.stream()
-                .filter(object -> !services.caches().bulk().contains(createSketchKey(object)))
+                .filter(object -> !services.caches().encoded().contains(createSketchKey(object)))
                 .map(ObjectInfo::number)
                 .toList());
     }
@@ -84,7 +84,7 @@ final class ObjectEncoder {
                 keys,
                 key -> List.of(key.object(), key.base()),
                 (_, contents) -> Optional.ofNullable(
-                                Deltas.create(contents.getLast(), contents.getFirst(), services.scratch()))
+                                TrimmedDeltas.create(contents.getLast(), contents.getFirst(), services.scratch()))
                         .map(delta -> deflate(delta, Deflater.DEFAULT_COMPRESSION, "packtable.reencoded.deltas")));
     }
 
@@ -101,7 +101,7 @@ final class ObjectEncoder {
             List<K> keys, Function<K, List<Source>> listSources, BiFunction<K, List<ByteBuffer>, V> computation) {
         // A small pack is streamed on a virtual thread, which must not compute for long.
         return services.caches()
-                .bulk()
+                .encoded()
                 .getAll(
                         keys,
                         missingKeys -> RequestCpu.callOnPlatformThread(() -> {

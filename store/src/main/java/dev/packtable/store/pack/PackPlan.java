@@ -127,7 +127,7 @@ final class PackPlan {
     PackOffsets createOffsets() {
         return new PackOffsets(
                 selected,
-                hasSeveralVersions()
+                shape != Shape.HISTORY && hasSeveralVersions()
                         ? selected
                         : new CrossChunkBases(services.runtime(), services.chunks(), loader)
                                 .findAmong(selected, selections.keySet()));
@@ -162,9 +162,11 @@ final class PackPlan {
         return deltaBytes >= minBytesToReplaceDelta;
     }
 
-    /** Returns whether the entries that are copied whole may be the bases of new deltas. */
+    /** Returns whether the entries that are copied whole may be the bases of new deltas, if their offsets are known. */
     boolean hasSeveralVersions() {
-        return shape == Shape.EXCERPT && getObjectCount() <= MAX_SEARCHED_OBJECT_COUNT;
+        return shape != Shape.SNAPSHOT
+                && !(shape == Shape.HISTORY && isThin())
+                && getObjectCount() <= MAX_SEARCHED_OBJECT_COUNT;
     }
 
     boolean isSelected(int number) {

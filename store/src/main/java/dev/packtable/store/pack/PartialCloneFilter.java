@@ -66,8 +66,14 @@ record PartialCloneFilter(
             result.or(trees.walk(wantedTrees, filter.treeDepthLimit() + 1));
             // The client lacks an object that its history has only below the limit. Like stock git, subtract
             // only the trees at the edge of that history.
-            for (GraphNode edge : graph.getNodes(IntList.of(edgeCommits.toArray()))) {
-                result.andNot(trees.getClosure(edge.getRoot()));
+            RoaringBitmap edgeTrees =
+                    RoaringBitmap.bitmapOfUnordered(graph.getNodes(IntList.of(edgeCommits.toArray())).stream()
+                            .mapToInt(GraphNode::getRoot)
+                            .toArray());
+            result.andNot(trees.walk(edgeTrees, filter.treeDepthLimit()));
+            // Their deeper levels can only hold an object that the client's history has.
+            if (!shallowEdges.isEmpty() || RoaringBitmap.intersects(result, common)) {
+                result.andNot(trees.walk(edgeTrees, Integer.MAX_VALUE));
             }
         }
         return result;

@@ -81,6 +81,25 @@ class ShallowPackSizeTest {
         assertThat(pack).hasSizeLessThan(4 * FILE_BYTES);
     }
 
+    /** The bases are on another branch, and the pack has no boundary. */
+    @Test
+    void depthBeyondTheRootHasOneWholeVersionOfEachFile() throws IOException {
+        ObjectId root = fixture.history.createCommit(Map.of("file", createFile(1)));
+        fixture.push(UPSTREAM, MAIN, root);
+        ObjectId proposal = fixture.history.createCommit(Map.of("file", createFile(1) + "proposal"), root);
+        fixture.push(UPSTREAM, "refs/pull/1/head", proposal);
+        ObjectId tip = fixture.history.createCommit(Map.of("file", createFile(1) + "merged"), root);
+        ObjectId child = fixture.history.createCommit(Map.of("file", createFile(1) + "merged"), proposal);
+        fixture.push(UPSTREAM, "refs/pull/1/head", child);
+        fixture.push(UPSTREAM, MAIN, tip);
+
+        byte[] pack = writePack(createRequest(List.of(tip), List.of(), 50, ObjectFilter.NONE));
+
+        assertThat(fixture.history.indexPack(pack, List.of())).hasSize(6);
+        assertThat(readCounter("packtable.reencoded.deltas")).isOne();
+        assertThat(pack).hasSizeLessThan(2 * FILE_BYTES);
+    }
+
     @Test
     void renamedFileIsNotSentAgainAndIsTheBaseOfItsEdit() throws IOException {
         ObjectId first = fixture.history.createCommit(Map.of("a/kept", createFile(1), "a/edited", createFile(2)));
@@ -94,6 +113,27 @@ class ShallowPackSizeTest {
 
         assertThat(indexInShallowClone(pack, have)).containsExactlyInAnyOrderElementsOf(listMissing(want, have));
         assertThat(pack).hasSizeLessThan(FILE_BYTES);
+    }
+
+    @Test
+    void deletedFilesAreNotAllReadAsBases() throws IOException {
+        Map<String, String> files = new HashMap<>();
+        IntStream.range(0, 1000).forEach(file -> files.put("file" + file, createFile(file)));
+        ObjectId have = fixture.history.createCommit(files);
+        fixture.push(UPSTREAM, MAIN, have);
+        ObjectId want =
+                fixture.history.createCommit(Map.of("file999", createFile(999) + "edit", "new", createFile(-1)));
+        byte[] wholeObjects = fixture.history.createThinPack(List.of(want), List.of());
+        assertThat(StoreFixture.pushPack(fixture.store.open(UPSTREAM), MAIN + "2", want, wholeObjects))
+                .isEqualTo(StoreFixture.UPDATED);
+        double startBytes = readCounter("packtable.chunk.read.bytes");
+
+        try (RepositoryStore cold = fixture.createColdStore()) {
+            assertThat(StoreFixture.writePack(cold.open(UPSTREAM), createRefetch(want, have)))
+                    .hasSizeLessThan(FILE_BYTES + 1000);
+        }
+
+        assertThat(readCounter("packtable.chunk.read.bytes") - startBytes).isLessThan(500.0 * FILE_BYTES);
     }
 
     @Test

@@ -253,6 +253,7 @@ final class Simulation {
                 new SharedCache(runtime, CACHE_BYTES),
                 new SharedCache(runtime, CACHE_BYTES),
                 new SharedCache(runtime, CACHE_BYTES),
+                new SharedCache(runtime, CACHE_BYTES),
                 new OffHeapChunkCache(0),
                 random.nextBoolean() ? CACHE_BYTES : random.nextLogUniform(1 << 10, 1 << 20),
                 0);
@@ -262,7 +263,7 @@ final class Simulation {
 
     private void evictCache() {
         StoreCaches caches = random.selectOne(frontends).caches();
-        random.selectOne(List.of(caches.bulk(), caches.derived(), caches.content()))
+        random.selectOne(List.of(caches.bulk(), caches.encoded(), caches.derived(), caches.content()))
                 .clear();
     }
 }
